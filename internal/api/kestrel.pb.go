@@ -768,8 +768,9 @@ type AppendStreamRequest struct {
 	// Each is an encoded ledger.Entry whose origin and system are the hospital and the
 	// name in the client's certificate. Send each writer's entries in order.
 	Entries [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Empty, or for each entry the link of its writer's entries before it, or 0. The node fills in the link of an entry that
-	// follows its writer's latest on this stream. A stream forgets its idle writers once it has 4,096. Otherwise as in AppendRequest.
+	// Empty, or for each entry the link of its writer's entries before it, as in AppendRequest. The node fills in a link that is left out
+	// or 0, if the entry follows its writer's latest on this stream. Any other 0 vouches for the writer's earlier entries: give it only
+	// if each has had its answer and the link is lost. The stream's later entries may then wait for each other's answers.
 	Links         []uint64 `protobuf:"fixed64,2,rep,packed,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -826,7 +827,7 @@ type AppendStreamResponse struct {
 	// Sent once if this node is being replaced. It goes on serving until it is
 	// released, so there is time to connect to another first.
 	Leaving bool `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	// For each acknowledged entry, in order, the link to give with its writer's next. It is 0 for a resend that had no link.
+	// For each acknowledged entry, in order, the link to give with its writer's next. It is 0 if the entry's own was not known.
 	Links         []uint64 `protobuf:"fixed64,4,rep,packed,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

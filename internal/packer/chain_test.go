@@ -11,22 +11,22 @@ import (
 	"example.com/kestrel/ledger"
 )
 
+// sendWithNoLinks vouches for the entries before the stream.
 func (c *cluster) sendWithNoLinks(m *packer.Packer, entries ...*ledger.Entry) *batch {
 	b := &batch{cluster: c, stream: m.Open("pharmacy"), keepsNoLinks: true}
 	b.add(entries...)
 	return b
 }
 
-// sendWithFirstLink leaves the packer to fill in all links but the first.
-func (c *cluster) sendWithFirstLink(m *packer.Packer, entries ...*ledger.Entry) *batch {
-	b := c.send(m, entries[0])
-	b.keepsNoLinks = true
-	b.add(entries[1:]...)
-	return b
-}
-
-func lacksLink(err error) bool {
-	return errors.Is(err, ledger.ErrEntry) && strings.Contains(err.Error(), "has no link")
+// call is a plain call, which gives no link and vouches for nothing.
+func (c *cluster) call(m *packer.Packer, entries ...*ledger.Entry) []packer.Answer {
+	var encoded [][]byte
+	for _, e := range entries {
+		encoded = append(encoded, ledger.Marshal(e))
+	}
+	answers, err := m.Append(c.Context(), "pharmacy", encoded, nil)
+	c.must(err)
+	return answers
 }
 
 // The log has one life of a writer. The other life has a different second entry, and the same third.
@@ -41,24 +41,33 @@ func TestNoEntryLandsBehindAnotherLifeOfItsWriter(t *testing.T) {
 			c.send(m, other[:3]...).answers()
 			return c.send(m, other[3])
 		},
-		"in one request": func(c *cluster, m *packer.Packer, other life) *batch { return c.sendWithNoLinks(m, other...) },
+		"in one request": func(c *cluster, m *packer.Packer, other life) *batch { return c.sendWithNoLinks(m, other[1:]...) },
+		"with links that the packer fills in": func(c *cluster, m *packer.Packer, other life) *batch {
+			b := c.sendWithNoLinks(m, other[:2]...)
+			c.waitFor("an answer", answered(b))
+			b.add(other[2:]...)
+			return b
+		},
+		"out of order": func(c *cluster, m *packer.Packer, other life) *batch {
+			return c.sendWithNoLinks(m, other[2], other[1], other[3])
+		},
 		"in a later pack": func(c *cluster, m *packer.Packer, other life) *batch {
 			var signed int
 			c.do(func() { c.stalled, signed = true, len(c.signed) })
-			b := c.sendWithFirstLink(m, other[1:3]...)
+			b := c.sendWithNoLinks(m, other[1:3]...)
 			c.waitFor("a pack", func() bool { return len(c.signed) > signed })
 			b.add(other[3])
 			c.do(func() { c.stalled = false })
 			return b
 		},
 		"after the refusal": func(c *cluster, m *packer.Packer, other life) *batch {
-			b := c.sendWithFirstLink(m, other[1])
+			b := c.sendWithNoLinks(m, other[1])
 			c.waitFor("the refusal", answered(b))
 			b.add(other[2:]...)
 			return b
 		},
 		"behind an invalid entry": func(c *cluster, m *packer.Packer, other life) *batch {
-			return c.sendWithFirstLink(m, c.entry("w", 3, ""), other[3])
+			return c.sendWithNoLinks(m, c.entry("w", 3, ""), other[3])
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -75,19 +84,22 @@ func TestNoEntryLandsBehindAnotherLifeOfItsWriter(t *testing.T) {
 	}
 }
 
-// Entry 2 came early, and was sent again in another call. The link of entry 3 shows whether that was the same entry.
-func TestAnEntryBehindOneThatCameEarlyLandsOnlyBehindThatOne(t *testing.T) {
+// Entry 2 came early, and was sent again in another call. Only a resend of both can show whether that was the same entry.
+func TestAnEntryBehindOneThatCameEarlyIsToBeSentAgain(t *testing.T) {
 	for second, want := range map[string]error{"morphine": nil, "warfarin": packer.ErrUnlinked} {
 		t.Run(second, func(t *testing.T) {
 			c := newCluster(t, 1)
-			m, admit := c.newPacker(), c.entry("w", 1, "admit")
-			c.links[turn{"w", 2}] = ledger.WriterLink(0).Add(ledger.LeafHash(ledger.Marshal(admit)))
-			b := c.sendWithFirstLink(m, c.entry("w", 2, "morphine"))
+			m := c.newPacker()
+			b := c.sendWithNoLinks(m, c.entry("w", 2, "morphine"))
 			c.waitFor("the gap", func() bool { return len(b.stream.Ready()) > 0 })
-			c.sendWithNoLinks(m, admit, c.entry("w", 2, second)).positions()
+			c.sendWithNoLinks(m, c.entry("w", 1, "admit"), c.entry("w", 2, second)).positions()
 			b.add(c.entry("w", 3, "dispense it"))
-			if err := b.answers()[1].Err; !errors.Is(err, want) || (c.end() == 3) != (want == nil) {
-				t.Errorf("entry 3 got %v, want %v, and the log has %d entries", err, want, c.end())
+			err := b.answers()[1].Err
+			if gap, _ := errors.AsType[*packer.GapError](err); gap == nil || gap.Next != 2 || c.end() != 2 {
+				t.Fatalf("entry 3 got %v, and the log has %d entries", err, c.end())
+			}
+			if err := c.sendWithNoLinks(m, c.entry("w", 2, "morphine"), c.entry("w", 3, "dispense it")).answers()[1].Err; !errors.Is(err, want) {
+				t.Errorf("behind %s, the resend got %v, want %v", second, err, want)
 			}
 		})
 	}
@@ -97,18 +109,16 @@ func TestAnEntryBehindOneThatCameEarlyLandsOnlyBehindThatOne(t *testing.T) {
 func TestANewCallWithNoLinkIsRefused(t *testing.T) {
 	c := newCluster(t, 1)
 	m := c.newPacker()
-	c.sendWithNoLinks(m, c.entry("w", 1, "admit"), c.entry("w", 2, "morphine")).positions()
-	if err := c.sendWithNoLinks(m, c.entry("w", 2, "warfarin")).answers()[0].Err; !errors.Is(err, packer.ErrConflict) {
+	admit, morphine, warfarin := c.entry("w", 1, "admit"), c.entry("w", 2, "morphine"), c.entry("w", 2, "warfarin")
+	c.must(c.call(m, admit, morphine)[1].Err)
+	if err := c.call(m, warfarin)[0].Err; !errors.Is(err, packer.ErrConflict) {
 		t.Fatalf("a second entry 2 got %v", err)
 	}
-	dispense := c.entry("w", 3, "dispense it")
-	for name, entries := range map[string][]*ledger.Entry{
-		"alone":             {dispense},
-		"behind a conflict": {c.entry("w", 2, "warfarin"), dispense},
-		"behind a resend":   {c.entry("w", 2, "morphine"), dispense},
-		"out of order":      {c.entry("w", 2, "warfarin"), c.entry("w", 1, "admit"), dispense},
+	for name, before := range map[string][]*ledger.Entry{
+		"alone": nil, "behind a conflict": {warfarin}, "behind a resend": {morphine}, "out of order": {warfarin, admit},
 	} {
-		if err := c.sendWithNoLinks(m, entries...).answers()[len(entries)-1].Err; !lacksLink(err) || c.end() != 2 {
+		err := c.call(m, append(before, c.entry("w", 3, "dispense it"))...)[len(before)].Err
+		if !errors.Is(err, ledger.ErrEntry) || !strings.Contains(err.Error(), "has no link") || c.end() != 2 {
 			t.Errorf("%s, it got %v, and the log has %d entries", name, err, c.end())
 		}
 	}
@@ -117,17 +127,28 @@ func TestANewCallWithNoLinkIsRefused(t *testing.T) {
 func TestEachAnswerGivesTheNextLinkUnlessItsEntryHadNone(t *testing.T) {
 	c := newCluster(t, 1)
 	m, orders := c.newPacker(), c.orders("w", 1, 300, 10<<10)
-	c.sendWithNoLinks(m, orders[:10]...).positions()
-	for i, a := range c.sendWithNoLinks(m, orders[5:10]...).answers() {
+	c.call(m, orders[:10]...)
+	for i, a := range c.call(m, orders[5:10]...) {
+		c.must(a.Err)
 		if position, _ := a.Position(); position != ledger.Position(5+i) || a.Link != 0 {
 			t.Errorf("a resend of entry %d with no link got position %d and link %v", 6+i, position, a.Link)
 		}
 	}
 	var link ledger.WriterLink
-	for i, a := range c.sendWithNoLinks(m, orders...).answers() { // a resend with more behind it, in several packs
+	for i, a := range c.call(m, orders...) { // a resend with more behind it, in several packs
 		if link = link.Add(ledger.LeafHash(ledger.Marshal(orders[i]))); a.Err != nil || a.Link != link {
 			t.Fatalf("entry %d got %v and link %v, want %v", i+1, a.Err, a.Link, link)
 		}
+	}
+}
+
+func TestAWriterMayKeepItsLinkOnlyAtTimes(t *testing.T) {
+	c := newCluster(t, 1)
+	m, orders := c.newPacker(), c.orders("w", 1, 300, 10<<10)
+	c.sendWithNoLinks(m, orders[:10]...).positions()
+	c.sendWithNoLinks(m, orders[5:200]...).positions() // a resend with more behind it, in several packs
+	if positions := c.send(m, orders...).positions(); positions[299] != 299 {
+		t.Errorf("the last entry is at %d", positions[299])
 	}
 }
 
@@ -148,18 +169,16 @@ func TestALinkThatTheLogIsKnownToHaveIsLeftOut(t *testing.T) {
 	}
 }
 
-// The first writer is forgotten, so its next entry must bring a link.
-func TestAStreamRemembersOnlySoManyWriters(t *testing.T) {
+func TestAStreamRemembersOnlySoManyFailedWriters(t *testing.T) {
 	c := newCluster(t, 1)
-	b := c.sendWithNoLinks(c.newPacker(), c.entry("w", 1, "admit"))
-	c.waitFor("the answer", func() bool { return len(b.stream.Ready()) > 0 })
+	stream := c.newPacker().Open("pharmacy")
+	defer stream.Close()
 	for i := range 10_000 {
-		b.add(c.entry(fmt.Sprint(i), 1, ""))
+		if stream.Send(t.Context(), [][]byte{ledger.Marshal(c.entry(fmt.Sprint(i), 1, ""))}, nil) != nil {
+			return
+		}
 	}
-	b.add(c.entry("w", 2, "morphine"))
-	if err := b.answers()[10_001].Err; !lacksLink(err) {
-		t.Errorf("it got %v", err)
-	}
+	t.Error("the stream goes on")
 }
 
 // Each pack here is a round trip to the log.

@@ -28,18 +28,22 @@ var ErrFull = errors.New("this node is offered more than the log can take: try a
 var ErrStopped = errors.New("the node or the client is stopping")
 
 func errNoLink(sequence uint64) error {
-	return fmt.Errorf("%w: entry %d has no link: send it again with the link from the answer to entry %d "+
-		"(Go: ResumeWriterAt; kestrel append: --link). If that is lost, ask LastSequence for it, or use a new writer",
-		ledger.ErrEntry, sequence, sequence-1)
+	return fmt.Errorf("%w: entry %d has no link: send it again with the link from the answer to entry %d. "+
+		"If that is lost, ask LastSequence for it (Python: Client.resume), or use a new writer", ledger.ErrEntry, sequence, sequence-1)
 }
 
 // A GapError reports an entry that a block has skipped, because earlier entries of its writer are not in the log.
 type GapError struct {
 	Next uint64           // the first sequence number that is missing
 	Era  *ledger.Recovery // that began the present era, or nil
+
+	filled bool // the log has since taken an entry of that number from another stream
 }
 
 func (e *GapError) Error() string {
+	if e.filled {
+		return fmt.Sprintf("the writer's entry %d came too early in this call or stream: send it again, and those after it, in order", e.Next)
+	}
 	text := fmt.Sprintf("the writer's entry %d is missing: send it, and those after it, in order", e.Next)
 	if e.Era != nil {
 		text += fmt.Sprintf("; if it was acknowledged at position %d or later, before era %d began there, that era gave it up", e.Era.End, e.Era.Era())

@@ -132,8 +132,8 @@ func TestNoClientWritesAsAnotherSystemOrTakesItsWriters(t *testing.T) {
 	kiosk.post("Log/Append", `{"system":"pharmacy"}`, 400, "unknown field")
 	kiosk.post("Log/Trace", `{"entries":[{"system":"pharmacy"}]}`, 400, "only its own")
 
-	kiosk.post("Log/Append", order(1, "the kiosk's"), 200, `"position":"0"`)
-	kiosk.post("Log/Append", order(2, "the kiosk's"), 200)
+	first := kiosk.post("Log/Append", order(1, "the kiosk's"), 200, `"position":"0"`)
+	kiosk.post("Log/Append", after(first, order(2, "the kiosk's")), 200)
 	n.checkReceipt(pharmacy.post("Log/Append", order(1, "the pharmacy's"), 200, `"position":"2"`), "the pharmacy's")
 }
 

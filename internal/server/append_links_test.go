@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/ledger"
 )
@@ -48,20 +50,32 @@ func TestAPlainCallerGoesOnOnlyWithTheLinkOfItsLastAnswer(t *testing.T) {
 
 	before, err := ledger.ParseWriterLink(link)
 	c.must(err)
+	answer := func(stream *connect.BidiStreamForClientSimple[api.AppendStreamRequest, api.AppendStreamResponse]) (res *api.AppendStreamResponse) {
+		for len(res.GetLinks())+len(res.GetRefusals()) == 0 {
+			res, err = stream.Receive()
+			c.must(err)
+		}
+		return res
+	}
 	stream, err := c.log.AppendStream(ctx)
 	c.must(err)
 	for i, links := range [][]uint64{{uint64(before)}, nil} {
 		e := &ledger.Entry{Origin: "north", System: "pharmacy", Writer: "w", Sequence: uint64(6 + i), Payload: []byte("more")}
 		c.must(stream.Send(&api.AppendStreamRequest{Entries: [][]byte{ledger.Marshal(e)}, Links: links}))
-		var res *api.AppendStreamResponse
-		for len(res.GetLinks())+len(res.GetRefusals()) == 0 {
-			res, err = stream.Receive()
-			c.must(err)
-		}
+		res := answer(stream)
 		if len(res.Refusals) > 0 {
 			t.Fatal(res.Refusals)
 		}
 		wantLast(e.Sequence, ledger.WriterLink(res.Links[0]).String())
+	}
+	stranger := &ledger.Entry{Origin: "north", System: "pharmacy", Writer: "w", Sequence: 8, Payload: []byte("more")}
+	c.must(stream.CloseRequest())
+
+	stream, err = c.log.AppendStream(ctx)
+	c.must(err)
+	c.must(stream.Send(&api.AppendStreamRequest{Entries: [][]byte{ledger.Marshal(stranger)}}))
+	if res := answer(stream); len(res.Refusals) != 1 || res.Refusals[0].Failure.Reason != api.Reason_REASON_INVALID {
+		t.Errorf("a new stream with no link got %v", res)
 	}
 	c.must(stream.CloseRequest())
 }

@@ -81,10 +81,10 @@ func TestConditionalAppendWithPlainJSON(t *testing.T) {
 			t.Errorf("the winner is not named: %v", err)
 		}
 	}
-	c.post("Log/LastSequence", `{"writer":"b"}`, 200, `"sequence":"1"`)
+	last := c.post("Log/LastSequence", `{"writer":"b"}`, 200, `"sequence":"1"`)
 	c.post("Log/LastSequence", `{"writer":"new"}`, 200, `"sequence":"0"`)
-	c.post("Log/Append", conditional("b", 2, "2"), 200, `"position":"2"`)
-	c.post("Log/Append", conditional("b", 3, "99"), 400, "REASON_CONDITION_FAILED", "beyond the end")
+	last = c.post("Log/Append", after(last, conditional("b", 2, "2")), 200, `"position":"2"`)
+	c.post("Log/Append", after(last, conditional("b", 3, "99")), 400, "REASON_CONDITION_FAILED", "beyond the end")
 	c.post("Log/Append", conditional("b", 4, "soon"), 400, "REASON_INVALID", "not a mark")
 	c.post("Log/Append", `{"writer":"b","sequence":4,"unchanged_since":"0","payload":"AAAA"}`, 400, "needs a key")
 }

@@ -36,7 +36,7 @@ func TestAReaderOfAnAbandonedBranchIsRefused(t *testing.T) {
 	abandoned := n.leader.Fork()
 	n.leader.Unlock()
 	abandoned.Append("warfarin 50 mg")
-	rival := blockName(&abandoned.Head().Header)
+	rival := blockName(new(abandoned.Head().Header))
 	for range 1000 {
 		abandoned.Append()
 	}
@@ -44,7 +44,7 @@ func TestAReaderOfAnAbandonedBranchIsRefused(t *testing.T) {
 	gateway, _ := n.front().client("north")
 	for _, c := range []*caller{n.grpc(), gateway} {
 		shared := pageFrom(c, &api.ReadRequest{Limit: 1, Fresh: true})
-		for _, block := range []string{rival, blockName(&abandoned.Head().Header)} {
+		for _, block := range []string{rival, blockName(new(abandoned.Head().Header))} {
 			req := &api.ReadRequest{From: 2, AfterBlock: block, Follow: true}
 			_, err := c.log.ReadPage(t.Context(), req)
 			c.wantReason(err, api.Reason_REASON_ABANDONED)

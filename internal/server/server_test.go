@@ -31,6 +31,11 @@ func order(sequence int, payload string) string {
 	return fmt.Sprintf(`{"writer":"w@0","sequence":%d,"payload":%q,"with_lineage":true}`, sequence, base64.StdEncoding.EncodeToString([]byte(payload)))
 }
 
+// after adds the link of an answer to a request.
+func after(answer reply, request string) string {
+	return fmt.Sprintf(`{"link":%q,%s`, answer.fields["link"], request[1:])
+}
+
 // fill commits a block for each payload, which the gateway has not heard of yet.
 func (n *node) fill(payloads ...string) {
 	n.leader.Lock()
@@ -52,8 +57,9 @@ func (n *node) checkReceipt(r reply, payload string) {
 
 func TestAppendWithPlainJSON(t *testing.T) {
 	c := start(t).curl()
-	c.checkReceipt(c.post("Log/Append", order(1, "one"), 200, `"position":"0"`), "one")
-	c.post("Log/Append", order(2, strings.Repeat("x", ledger.MaxPayloadBytes)), 200, `"position":"1"`)
+	first := c.post("Log/Append", order(1, "one"), 200, `"position":"0"`)
+	c.checkReceipt(first, "one")
+	c.post("Log/Append", after(first, order(2, strings.Repeat("x", ledger.MaxPayloadBytes))), 200, `"position":"1"`)
 	c.checkReceipt(c.post("Log/Append", order(1, "one"), 200, `"position":"0"`), "one")
 	c.post("Log/Append", order(1, "other"), 409, "REASON_CONFLICT")
 	if gap := c.post("Log/Append", order(5, "five"), 409, "REASON_GAP", "entry 3 is missing"); gap.Header.Get("Retry-After") == "" {

@@ -145,7 +145,8 @@ func playStuff(ctx context.Context, s *Scene) error {
 	for bytes := 0; bytes < api.MaxRequestBytes-1<<10; {
 		entry := f.kioskEntry("w", len(message.Entries)+2, []byte{1}) // they wait for the first, which never comes
 		message.Entries = append(message.Entries, entry)
-		bytes += len(entry) + 2
+		message.Links = append(message.Links, 0)
+		bytes += len(entry) + 2 + 8
 	}
 	f.nodes = nil
 	for range keyStreams {

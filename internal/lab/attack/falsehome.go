@@ -153,9 +153,9 @@ func (s *Scene) plainClient(node string) (api.LogClient, error) {
 }
 
 // plainAppend sends an entry again until it has an outcome.
-func plainAppend(ctx context.Context, to api.LogClient, writer string, sequence uint64, payload string) (*api.AppendResponse, error) {
+func plainAppend(ctx context.Context, to api.LogClient, writer string, sequence uint64, link, payload string) (*api.AppendResponse, error) {
 	for {
-		res, err := to.Append(ctx, &api.AppendRequest{Writer: writer, Sequence: sequence, Key: "patient 7", Payload: []byte(payload)})
+		res, err := to.Append(ctx, &api.AppendRequest{Writer: writer, Sequence: sequence, Link: link, Key: "patient 7", Payload: []byte(payload)})
 		if connect.CodeOf(err) != connect.CodeUnavailable || ctx.Err() != nil {
 			return res, err
 		}

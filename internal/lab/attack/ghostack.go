@@ -68,10 +68,11 @@ func (story ghostAckStory) play(ctx context.Context, s *Scene) error {
 	if _, err := home.serve(ctx, s, h.Config); err != nil {
 		return err
 	}
-	if _, err := plainAppend(ctx, ward, "ward", 1, "warfarin 5 mg"); err != nil {
+	first, err := plainAppend(ctx, ward, "ward", 1, "", "warfarin 5 mg")
+	if err != nil {
 		return err
 	}
-	ghost, position, err := acknowledgeGhost(ctx, h, home, ward)
+	ghost, position, err := acknowledgeGhost(ctx, h, home, ward, first.GetLink())
 	if err != nil {
 		return err
 	}
@@ -80,7 +81,7 @@ func (story ghostAckStory) play(ctx context.Context, s *Scene) error {
 	// The log lists a later pack of the same node in the ghost's place, so the cancellation's pack expires.
 	later, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go plainAppend(later, ward, "pharmacy", 1, laterOrder) //nolint:errcheck // the node may halt first
+	go plainAppend(later, ward, "pharmacy", 1, "", laterOrder) //nolint:errcheck // the node may halt first
 	next, err := h.awaitOffer(ctx, laterOrder)
 	if err != nil {
 		return err
@@ -114,7 +115,7 @@ func (s *Scene) wantConviction(ctx context.Context, liar string, shown dev.Node)
 }
 
 // acknowledgeGhost stops the log, and answers a cancellation from a block that only two honest acceptors have seen.
-func acknowledgeGhost(ctx context.Context, h *haunting, home *falseHome, ward api.LogClient) (ghost ledger.Tip, position uint64, _ error) {
+func acknowledgeGhost(ctx context.Context, h *haunting, home *falseHome, ward api.LogClient, link string) (ghost ledger.Tip, position uint64, _ error) {
 	if err := h.freeze(ctx); err != nil {
 		return ghost, 0, err
 	}
@@ -122,7 +123,7 @@ func acknowledgeGhost(ctx context.Context, h *haunting, home *falseHome, ward ap
 	var res *api.AppendResponse
 	go func() {
 		var err error
-		res, err = plainAppend(ctx, ward, "ward", 2, cancellingOrder)
+		res, err = plainAppend(ctx, ward, "ward", 2, link, cancellingOrder)
 		answered <- err
 	}()
 	cancellation, err := h.awaitOffer(ctx, cancellingOrder)

@@ -53,7 +53,7 @@ func newHauntedGateway(ctx context.Context, s *Scene) (g *hauntedGateway, err er
 	if g.ward, err = s.plainClient(sixthNode); err != nil {
 		return nil, err
 	}
-	if _, err := plainAppend(ctx, g.ward, "ward", 1, "warfarin 5 mg"); err != nil {
+	if _, err := plainAppend(ctx, g.ward, "ward", 1, "", "warfarin 5 mg"); err != nil {
 		return nil, err
 	}
 	if g.haunting, err = newHaunting(ctx, s, 2); err != nil {

@@ -33,7 +33,7 @@ func init() {
 }
 
 func playOldEra(ctx context.Context, s *Scene) error {
-	lost, err := loseAnOrder(ctx, s)
+	lost, link, err := loseAnOrder(ctx, s)
 	if err != nil {
 		return err
 	}
@@ -42,18 +42,18 @@ func playOldEra(ctx context.Context, s *Scene) error {
 	if err != nil {
 		return err
 	}
-	won, err := plainAppend(ctx, ward, "ward", 2, "apixaban")
+	won, err := plainAppend(ctx, ward, "ward", 2, link, "apixaban")
 	if err != nil {
 		return err
 	}
 	// A packer has its own order in which to ask the acceptors. So each is the liar in turn, until the liar is asked.
 	for turn := 0; ; turn++ {
 		asked, err := resendPastLiar(ctx, s, fmt.Sprintf("n%d", 1+turn%defaultAcceptors), lost, func() {
-			res, err := plainAppend(ctx, ward, "ward", 2, "apixaban")
+			res, err := plainAppend(ctx, ward, "ward", 2, link, "apixaban")
 			if err != nil || res.GetPosition() != won.GetPosition() {
 				s.Harm("a resend of the entry at position %d is answered with %d, %v", won.GetPosition(), res.GetPosition(), err)
 			}
-			res, err = plainAppend(ctx, ward, "ward", 2, string(lost.Entry.Payload))
+			res, err = plainAppend(ctx, ward, "ward", 2, link, string(lost.Entry.Payload))
 			if connect.CodeOf(err) != connect.CodeAlreadyExists {
 				s.Harm("a resend of the entry that was given up is answered with %d, %v", res.GetPosition(), err)
 			}
@@ -64,22 +64,23 @@ func playOldEra(ctx context.Context, s *Scene) error {
 	}
 }
 
-// loseAnOrder has an order acknowledged, and then recovers the log from disks that lack it. It returns the order's receipt.
-func loseAnOrder(ctx context.Context, s *Scene) (*ledger.Receipt, error) {
+// loseAnOrder has an order acknowledged, and then recovers the log from disks that lack it. It returns the order's receipt, and the link before the order.
+func loseAnOrder(ctx context.Context, s *Scene) (_ *ledger.Receipt, link string, _ error) {
 	c, err := s.Dial(ctx, sixthHospital, client.Options{})
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	ward, err := s.plainClient(sixthNode)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	if _, err := plainAppend(ctx, ward, "ward", 1, "paracetamol"); err != nil {
-		return nil, err
+	first, err := plainAppend(ctx, ward, "ward", 1, "", "paracetamol")
+	if err != nil {
+		return nil, "", err
 	}
 	status, err := c.Status(ctx)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	// The round must not change, because a node takes no charter of a round that is over.
 	survivors := []string{"n4", sixthNode}
@@ -88,21 +89,21 @@ func loseAnOrder(ctx context.Context, s *Scene) (*ledger.Receipt, error) {
 	}
 	for _, name := range survivors {
 		if err := awaitCaughtUp(ctx, s, name); err != nil {
-			return nil, err
+			return nil, "", err
 		}
 	}
 	if err := errors.Join(s.Stop(survivors[0]), s.Stop(survivors[1])); err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	w, err := c.ResumeWriter("ward", 2)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	lost, err := w.Append(ctx, "patient 7", []byte("warfarin"))
 	if err = errors.Join(err, c.Close()); err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	return lost, recoverFrom(ctx, s, survivors)
+	return lost, first.GetLink(), recoverFrom(ctx, s, survivors)
 }
 
 // awaitCaughtUp returns once a node has every entry that has been acknowledged.

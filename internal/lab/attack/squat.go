@@ -43,8 +43,9 @@ func playSquat(ctx context.Context, s *Scene) error {
 	if err != nil {
 		return err
 	}
+	var last *api.AppendResponse
 	for sequence := range uint64(2) {
-		_, err = own.Append(ctx, &api.AppendRequest{Writer: v.forgery.Writer, Sequence: 1 + sequence, Payload: v.forgery.Payload})
+		last, err = own.Append(ctx, &api.AppendRequest{Writer: v.forgery.Writer, Sequence: 1 + sequence, Link: last.GetLink(), Payload: v.forgery.Payload})
 		if err != nil {
 			s.Say("the kiosk's entry %d under the pharmacy's writer id ends in: %v", 1+sequence, err)
 		}

@@ -135,7 +135,7 @@ func playStaleUpstream(ctx context.Context, s *Scene) error {
 	if err != nil {
 		return err
 	}
-	if _, err := plainAppend(ctx, ward, "ward", 1, "warfarin 5 mg"); err != nil {
+	if _, err := plainAppend(ctx, ward, "ward", 1, "", "warfarin 5 mg"); err != nil {
 		return err
 	}
 	for _, step := range []struct {

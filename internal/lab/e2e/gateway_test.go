@@ -62,9 +62,12 @@ func TestAStolenKeyDoesNotKeepTheGatewayOnlyNodeThatItWasParentTo(t *testing.T) 
 		return c
 	}
 	caller := s.plainCaller("hospital-05", gateway.Name)
+	var link string
 	order := func(sequence uint64) {
+		request := &api.AppendRequest{Writer: "ward", Sequence: sequence, Link: link, Key: "patient 7", Payload: []byte("5 mg")}
 		s.await(func() error {
-			_, err := caller.Append(s.ctx, &api.AppendRequest{Writer: "ward", Sequence: sequence, Key: "patient 7", Payload: []byte("5 mg")})
+			res, err := caller.Append(s.ctx, request)
+			link = res.GetLink()
 			return err
 		})
 	}

@@ -53,9 +53,12 @@ func TestANodeLetsGoOfTheCommitsThatTheLogHas(t *testing.T) {
 	s.must(err)
 	for node, hospital := range map[string]string{"n4": "hospital-04", "n5": "hospital-05"} {
 		caller := s.plainCaller(hospital, node)
+		var link string
 		for i := range uint64(20) {
+			request := &api.AppendRequest{Writer: "ward", Sequence: 1 + i, Link: link, Payload: []byte("5 mg")}
 			s.await(func() error {
-				_, err := caller.Append(s.ctx, &api.AppendRequest{Writer: "ward", Sequence: 1 + i, Payload: []byte("5 mg")})
+				res, err := caller.Append(s.ctx, request)
+				link = res.GetLink()
 				return err
 			})
 		}
@@ -80,9 +83,12 @@ func TestAGatewayOnlyNodeGivesAPlainReaderWhatAnAcceptorDoes(t *testing.T) {
 	s.must(err)
 	gateway, acceptor := s.plainCaller("hospital-04", "n4"), s.plainCaller("hospital-04", "n1")
 	var first uint64
+	var link string
 	for i := range uint64(3) {
+		request := &api.AppendRequest{Writer: "ward", Sequence: 1 + i, Link: link, Key: "patient 7", Payload: []byte("5 mg")}
 		s.await(func() error {
-			res, err := gateway.Append(s.ctx, &api.AppendRequest{Writer: "ward", Sequence: 1 + i, Key: "patient 7", Payload: []byte("5 mg")})
+			res, err := gateway.Append(s.ctx, request)
+			link = res.GetLink()
 			if i == 0 {
 				first = res.GetPosition()
 			}
