@@ -9,9 +9,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/packer/packstream"
@@ -27,6 +29,8 @@ const (
 	smallAnswerBytes      = 16 << 10
 	maxCountedAnswerBytes = 64 << 20
 )
+
+const operatorRight = "an operator"
 
 // rule returns what a call counts against, the right that it needs,
 // and whether the caller has that. A call that is not listed is for operators.
@@ -51,8 +55,26 @@ func rule(procedure string, c *call) (uses resource, right string, has bool) {
 		"/metrics", "/healthz", "/readyz", healthProcedure, reflectionProcedure, alphaReflectionProcedure:
 		return otherCalls, "a member", id.Writer || id.Reader || id.Operator || id.Node || id.Monitor
 	default:
-		return otherCalls, "an operator", id.Operator && !c.passedOn()
+		return otherCalls, operatorRight, id.Operator && !c.passedOn()
 	}
+}
+
+// exists reports whether a path names a call or a page that some caller may have. It only chooses between two refusals.
+func exists(path string) bool {
+	if _, right, _ := rule(path, new(call)); right != operatorRight || strings.HasPrefix(path, "/debug/") {
+		return true
+	}
+	method, ok := strings.CutPrefix(path, "/"+api.AdminName+"/")
+	return ok && api.File_kestrel_v1_kestrel_proto.Services().ByName("Admin").Methods().ByName(protoreflect.Name(method)) != nil
+}
+
+// errUnknownPath is UNIMPLEMENTED in gRPC, on which stock clients do without the call, and otherwise 404.
+func errUnknownPath(r *http.Request) error {
+	code := connect.CodeNotFound
+	if strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc") {
+		code = connect.CodeUnimplemented
+	}
+	return connect.NewError(code, errors.New("there is no such call or page"))
 }
 
 type connKey struct{}
@@ -112,6 +134,8 @@ func (s *server) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) erro
 	}
 	uses, right, has := rule(r.URL.Path, c)
 	switch {
+	case !has && !exists(r.URL.Path):
+		return errUnknownPath(r)
 	case !has:
 		s.recorder.record.Note(c.event("denied", r.URL.Path), 0, 1)
 		return connect.NewError(connect.CodePermissionDenied,

@@ -27,12 +27,12 @@ func (c *caller) leave(method, path string) error {
 func TestUnreadRefusalsAreLimitedForEachClient(t *testing.T) {
 	n := start(t, func(c *server.Config) { c.SetStallTimeout(time.Hour) })
 	c := n.system("north").deaf()
-	for held := int64(0); c.leave(http.MethodPost, "/kestrel.v1.Admin/Cancel") == nil; held++ {
+	for held := int64(0); c.leave(http.MethodPost, "/kestrel.v1.Admin/Vouch") == nil; held++ {
 		if held > server.HospitalRefusals/2 {
 			t.Fatal("refusals have no limit")
 		}
 	}
-	n.system("north").post("Admin/Cancel", `{}`, 403)
+	n.system("north").post("Admin/Vouch", `{}`, 403)
 }
 
 func TestUnreadAnswersAreLimitedForEachClient(t *testing.T) {
