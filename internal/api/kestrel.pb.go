@@ -427,8 +427,7 @@ type AppendRequest struct {
 	// For no condition, leave it out: an empty mark is invalid, and so is null.
 	UnchangedSince *string `protobuf:"bytes,5,opt,name=unchanged_since,json=unchangedSince,proto3,oneof" json:"unchanged_since,omitempty"`
 	// Include the lineage in the receipt or the refusal, so that genesis alone can check it.
-	// Off, since the lineage can be large. Set it for a checker that has only genesis. No gain was measured. No journal entry
-	// names it.
+	// The lineage can be large, so set it only for a checker that has nothing else.
 	WithLineage bool `protobuf:"varint,6,opt,name=with_lineage,json=withLineage,proto3" json:"with_lineage,omitempty"`
 	// The link from the answer to the writer's entry before this one, or from LastSequence. The entry is appended only behind
 	// the entries that it stands for. Leave it out for sequence 1, or if the same batch has the entry before. Any other entry
@@ -584,12 +583,10 @@ type AppendBatchRequest struct {
 	// If one is invalid, the call fails and none is sent. None may ask for the lineage.
 	Entries []*AppendRequest `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Give each entry's receipt as well as its position.
-	// Off, since receipts make the answer larger. Set it to check or keep them. No gain was measured. No journal entry names
-	// it.
+	// Set it to check or keep them.
 	WithReceipts bool `protobuf:"varint,2,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
 	// Allow an entry behind a conditional one of its writer. It is appended even if that condition fails.
-	// Off, so that no entry outlives a refusal unawares. Set it if the entries do not depend on each other. No gain was
-	// measured. No journal entry names it.
+	// Set it if the entries do not depend on each other.
 	PastConditions bool `protobuf:"varint,3,opt,name=past_conditions,json=pastConditions,proto3" json:"past_conditions,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1146,14 +1143,12 @@ type PackStreamRequest struct {
 	// If it is given, the acceptor checks the pack whole, and holds it.
 	Body []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
 	// Have the pack listed, and send back what became of it.
-	// Off for an acceptor that is only to hold a copy. A packer sets it for the one that is to sponsor the pack. No gain was
-	// measured. See journal/five-copies.md.
+	// A packer sets it for the acceptor that is to sponsor the pack. The others only hold a copy.
 	Offer bool `protobuf:"varint,4,opt,name=offer,proto3" json:"offer,omitempty"`
 	// If not 0, the acceptor sends it back once it has had a barrier committed.
 	Probe uint64 `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Copy the pack to the other acceptors, except those with these keys. It needs the body.
-	// One copy cut the busiest uplink from 170 MB/s to 77. Off, since it added 42 ms. Set it on a thin uplink. See
-	// journal/five-copies.md.
+	// Set it on a thin uplink. The pack then takes one more hop.
 	Forward       bool     `protobuf:"varint,6,opt,name=forward,proto3" json:"forward,omitempty"`
 	Except        [][]byte `protobuf:"bytes,7,rep,name=except,proto3" json:"except,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1714,14 +1709,12 @@ type ReadRequest struct {
 	Limit uint64 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Take the end of the log to be after every append that was acknowledged
 	// before this call began. Without it, the end is wherever this node has got to.
-	// Off, since it needs a quorum and a wait for a commit. Set it before acting on the answer. No gain was measured. See
-	// journal/believing-no-node.md.
+	// Set it before acting on the answer. It needs a quorum, and waits for a commit.
 	Fresh bool `protobuf:"varint,4,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// Do not stop at the end of the log.
-	// Off, so that a read ends. Set it to keep up with the log. No gain was measured. No journal entry names it.
 	Follow bool `protobuf:"varint,5,opt,name=follow,proto3" json:"follow,omitempty"`
 	// Send spans, which the client can verify, in place of decoded entries.
-	// Off, since the caller must decode them. Set it to take no node's word. No gain was measured. See journal/python.md.
+	// Set it to take no node's word.
 	Spans bool `protobuf:"varint,6,opt,name=spans,proto3" json:"spans,omitempty"`
 	// If set, send only the entries from this hospital, or with this key, or both.
 	// From, last and limit still count positions. With spans, a selection comes in
@@ -1732,8 +1725,7 @@ type ReadRequest struct {
 	// A read that follows the log from a time to come starts at the end.
 	SinceUnixMs uint64 `protobuf:"varint,9,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
 	// With spans, send selections even with no filter. That costs less for a few entries.
-	// Off, since each entry then comes with a proof. Set it for a short read, or a verifier that knows only receipts. No gain
-	// was measured. See journal/python.md.
+	// Set it for a short read, or a verifier that knows only receipts.
 	Selections bool `protobuf:"varint,10,opt,name=selections,proto3" json:"selections,omitempty"`
 	// The last_block of the page that this read goes on from. If the log no longer has that block, as after a
 	// recovery, the read fails with REASON_ABANDONED.
@@ -2236,12 +2228,10 @@ type LookupRequest struct {
 	// Answer as of this mark, in place of the end of the log.
 	AsOf string `protobuf:"bytes,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// Send selections, which the client can verify, in place of decoded entries.
-	// Off, since the caller must decode them. Set it to take no node's word for an entry. No gain was measured. See
-	// journal/python.md.
+	// Set it to take no node's word for an entry.
 	Selections bool `protobuf:"varint,5,opt,name=selections,proto3" json:"selections,omitempty"`
 	// Give each entry's receipt too.
-	// Off, since receipts make the answer larger. Set it to check or keep them. No gain was measured. No journal entry names
-	// it.
+	// Set it to check or keep them.
 	WithReceipts bool `protobuf:"varint,6,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
 	// If set, give only this hospital's entries. Such a lookup gives no mark, which would cover entries that it leaves
 	// out. So it needs as_of, and its last page is the one whose next reaches that.
@@ -2433,8 +2423,7 @@ type ReceiptRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// Include the lineage in the receipt, so that genesis alone can check it.
-	// Off, since the lineage can be large. Set it for a checker that has only genesis. No gain was measured. No journal entry
-	// names it.
+	// The lineage can be large, so set it only for a checker that has nothing else.
 	WithLineage   bool `protobuf:"varint,2,opt,name=with_lineage,json=withLineage,proto3" json:"with_lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2798,14 +2787,12 @@ type LineageRequest struct {
 	// An encoded ledger.Round. Only charters of later rounds are wanted. Empty means all.
 	After []byte `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Skip nothing. Otherwise a caller that has no charter, or is far behind an anchor, gets those from the latest anchor on.
-	// Off, since an old log's lineage is long. Set it to check what lies behind an anchor. No gain was measured. See
-	// journal/anchors.md.
+	// Set it to check what lies behind an anchor.
 	Whole bool `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
 	// About how much to send. 0 means the most, which is 1 MiB.
 	MaxBytes uint64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// Send that charter and those before it, newest first, and nothing else. The caller can check each by its hash alone.
-	// Off, since a new client goes forwards. Set it to fill in what an anchor skipped. No gain was measured. See
-	// journal/bug-two-readers-across-an-anchor.md.
+	// Set it to fill in what an anchor skipped.
 	NewestFirst   bool `protobuf:"varint,5,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3023,8 +3010,7 @@ func (x *EvidenceResponse) GetBundle() []byte {
 type MembersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Leave out released members, and other hospitals' replicas and gateway-only nodes, unless they are barred.
-	// Off, so that the list is whole. Set it in a client that only looks for nodes to use. No gain was measured. No journal
-	// entry names it.
+	// Set it in a client that only looks for nodes to use.
 	Brief bool `protobuf:"varint,1,opt,name=brief,proto3" json:"brief,omitempty"`
 	// With brief: the name of one more member to list.
 	Also          string `protobuf:"bytes,2,opt,name=also,proto3" json:"also,omitempty"`
@@ -4203,8 +4189,7 @@ func (x *ShutOutResponse) GetAnyHospital() bool {
 type ActionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Give only the height, at once, even without a quorum.
-	// Off, since it gives no actions. Set it to learn only how far a node has got. No gain was measured. No journal entry
-	// names it.
+	// Set it to learn only how far a node has got.
 	OnlyHeight    bool `protobuf:"varint,1,opt,name=only_height,json=onlyHeight,proto3" json:"only_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -336,6 +336,14 @@ class ClientTest(unittest.TestCase):
         restored.append(b"order morphine")
         self.assertEqual(restored.append(b"dispense it").entry.sequence, 3)
 
+    def test_a_writer_with_no_link_resends_and_then_goes_on_with_the_logs(self):
+        self.writer.append(b"admit")
+        position = self.writer.append(b"order morphine").position
+        restarted = self.client.writer(self.writer.id, 2)
+        self.assertEqual(restarted.append(b"order morphine").position, position)
+        self.assertEqual(restarted.append(b"dispense it").entry.sequence, 3)
+        self.assertEqual(restarted.link, self.client.resume(self.writer.id).link)
+
     def test_an_invalid_entry_uses_no_number(self):
         self.assertRaises(ValueError, self.writer.append, b"")
         self.assertRaises(ValueError, self.writer.append, b"order", unchanged_since=0)
