@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/server"
+	"example.com/kestrel/internal/server/gateway/gatewaytest"
 	"example.com/kestrel/ledger"
 )
 
@@ -117,4 +120,46 @@ func TestANodeDoesNotRefuseABlockThatItHasYetToSee(t *testing.T) {
 	}
 	_, err := behind.log.ReadPage(t.Context(), &api.ReadRequest{From: 2, AfterBlock: "1" + page.LastBlock[1:]})
 	n.wantReason(err, api.Reason_REASON_OUTCOME_UNKNOWN) // it has not heard of era 1
+}
+
+// A twoFacedLog passes a block of an abandoned branch off as its own.
+type twoFacedLog struct {
+	server.Log
+	rival atomic.Pointer[ledger.Header]
+}
+
+func (l *twoFacedLog) Header(ctx context.Context, height ledger.Height) (*ledger.Header, error) {
+	if rival := l.rival.Load(); rival != nil && rival.Height == height {
+		return rival, nil
+	}
+	return l.Log.Header(ctx, height)
+}
+
+func TestOneAcceptorCannotLeadAGatewaysReaderPastARecovery(t *testing.T) {
+	liar := new(twoFacedLog)
+	n := start(t, func(c *server.Config) { liar.Log, c.Log = c.Log, liar })
+	f, _ := n.frontOfTwoHospitals()
+	c, _ := f.client("east")
+	n.fill("admit")
+	shared := pageFrom(c, &api.ReadRequest{Limit: 1, Fresh: true})
+	n.lead(func(l *gatewaytest.Leader) {
+		abandoned := l.Fork()
+		abandoned.Append("warfarin 50 mg")
+		liar.rival.Store(new(abandoned.Head().Header))
+		l.Append("warfarin 05 mg")
+		group := l.Group(0, 1, 2)
+		l.Open(l.ByRecovery(nil, l.Seat(1), group, group))
+		l.Append("new era")
+	})
+	pageFrom(c, &api.ReadRequest{From: shared.Next, AfterBlock: shared.LastBlock, Fresh: true})
+	req := &api.ReadRequest{From: 2, AfterBlock: blockName(liar.rival.Load())}
+	pageFrom(n.grpc(), req) // the liar takes it
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if page, err := c.log.ReadPage(ctx, req); err == nil {
+		t.Errorf("the gateway gives %v", page)
+	}
+	if page, err := firstOfStream(c, req); err == nil {
+		t.Errorf("the gateway streams %v", page)
+	}
 }
