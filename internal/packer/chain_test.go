@@ -3,18 +3,30 @@ package packer_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/packer"
 	"example.com/kestrel/ledger"
 )
 
+// sendWithNoLinks vouches for the entries before the stream.
 func (c *cluster) sendWithNoLinks(m *packer.Packer, entries ...*ledger.Entry) *batch {
 	b := &batch{cluster: c, stream: m.Open("pharmacy"), keepsNoLinks: true}
 	b.add(entries...)
 	return b
+}
+
+// call is a plain call, which gives no link and vouches for nothing.
+func (c *cluster) call(m *packer.Packer, entries ...*ledger.Entry) []packer.Answer {
+	var encoded [][]byte
+	for _, e := range entries {
+		encoded = append(encoded, ledger.Marshal(e))
+	}
+	answers, err := m.Append(c.Context(), "pharmacy", encoded, nil)
+	c.must(err)
+	return answers
 }
 
 // The log has one life of a writer. The other life has a different second entry, and the same third.
@@ -30,6 +42,12 @@ func TestNoEntryLandsBehindAnotherLifeOfItsWriter(t *testing.T) {
 			return c.send(m, other[3])
 		},
 		"in one request": func(c *cluster, m *packer.Packer, other life) *batch { return c.sendWithNoLinks(m, other[1:]...) },
+		"with links that the packer fills in": func(c *cluster, m *packer.Packer, other life) *batch {
+			b := c.sendWithNoLinks(m, other[:2]...)
+			c.waitFor("an answer", answered(b))
+			b.add(other[2:]...)
+			return b
+		},
 		"out of order": func(c *cluster, m *packer.Packer, other life) *batch {
 			return c.sendWithNoLinks(m, other[2], other[1], other[3])
 		},
@@ -88,18 +106,40 @@ func TestAnEntryBehindOneThatCameEarlyIsToBeSentAgain(t *testing.T) {
 }
 
 // The last call is the same, byte for byte, as the next one of the life that the log has.
-func TestKnownBugANewCallWithNoLinkLandsBehindAnotherLife(t *testing.T) {
+func TestANewCallWithNoLinkIsRefused(t *testing.T) {
 	c := newCluster(t, 1)
 	m := c.newPacker()
-	c.sendWithNoLinks(m, c.entry("w", 1, "admit"), c.entry("w", 2, "morphine")).positions()
-	if c.sendWithNoLinks(m, c.entry("w", 2, "warfarin")).answers()[0].Err == nil {
-		t.Fatal("two entries have one number")
+	admit, morphine, warfarin := c.entry("w", 1, "admit"), c.entry("w", 2, "morphine"), c.entry("w", 2, "warfarin")
+	c.must(c.call(m, admit, morphine)[1].Err)
+	if err := c.call(m, warfarin)[0].Err; !errors.Is(err, packer.ErrConflict) {
+		t.Fatalf("a second entry 2 got %v", err)
 	}
-	var broken error
-	if c.sendWithNoLinks(m, c.entry("w", 3, "dispense it")).answers()[0].Err == nil {
-		broken = errors.New("an entry landed without the one that its sender sent before it")
+	for name, before := range map[string][]*ledger.Entry{
+		"alone": nil, "behind a conflict": {warfarin}, "behind a resend": {morphine}, "out of order": {warfarin, admit},
+	} {
+		err := c.call(m, append(before, c.entry("w", 3, "dispense it"))...)[len(before)].Err
+		if !errors.Is(err, ledger.ErrEntry) || !strings.Contains(err.Error(), "has no link") || c.end() != 2 {
+			t.Errorf("%s, it got %v, and the log has %d entries", name, err, c.end())
+		}
 	}
-	knownbug.Expect(t, broken, "landed without")
+}
+
+func TestEachAnswerGivesTheNextLinkUnlessItsEntryHadNone(t *testing.T) {
+	c := newCluster(t, 1)
+	m, orders := c.newPacker(), c.orders("w", 1, 300, 10<<10)
+	c.call(m, orders[:10]...)
+	for i, a := range c.call(m, orders[5:10]...) {
+		c.must(a.Err)
+		if position, _ := a.Position(); position != ledger.Position(5+i) || a.Link != 0 {
+			t.Errorf("a resend of entry %d with no link got position %d and link %v", 6+i, position, a.Link)
+		}
+	}
+	var link ledger.WriterLink
+	for i, a := range c.call(m, orders...) { // a resend with more behind it, in several packs
+		if link = link.Add(ledger.LeafHash(ledger.Marshal(orders[i]))); a.Err != nil || a.Link != link {
+			t.Fatalf("entry %d got %v and link %v, want %v", i+1, a.Err, a.Link, link)
+		}
+	}
 }
 
 func TestAWriterMayKeepItsLinkOnlyAtTimes(t *testing.T) {

@@ -34,11 +34,14 @@ type visitor struct {
 	lag  time.Duration // the longest, from when an entry's block was made
 }
 
-func (c *cluster) visit(own *member) *visitor {
+func (c *cluster) visit(own *member) *visitor { return c.visitOnly(own, "") }
+
+// visitOnly is visit for a reader that uses only the named node, unless the name is empty.
+func (c *cluster) visitOnly(own *member, only string) *visitor {
 	v := &visitor{Machine: c.network.Add("visitor")}
 	v.Distance = 4 * time.Millisecond
 	setLink(v.Machine, linkRate)
-	v.client = c.dial(v.Machine, enrol.Identity{Name: "visitor", Hospital: "at-" + own.Name, Reader: true}, own, "")
+	v.client = c.dial(v.Machine, enrol.Identity{Name: "visitor", Hospital: "at-" + own.Name, Reader: true}, own, only)
 	return v
 }
 
@@ -141,7 +144,7 @@ func (c *cluster) catchUp(late time.Duration) {
 func readOneHospital(c *cluster) {
 	time.Sleep(15 * time.Second)
 	h := c.hospitals[0]
-	v := c.visit(h.member)
+	v := c.visitOnly(h.member, h.Name) // only a named node is trusted to filter
 	before := c.tally()
 	fetchedBefore := c.rereads.by(h.Name)
 	var confirmed int
