@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/ledger"
@@ -29,7 +29,7 @@ type eras struct {
 
 // learn takes a recovery's file, a receipt or an evidence bundle.
 func (e eras) learn(path string) error {
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}

@@ -318,7 +318,7 @@ type Failure struct {
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// With REASON_GAP: the sequence number that the log takes next from the writer.
 	NextSequence uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
-	// With REASON_GONE: the first position that can still be read.
+	// With REASON_GONE: the first position after the declared range.
 	FirstPosition uint64 `protobuf:"varint,4,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	// With REASON_CONDITION_FAILED: the position of the entry that won. Unset if the mark was too old or bad.
 	ConflictPosition *uint64 `protobuf:"varint,5,opt,name=conflict_position,json=conflictPosition,proto3,oneof" json:"conflict_position,omitempty"`

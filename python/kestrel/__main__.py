@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 from . import Invalid, Receipt, Verifier
+from .saved import read_saved
 
 
 def describe(content):
@@ -28,12 +29,12 @@ def main():
     args = parser.parse_args()
     at_fault = args.genesis
     try:
-        verifier = Verifier(args.genesis.read_bytes())
+        verifier = Verifier(read_saved(args.genesis))
         at_fault = args.path
-        print(describe(verifier.verify(args.path.read_bytes())))
+        print(describe(verifier.verify(read_saved(args.path))))
     except OSError as error:
         sys.exit(str(error))
-    except Invalid as error:
+    except (Invalid, UnicodeError) as error:
         sys.exit(f"{at_fault} is not valid: {error}")
 
 

@@ -11,16 +11,18 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.x509.oid import NameOID
 
+from .saved import read_saved
+
 
 class Profile:
     def __init__(self, path):
         path = Path(path)
-        settings = tomllib.loads(path.read_text())
+        settings = tomllib.loads(read_saved(path).decode())
         key, genesis, root, certificate = (
             path.parent / settings[name] for name in ("key", "genesis", "root", "certificate"))
-        self.genesis = genesis.read_bytes()
+        self.genesis = read_saved(genesis)
         self.addresses = settings.get("addresses", [])
-        self._key, self._root, self._certificate = key, root.read_text(), certificate
+        self._key, self._root, self._certificate = key, read_saved(root).decode(), certificate
         if not self._root:  # which to ssl would mean the system's roots
             raise ValueError(f"{root} is empty")
         text = certificate.read_bytes()

@@ -4,6 +4,7 @@ import base64
 import json
 import subprocess
 import sys
+import tempfile
 import unittest
 from pathlib import Path
 
@@ -212,3 +213,14 @@ class VerifierTest(unittest.TestCase):
                     cwd=Path(__file__).resolve().parents[1], capture_output=True, text=True)
                 self.assertEqual(run.returncode, code)
                 self.assertNotIn("Traceback", run.stderr)
+
+    def test_files_that_windows_saved_verify(self):
+        for encoding in ("utf-8-sig", "utf-16"):
+            with self.subTest(encoding), tempfile.TemporaryDirectory() as folder:
+                genesis, receipt = Path(folder, "genesis.json"), Path(folder, "receipt.json")
+                genesis.write_text(read("genesis.json").decode(), encoding, newline="\r\n")
+                receipt.write_text(read("receipts/plain.json").decode(), encoding, newline="\r\n")
+                run = subprocess.run(
+                    [sys.executable, "-m", "kestrel", "--genesis", genesis, receipt],
+                    cwd=Path(__file__).resolve().parents[1], capture_output=True, text=True)
+                self.assertEqual(run.returncode, 0, run.stderr)
