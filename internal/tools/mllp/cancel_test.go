@@ -86,3 +86,24 @@ func TestKnownBugACancellationThatSharesNoNumberWithItsOrderCanOvertakeIt(t *tes
 	}
 	knownbug.Expect(t, broken, "before its order")
 }
+
+// The pharmacy's first copy lies in a paused bridge, which reads it only after the prescriber has used the number again.
+func TestAnOrderStaysRefusedWhenItsNumberIsPlacedAgain(t *testing.T) {
+	x := new(fakeIndex)
+	x.add("north", about("ORM", "1", "NW"))
+	x.add("north", about("ORM", "2", "CA"))
+	x.wants(t, about("RDE", "3", "NW"), "AE ZKW|1|2|north")
+	for i, again := range []string{about("ORM", "4", "NW"), about("ORM", "5", "CA") + "\rORC|NW|7"} {
+		x.wants(t, again, fmt.Sprintf("append since %d", 2+i))
+		x.add("north", again)
+		x.wants(t, about("RDE", "3", "NW"), "AE ZKW|1|2|north")
+	}
+}
+
+// No bridge can have seen the number cancelled, so none has refused the pharmacy's message.
+func TestAMessageThatCancelsANumberAndPlacesItAgainBlocksNothing(t *testing.T) {
+	x := new(fakeIndex)
+	x.add("north", about("ORM", "1", "NW"))
+	x.add("north", about("ORM", "2", "CA")+"\rORC|NW|7")
+	x.wants(t, about("RDE", "3", "NW"), "append since 2")
+}
