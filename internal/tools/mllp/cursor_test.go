@@ -3,9 +3,13 @@ package mllp
 import (
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
 
 	"example.com/kestrel/ledger"
 )
@@ -26,6 +30,19 @@ func TestACursorEntersAnEraOnlyWithNothingThatWasLost(t *testing.T) {
 		err := d.enterEra(1, 5)
 		if (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) || (d.cursor.Era == 1) != (err == nil) || d.cursor.Next != c.next {
 			t.Errorf("%+v: the cursor is %+v: %v", c, d.cursor, err)
+		}
+	}
+}
+
+func TestACursorMayBeEditedOnWindows(t *testing.T) {
+	want := cursor{Log: "ours", Next: 3, Reached: 3}
+	for _, charset := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		saved, err := charset.NewEncoder().Bytes(want.encode())
+		check(t, err)
+		path := filepath.Join(t.TempDir(), "cursor")
+		check(t, os.WriteFile(path, saved, 0o600))
+		if got, err := loadCursor(path, cursor{Log: "ours"}, 5); err != nil || got != want {
+			t.Errorf("saved in %v, the cursor is %+v: %v", charset, got, err)
 		}
 	}
 }
