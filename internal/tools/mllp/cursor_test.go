@@ -46,3 +46,14 @@ func TestACursorMayBeEditedOnWindows(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkIsNoWayRoundACursorsLock(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "cursor")
+	lock, err := lockCursor(path)
+	check(t, err)
+	defer lock.Close()
+	check(t, os.Symlink(path, path+"-link"))
+	if _, err := lockCursor(path + "-link"); !strings.Contains(fmt.Sprint(err), "symbolic link") {
+		t.Errorf("a second bridge gets: %v", err)
+	}
+}
