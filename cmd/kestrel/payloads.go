@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 
 	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/internal/tools/cli"
@@ -14,6 +15,9 @@ import (
 )
 
 const crlf = "\r\n"
+
+// wideText matches the start of text that has zero bytes between its letters, after any byte order mark that was not understood.
+var wideText = regexp.MustCompile(`^[\x00\x{fffd}]{0,7}([ -~]\x00{1,3}){2}`)
 
 // readPayload returns every byte of a file as one payload. The path "-" is standard input.
 func readPayload(path string, stdin io.Reader) ([]byte, error) {
@@ -63,6 +67,8 @@ func eachLine(r io.Reader, visit func(line []byte) error) error {
 			return fmt.Errorf("reading line %d: %w", number, err)
 		case len(line) == 0:
 			return cli.Usagef("line %d is empty: a payload has at least 1 byte; nothing from there on was sent", number)
+		case number == 1 && wideText.Match(line):
+			return cli.Usagef("the input is UTF-32, or UTF-16 with no byte order mark; nothing was sent. Save it as UTF-8, or append exact bytes with --file")
 		case number == 1 && opensDocument(line):
 			return cli.Usagef("line 1 only opens a JSON document, and each line would be an entry; nothing was sent. To append the document as one entry, use --file -")
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/encoding/unicode/utf32"
 
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
@@ -47,6 +49,19 @@ func TestLinesAreTheSameHoweverTheyWereSaved(t *testing.T) {
 	for _, exact := range [][]string{{"MSH|1\rPID|1\r", "MSH|2\rPID|2\r"}, {"\xff\x00\xfe", "M\xfcller"}} {
 		if got := linesOf(t, strings.Join(exact, "\n")+"\n"); !slices.Equal(got, exact) {
 			t.Errorf("%q became %q", exact, got)
+		}
+	}
+}
+
+func TestWideTextThatIsNotReadIsRefused(t *testing.T) {
+	for _, e := range slices.Concat(utf32.All, []encoding.Encoding{
+		unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM), unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM), utf32.UTF32(utf32.LittleEndian, utf32.UseBOM),
+	}) {
+		text, err := e.NewEncoder().String("order 1\norder 2\n")
+		check(t, err)
+		err = eachLine(strings.NewReader(text), func(line []byte) error { return fmt.Errorf("it sent %q", line) })
+		if err == nil || !strings.Contains(err.Error(), "Save it as UTF-8") {
+			t.Errorf("%v: %v", e, err)
 		}
 	}
 }
