@@ -13,7 +13,10 @@ func in(packages ...string) (paths []string) {
 var Targets = []Target{
 	{Name: "signer", files: []string{"internal/consensus/safety/*.go"}, kind: everything, tests: in("consensus/safety")},
 	{Name: "chain", files: []string{"internal/consensus/chain/*.go"}, kind: everything, tests: in("consensus/chain")},
-	{Name: "old-disks", files: []string{"internal/consensus/paxos/answers.go"}, only: []string{"enough"}, kind: everything, tests: in("consensus/paxos")},
+	{
+		Name: "old-disks", kind: everything, tests: in("consensus/paxos"), only: []string{"enough", "sure", "sureOf"},
+		files: []string{"internal/consensus/paxos/answers.go", "internal/consensus/paxos/olddisks.go"},
+	},
 	{
 		Name: "store", kind: syncs, tests: in("store/disk/...", "store/charterstore", "store/packstore", "archive", "store/blockstore"),
 		files: []string{"internal/store/*/*.go", "internal/archive/*.go", "internal/archive/archiver/*.go", "internal/index/*.go", "internal/store/disk/vfs/*.go"},

@@ -41,9 +41,8 @@ type Options struct {
 	Acceptors    int // each is a matchmaker too, unless there are Matchmakers
 	Matchmakers  int // founders that are no acceptors; [World.Healthy] does not allow for them
 	ReplaceAfter time.Duration
-	InlineBytes  int   // packs up to this size ride in their blocks; 0 means those of one entry
-	OneCopy      bool  // writers send each pack to one acceptor, which makes the other copies
-	Margin       uint8 // of genesis; 0 means the default, 1
+	InlineBytes  int  // packs up to this size ride in their blocks; 0 means those of one entry
+	OneCopy      bool // writers send each pack to one acceptor, which makes the other copies
 	Bug          Bug
 	Trace        io.Writer // if set, is told what happens
 }
@@ -119,7 +118,7 @@ func New(o Options) *World {
 		byKey: map[ledger.Key]*Machine{}, cut: map[[2]*Machine]bool{}, slow: map[[2]*Machine]time.Duration{}, Counts: map[string]int{},
 	}
 	w.root, w.operator = w.newKey(), w.newKey()
-	w.genesis = &ledger.Genesis{Root: ledger.KeyOf(w.root), Recovery: ledger.Key{1}, Policy: ledger.Policy{Margin: cmp.Or(o.Margin, 1)}}
+	w.genesis = &ledger.Genesis{Root: ledger.KeyOf(w.root), Recovery: ledger.Key{1}, Policy: ledger.Policy{Margin: 1}}
 	for i := range o.Acceptors + o.Matchmakers {
 		m := w.enrol()
 		incarnation := ledger.Incarnation(w.rng.Uint64())
