@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/kestrel/internal/api"
 )
@@ -10,13 +11,12 @@ import (
 // advise says what an operator can do about a status. docs/runbook.md has the whole procedures.
 // It also reports whether all that is unhealthy is work that the cluster is getting on with.
 func advise(s *Status, view *api.StatusResponse) (advice []string, working bool) {
-	campaign := view.GetCampaign()
 	if s.Fork {
 		return []string{`Erase nothing, and follow "A fork" in docs/runbook.md.`}, false
 	}
 	if !s.Fresh {
 		advice = []string{"Start every acceptor and matchmaker that is down, and check the network between them. Erase nothing."}
-		return append(advice, adviseVouch(campaign)...), false
+		return append(advice, adviseVouch(view)...), false
 	}
 	advice = []string{}
 	for _, name := range s.Convicted {
@@ -25,7 +25,7 @@ func advise(s *Status, view *api.StatusResponse) (advice []string, working bool)
 	if s.Healthy || s.Leader != s.Node { // only the leader knows who is down
 		return advice, false
 	}
-	advice = slices.Concat(advice, adviseMembers(s), adviseVouch(campaign))
+	advice = slices.Concat(advice, adviseMembers(s), adviseVouch(view))
 	if len(advice) > 0 {
 		return advice, false
 	} else if !view.GetRoutine() {
@@ -73,9 +73,14 @@ func adviseMembers(s *Status) (advice []string) {
 	return advice
 }
 
-func adviseVouch(campaign *api.Campaign) []string {
-	if len(campaign.GetRecalled()) == 0 {
+func adviseVouch(view *api.StatusResponse) []string {
+	campaign := view.GetCampaign()
+	switch {
+	case len(campaign.GetRecalled()) == 0:
 		return nil
+	case slices.ContainsFunc(view.GetProblems(), func(problem string) bool { return strings.HasPrefix(problem, api.VouchWarning) }):
+		return []string{"Do not vouch: a disk seems to have been restored. Mend the node that holds more, or its links. " +
+			"Only if you know that it lies, and that none of these disks was restored: " + vouchCommand(campaign)}
 	}
 	return []string{"If no more can be started, and none of these disks can have been restored: " + vouchCommand(campaign)}
 }

@@ -31,3 +31,14 @@ func TestTheStatusSaysToWaitOnlyForRoutineWorkThatCanFinish(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStatusAdvisesAgainstAVouchWhileANodeHoldsMore(t *testing.T) {
+	for problem, want := range map[string]string{"there is no leader": "If no more can be started", api.VouchWarning + "n3": "Do not vouch"} {
+		status := newStatus(&api.StatusResponse{
+			Problems: []string{problem}, Campaign: &api.Campaign{Recalled: []*api.Seat{{Name: "n2"}, {Name: "n1"}, {Name: "n2"}}},
+		})
+		if last := status.Advice[len(status.Advice)-1]; !strings.HasPrefix(last, want) || !strings.HasSuffix(last, ": kestrel vouch n1 n2") {
+			t.Errorf("when %s, the advice is %q", problem, last)
+		}
+	}
+}

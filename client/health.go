@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -36,6 +35,7 @@ import (
 // A report is one node's status, with what the client has checked of it.
 type report struct {
 	view
+	took         time.Duration
 	provedFork   bool            // in the latest era that the client knows
 	showedFork   bool            // in any era
 	lacked       []ledger.Header // blocks of its proof of a fork, which cannot be checked without their charters
@@ -47,18 +47,19 @@ type report struct {
 
 // reports are the answers to one call for the status.
 type reports struct {
-	client *Client
-	all    []*report
+	client   *Client
+	answered func() // is called at each
+	all      []*report
 }
 
 // gatherStatus returns the best view, less whatever the others do not bear out.
-func (c *Client) gatherStatus(ctx context.Context) (*api.StatusResponse, error) {
-	rs := &reports{client: c}
+func (c *Client) gatherStatus(ctx context.Context, answered func()) (*api.StatusResponse, error) {
+	rs := &reports{client: c, answered: answered}
 	if err := rs.gather(ctx); err != nil {
 		return nil, err
 	}
 	if copied := rs.copyForkedLines(ctx) || rs.proveFresh(ctx); copied {
-		rs = &reports{client: c} // the answers have grown old meanwhile
+		rs = &reports{client: c, answered: answered} // the answers have grown old meanwhile
 		if err := rs.gather(ctx); err != nil {
 			return nil, err
 		}
@@ -101,7 +102,7 @@ func (rs *reports) proveFresh(ctx context.Context) (copied bool) {
 		if !r.value.GetFresh() || rs.fresh(r) && c.nodes.areAcceptors(r.value.GetAcceptors()) {
 			continue
 		}
-		asking, cancel := context.WithTimeout(ctx, asideTimeout)
+		asking, cancel := context.WithTimeout(ctx, max(asideTimeout, 2*r.took))
 		_, err := c.verifier.end(asking, r.node.link(), true)
 		cancel()
 		r.provedFresh = err == nil
@@ -117,7 +118,7 @@ func (rs *reports) checkForks(ctx context.Context) {
 		if r.provedFresh || !r.value.GetFresh() {
 			return r.provedFresh
 		}
-		asking, cancel := context.WithTimeout(ctx, asideTimeout)
+		asking, cancel := context.WithTimeout(ctx, max(asideTimeout, 2*r.took))
 		defer cancel()
 		_, err := c.verifier.end(asking, r.node.link(), true)
 		return err == nil || errors.Is(err, ErrForked) // a client that has met a fork takes no head, so the proof must stand
@@ -128,109 +129,6 @@ func (rs *reports) checkForks(ctx context.Context) {
 	for _, r := range rs.all {
 		r.liveFork = r.provedFork && c.askProofOfFork(ctx, r.node, c.verifier.lineage.Latest()) == nil
 	}
-}
-
-// gather asks until the answers settle the matter, or no better ones can be expected. It fails unless there is one.
-func (rs *reports) gather(ctx context.Context) error {
-	c := rs.client
-	asking, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	answers := make(chan *report)
-	asked := map[string]bool{}
-	waiting := 0
-	var proving atomic.Int32 // nodes that have said that the log has forked, and whose reports have yet to come
-	ask := func(suits filter) {
-		for _, n := range c.nodes.best(suits) {
-			if asked[n.address] {
-				continue
-			}
-			asked[n.address] = true
-			waiting++
-			go func() {
-				status, err := askStatus(asking, n)
-				if err == nil && status.GetFork() {
-					proving.Add(1)
-				}
-				select {
-				case answers <- c.newReport(asking, view{n, status, err}):
-				case <-asking.Done():
-				}
-			}()
-		}
-	}
-	seated := func(n *node) bool { // by key too, since a node at an alias has no view
-		return hasSeat(n) || c.nodes.votes(n.info.Enrolment.Key) || c.nodes.rank(n) == rankLeaving
-	}
-	ask(seated)
-	listed := c.askWhoIsSeated(asking)
-	var enough <-chan time.Time
-	for waiting > 0 {
-		var r *report
-		select {
-		case r = <-answers:
-			waiting--
-		case <-listed:
-			ask(seated)
-			continue
-		case <-enough:
-		case <-asking.Done():
-		}
-		if r == nil {
-			break
-		} else if r.err != nil {
-			continue
-		}
-		if r.value.GetFork() {
-			proving.Add(-1)
-		}
-		rs.all = append(rs.all, r)
-		ask(func(n *node) bool { // the client may not know yet of a new seat
-			return slices.Contains(r.value.GetAcceptors(), n.name()) || slices.Contains(r.value.GetMatchmakers(), n.name())
-		})
-		if _, settled := rs.judge(); settled && proving.Load() == 0 {
-			return nil
-		}
-		enough = rs.grace()
-	}
-	if len(rs.all) > 0 {
-		return nil
-	}
-	v := pick(ctx, c.nodes, anyNode, askStatus)
-	if v.err == nil {
-		rs.all = append(rs.all, c.newReport(ctx, v))
-	}
-	return v.err
-}
-
-// askWhoIsSeated has two members list the others, and signals after each. A status can take a second,
-// so a newcomer that the client learnt of only from the first would double the wait.
-func (c *Client) askWhoIsSeated(ctx context.Context) <-chan struct{} {
-	const lists = 2
-	listed := make(chan struct{}, lists)
-	nodes := c.nodes.best(hasSeat)
-	for _, n := range nodes[:min(len(nodes), lists)] {
-		go func() {
-			if _, err := c.askMembers(ctx, n.link()); err == nil {
-				listed <- struct{}{}
-			}
-		}()
-	}
-	return listed
-}
-
-// grace says when to stop waiting for the other nodes. No one node can hurry the client, and a leader's claim is given every chance.
-// An accusation with no proof waits for all the others too.
-func (rs *reports) grace() <-chan time.Time {
-	claimed := slices.ContainsFunc(rs.all, func(r *report) bool {
-		return r.value.GetFresh() && (leads(r.value) || r.value.GetHealthy()) || len(r.value.GetConvicted()) > 0 && !r.provedFork
-	})
-	switch {
-	case claimed || !rs.agreed(func(*api.StatusResponse) bool { return true }):
-		return nil
-	case slices.ContainsFunc(rs.all, func(r *report) bool { return r.value.GetFork() }):
-		return time.After(forkedStatusGrace)
-	}
-	return time.After(statusGrace)
 }
 
 func (c *Client) newReport(ctx context.Context, v view) *report {

@@ -41,7 +41,7 @@ Routine work exits with 0. So does any answer of a quorum with --json, whose "he
 		case status.Fork:
 			return client.ErrForked
 		case !status.Fresh:
-			return fmt.Errorf("%w: no quorum answered", client.ErrUnavailable)
+			return fmt.Errorf("%w: no quorum answered in time", client.ErrUnavailable)
 		case !status.Healthy && !status.Working && !cli.JSON(cmd):
 			return errors.New("the log is taking appends, but is not healthy")
 		}
@@ -59,8 +59,10 @@ func describeHealth(s *client.Status) string {
 	switch {
 	case s.Fork:
 		text += " THE LOG HAS FORKED."
+	case !s.Fresh && len(s.AwaitsVouch) > 0:
+		text += " No quorum answered. The log waits for the nodes that are away, or for a vouch."
 	case !s.Fresh:
-		text += " No quorum answered, so appends may be waiting."
+		text += " No quorum answered in time, so appends may be waiting."
 	case s.Tolerates == 0:
 		text += " One more failure may stop the log."
 	case s.Tolerates == 1:

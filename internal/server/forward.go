@@ -144,7 +144,7 @@ func (f forwarder) Status(ctx context.Context, req *api.StatusRequest) (*api.Sta
 		return f.server.Status(ctx, req)
 	}
 	const timeout = statusTimeout + verdictTimeout + upstreamTimeout
-	asking, cancel := context.WithTimeout(ctx, timeout)
+	asking, cancel := f.whileLed(ctx, timeout, func(*paxos.Status) time.Duration { return maxStatusWait + upstreamTimeout })
 	defer cancel()
 	res, err := pass(asking, f.server, timeout, api.LogClient.Status, req)
 	if connect.CodeOf(err) == connect.CodePermissionDenied {

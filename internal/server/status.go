@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 	"unicode"
 
 	"connectrpc.com/connect"
@@ -17,14 +16,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-const (
-	// statusTimeout is how long Status tries for a quorum before it answers without.
-	statusTimeout = 1500 * time.Millisecond
-	// verdictTimeout is how long it then waits for the leader's verdict on that moment.
-	verdictTimeout = 500 * time.Millisecond
-
-	maxOwnProblems = 32 // of all members together
-)
+const maxOwnProblems = 32 // of all members together
 
 func (s *server) Members(ctx context.Context, req *api.MembersRequest) (*api.MembersResponse, error) {
 	status := s.node.Status()
@@ -64,7 +56,7 @@ func (s *server) Status(ctx context.Context, _ *api.StatusRequest) (res *api.Sta
 		}
 		switch {
 		case !fresh:
-			res.Problems = append(res.Problems, res.Node+" could not reach a quorum, so what it says may be out of date")
+			res.Problems = append(res.Problems, res.Node+" could not reach a quorum in time, so what it says may be out of date")
 		case !res.Healthy && len(res.Problems) == 0:
 			res.Problems = awaited(status, height)
 		}
@@ -81,26 +73,6 @@ func (s *server) Status(ctx context.Context, _ *api.StatusRequest) (res *api.Sta
 		s.addAlarm(res, status.Membership)
 	}
 	return res, err
-}
-
-// verdict commits a block, and waits for the leader's verdict on that height. An older verdict may predate a failure.
-// Members that are whole, and only late with the block, have the rest of statusTimeout if that is longer.
-func (s *server) verdict(ctx context.Context) (status *paxos.Status, height ledger.Height, fresh bool) {
-	call, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	head, err := s.head(call, true)
-	if err != nil || s.relayed() { // one that is relayed to gives its own view only when no acceptor would
-		return s.node.Status(), 0, false
-	}
-	verdict, cancel := context.WithTimeout(ctx, verdictTimeout)
-	defer cancel()
-	status, err = s.await(verdict, func(status *paxos.Status) bool { return healthyAt(status, head.Height) })
-	if err != nil {
-		status, _ = s.await(call, func(status *paxos.Status) bool { // if time runs out, the status says who is late
-			return healthyAt(status, head.Height) || status.HealthyThrough == 0
-		})
-	}
-	return status, head.Height, true
 }
 
 func healthyAt(status *paxos.Status, height ledger.Height) bool {
@@ -176,6 +148,9 @@ func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 		res.Campaign = &api.Campaign{Round: ledger.Marshal(&campaign)}
 		for _, seat := range status.Recalled {
 			res.Campaign.Recalled = append(res.Campaign.Recalled, &api.Seat{Name: membership.NameOf(seat.Node), Seat: ledger.Marshal(&seat)})
+		}
+		if len(status.ClaimMore) > 0 {
+			res.Problems = append(res.Problems, api.VouchWarning+strings.Join(status.NamesOf(status.ClaimMore), ", "))
 		}
 	}
 	return res

@@ -1,0 +1,4 @@
+package api
+
+// VouchWarning begins the problem of a status which says that a restarted disk seems to be an old one. Nodes' names follow it.
+const VouchWarning = "a vouch may lose entries, for these say that they hold more than the restarted disks, or hear a node that does: "
