@@ -1,5 +1,5 @@
 # Prometheus alert rules for a hospital's Kestrel nodes, scraped as job "kestrel".
-# The last three come from the leader alone, so scrape every acceptor to be sure of them.
+# KestrelAwaitsVouch comes from the candidate alone, and the last three from the leader, so scrape every acceptor to be sure of them.
 groups:
   - name: kestrel
     rules:
@@ -22,6 +22,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} hears no leader: it is cut off, or the quorum is lost."
           action: Run kestrel status. Follow "A lost quorum" in the runbook.
+      - alert: KestrelAwaitsVouch
+        expr: max by (nodes, claim_more) (kestrel_awaits_vouch) == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "Most acceptors have restarted, and the log waits for the rest, or for a vouch."
+          action: >-
+            Start every acceptor and matchmaker that is down.
+            {{ if $labels.claim_more }}Do not vouch: a disk seems to have been restored, since {{ $labels.claim_more }} knows of more entries. Run kestrel status.
+            {{- else }}If no more can be started, and none of these disks can have been restored: kestrel vouch {{ $labels.nodes }}{{ end }}
       - alert: KestrelNodeDown
         expr: up{job="kestrel"} == 0
         for: 2m

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"strings"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
@@ -18,6 +20,7 @@ func (n *node) metrics() *prometheus.Registry {
 		n.collectOwn(to, status)
 		n.collectDisk(to)
 		n.collectAlarm(to, status)
+		collectVouch(to, status)
 		if status.Leads() {
 			collectCluster(to, status)
 		}
@@ -90,6 +93,14 @@ func (n *node) collectDisk(s scrape) {
 	s.gauge("disk_free_bytes", "Room left on the data folder's file system.", free)
 	s.gauge("disk_size_bytes", "Size of the data folder's file system.", size)
 	s.gauge("disk_backlog_bytes", "Bytes of outlines and bodies that wait to be synced.", float64(n.store.Backlog()+n.packs.Backlog()))
+}
+
+// collectVouch names the nodes in labels, so that an alert can give the whole command.
+func collectVouch(s scrape, status *paxos.Status) {
+	awaits := describe("awaits_vouch", "1 if this node cannot open a round until other nodes are back, or those in the label nodes are vouched for. "+
+		"Those in claim_more say that they hold more than these.", "nodes", "claim_more")
+	s <- prometheus.MustNewConstMetric(awaits, prometheus.GaugeValue, oneIf(len(status.Recalled) > 0),
+		strings.Join(status.NamesOf(ledger.Group(status.Recalled).Nodes()), " "), strings.Join(status.NamesOf(status.ClaimMore), " "))
 }
 
 func collectCluster(s scrape, status *paxos.Status) {

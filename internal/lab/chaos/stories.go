@@ -52,7 +52,7 @@ var stories = map[string]story{
 	"archive-damaged":      {tell: (*run).archiveDamaged, retain: 32 << 20},
 	"self-healing":         {tell: (*run).selfHealing, replaceAfter: 5 * time.Second},
 
-	// These two go beyond the budget.
+	// The budget cannot tell that these two leave a quorum, or need a vouch.
 	"three-old-disks": {tell: (*run).threeOldDisks},
 	"bare-majority":   {tell: (*run).bareMajority},
 }
