@@ -16,6 +16,23 @@ func memberCommand() *cobra.Command {
 	return cli.Group("member", "Change the cluster's members", replaceCommand(), cancelCommand(), addCommand(), removeCommand(), waiveCommand())
 }
 
+// withOperator is withClient for a command that watches the cluster do something. Progress is the leader's word,
+// so a --timeout that is given ends the command whatever is reported.
+func withOperator(cmd *cobra.Command, run func(c *client.Client, args []string) error) *cobra.Command {
+	connect := withClient(cmd, run).RunE
+	flag := cmd.Flag("timeout")
+	flag.Usage = "give up after this long in all; 0 is never. If it is not given, only time without progress counts"
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if limit, _ := cmd.Flags().GetDuration(flag.Name); flag.Changed && limit > 0 {
+			ctx, cancel := context.WithTimeoutCause(cmd.Context(), limit, fmt.Errorf("%w: not done after %v", client.ErrUnavailable, limit))
+			defer cancel()
+			cmd.SetContext(ctx)
+		}
+		return connect(cmd, args)
+	}
+	return cmd
+}
+
 func replaceCommand() *cobra.Command {
 	var swaps []client.Swap
 	cmd := &cobra.Command{
@@ -40,7 +57,7 @@ again to go on watching.`,
 			return nil
 		},
 	}
-	return withClient(cmd, func(c *client.Client, _ []string) error {
+	return withOperator(cmd, func(c *client.Client, _ []string) error {
 		var old []string
 		for _, s := range swaps {
 			old = append(old, s.Old)
@@ -67,7 +84,7 @@ Keep the number odd. Four acceptors survive no more failures than three do.`,
 		Example: "  kestrel member add n4 n5 n6 n7",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	return withClient(cmd, func(c *client.Client, names []string) error {
+	return withOperator(cmd, func(c *client.Client, names []string) error {
 		done, err := c.Add(cmd.Context(), names, showProgress(cmd))
 		if err != nil {
 			return err
@@ -86,7 +103,7 @@ when their machines may be switched off. Genesis says how few may be left.`,
 		Example: "  kestrel member remove n4 n5 n6 n7",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	return withClient(cmd, func(c *client.Client, names []string) error {
+	return withOperator(cmd, func(c *client.Client, names []string) error {
 		done, err := c.Remove(cmd.Context(), names, showProgress(cmd))
 		if err != nil {
 			return err
@@ -141,11 +158,11 @@ func cancelCommand() *cobra.Command {
 		Short: "Give a member that is being replaced, and is not yet released, its roles back",
 		Args:  cobra.ExactArgs(1),
 	}
-	return withClient(cmd, func(c *client.Client, args []string) error {
+	return withOperator(cmd, func(c *client.Client, args []string) error {
 		if err := c.Cancel(cmd.Context(), args[0]); err != nil {
 			return err
 		}
-		return cli.Print(cmd, map[string]string{"cancelled": args[0]}, "%s is getting its roles back. Keep it switched on.", args[0])
+		return cli.Print(cmd, map[string]string{"cancelled": args[0]}, "%s keeps its roles, and is not being replaced. Keep it switched on.", args[0])
 	})
 }
 
@@ -159,7 +176,7 @@ operators of two hospitals may waive that. Entries that only the leaver and the
 archive had may then be lost, so keep the leaver's disk.`,
 		Args: cobra.ExactArgs(1),
 	}
-	return withClient(cmd, func(c *client.Client, args []string) error {
+	return withOperator(cmd, func(c *client.Client, args []string) error {
 		seconded, err := c.Waive(cmd.Context(), args[0])
 		if err != nil {
 			return err

@@ -12,18 +12,18 @@ import (
 func vouchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "vouch NODE...",
-		Short: "Swear that nodes' disks are not old ones, so that a bare majority can go on",
-		Long: `After most acceptors have restarted, the log waits for one more than a majority
-of them, because any one might have been started from a backup. If no more can be
-started, an operator may vouch for the disks of those that have restarted. Name
-them all in one command: ` + "`kestrel status`" + ` gives it.
+		Short: "Swear that nodes' disks are not old ones, so that the log can go on without the rest",
+		Long: `After most acceptors have restarted, the log waits for all of them, because those
+that are back might have been started from backups. If no more can be started, an
+operator may vouch for the disks of those that have restarted. Name them all in
+one command: ` + "`kestrel status`" + ` gives it, and warns if another node holds more.
 
 Do so only if you know that none has been restored or rolled back. If one
 has, acknowledged appends can be lost. Your signature stays in the lineage, and
 you, not the node, answer for it.`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	return withClient(cmd, func(c *client.Client, args []string) error {
+	return withOperator(cmd, func(c *client.Client, args []string) error {
 		vouched, err := c.Vouch(cmd.Context(), args...)
 		if err != nil {
 			return err
