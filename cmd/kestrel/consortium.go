@@ -15,7 +15,7 @@ import (
 func consortiumCommand() *cobra.Command {
 	dir := new(string)
 	cmd := cli.Group("consortium", "Hold the root key: enrol nodes and clients, and begin the log",
-		foundCommand(dir), inviteCommand(dir), enrolCommand(dir), genesisCommand(dir), anchorCommand(dir), signRecoveryCommand(dir))
+		foundCommand(dir), inviteCommand(dir), enrolCommand(dir), hostsCommand(dir), genesisCommand(dir), anchorCommand(dir), signRecoveryCommand(dir))
 	for _, child := range cmd.Commands() {
 		child.Flags().StringVar(dir, "dir", "", "the consortium's folder")
 		cli.Require(child, "dir")
