@@ -27,6 +27,8 @@ type fork struct {
 const (
 	forkSlice  = 2 * time.Millisecond // each world runs this long in turn
 	forkWithin = 4 * time.Second
+
+	forgetfulEvery = 16 // one history in this many sets out to fork by lost state, which chance would not bring about
 )
 
 // ExploreFork plays the history that the seed draws. If honest readers come to
@@ -47,8 +49,9 @@ func ExploreFork(o Options) (counts map[string]int, err error) {
 			return w.Counts, w.err
 		}
 	}
-	liars := f.corrupt()
-	if f.rng.IntN(4) == 0 { // their second faces pretend to have restarted
+	if o.Seed%forgetfulEvery == forgetfulEvery-1 {
+		f.forget()
+	} else if liars := f.corrupt(); f.rng.IntN(4) == 0 { // their second faces pretend to have restarted
 		f.vouches = f.rng.IntN(2) == 0
 		for _, node := range liars {
 			f.worlds[1].byKey[node].restart()
@@ -82,13 +85,32 @@ func (f *fork) corrupt() (liars []ledger.Key) {
 	return acceptors[:count]
 }
 
-// split deals the honest acceptors to the worlds in turn, the second first, and other nodes at random.
-func (f *fork) split(liars, honest []ledger.Key) {
+// forget has a majority go on in the first world, and restart from the disks that they have now in the second. That world needs every
+// seat's answer, so it gets all the honest acceptors. The first world seats a newcomer, so that an honest node reads it too.
+func (f *fork) forget() {
+	first := f.worlds[0]
+	acceptors := first.charter.Acceptors.Nodes()
+	f.rng.Shuffle(len(acceptors), func(i, j int) { acceptors[i], acceptors[j] = acceptors[j], acceptors[i] })
+	majority := first.charter.Acceptors.Majority()
+	liars, honest := acceptors[:majority], acceptors[majority:]
+	f.deal(liars, honest, 1)
+	first.Replace(first.byKey[honest[0]])
+	for _, node := range liars {
+		f.worlds[1].byKey[node].restart()
+	}
+	f.wait(time.Second)
+}
+
+// split deals the honest acceptors to both worlds.
+func (f *fork) split(liars, honest []ledger.Key) { f.deal(liars, honest, len(f.worlds)) }
+
+// deal deals the honest acceptors to so many worlds in turn, the second first, and other nodes at random.
+func (f *fork) deal(liars, honest []ledger.Key, worlds int) {
 	first := f.worlds[0]
 	for _, m := range first.machines {
 		leaves := f.rng.IntN(2)
 		if at := slices.Index(honest, m.Key()); at >= 0 {
-			leaves = at % 2
+			leaves = at % worlds
 		}
 		if slices.Contains(liars, m.Key()) {
 			first.liars[m.Key()] = true
