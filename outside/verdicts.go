@@ -42,7 +42,7 @@ func (j *judgement) result() *result {
 	}
 	tried[3] = sum("crash", "crash empty", "crash old", "power_loss", "destroy")
 	tried[14] = sum("erased leaver")
-	tried[31] = sum("crash empty", "crash old", "vouch")
+	tried[31] = sum("crash empty", "crash old", "vouch", "asks_vouch")
 	tried[32] = sum("flipped bit", "write refused")
 	tried[35] = sum("entry read from the archive")
 	tried[41] = sum("log searched")
@@ -96,7 +96,7 @@ var promises = [...][2]string{
 	28: {"old marks work"},
 	29: {"receipts verify offline", "true and changed receipts"},
 	30: {"resends get true answers", "resends"},
-	31: {"lost disks, an old disk, a vouch", "disks and vouches"},
+	31: {"lost disks, old disks, a vouch", "disks and vouches"},
 	32: {"damage is mended; no node ends", "flipped bits and refused writes"},
 	33: {"the cluster heals", "waits for health"},
 	34: {"replicas serve the one log", "whole reads at replicas; no gateways"},
