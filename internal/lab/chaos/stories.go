@@ -38,6 +38,7 @@ var stories = map[string]story{
 	"split-old-disk":       {tell: split{count: 1, forget: (*faults.Cluster).RollBack}.tell},
 	"split-empty-disks":    {tell: split{count: 2, forget: (*faults.Cluster).Erase}.tell},
 	"stranger-old-disk":    {tell: split{count: 1, forget: (*faults.Cluster).RollBack, strangerFirst: true}.tell},
+	"stranger-old-disks":   {tell: split{count: 2, forget: (*faults.Cluster).RollBack, strangerFirst: true}.tell},
 	"stranger-empty-disks": {tell: split{count: 2, forget: (*faults.Cluster).Erase, strangerFirst: true}.tell},
 	"lost-power":           {tell: (*run).lostPower},
 	"half-sent":            {tell: (*run).halfSentTwice},
@@ -52,7 +53,7 @@ var stories = map[string]story{
 	"archive-damaged":      {tell: (*run).archiveDamaged, retain: 32 << 20},
 	"self-healing":         {tell: (*run).selfHealing, replaceAfter: 5 * time.Second},
 
-	// The budget cannot tell that these two leave a quorum, or need a vouch.
+	// These two go beyond what the budget can be sure of.
 	"three-old-disks": {tell: (*run).threeOldDisks},
 	"bare-majority":   {tell: (*run).bareMajority},
 }

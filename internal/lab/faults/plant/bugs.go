@@ -48,7 +48,17 @@ var bugs = []Bug{
 		Breaks: "two appends are acknowledged at one position",
 		Exposure: "cut off as many acceptors as may fail; append; then erase two of the others, " +
 			"restart those on the far side of the partition, and append there from a client that has seen nothing",
-		edits: []Edit{{"internal/consensus/safety/signer.go", "ok && slices.Contains(s.hard.incarnations,", "ok || false && slices.Contains(s.hard.incarnations,"}},
+		edits: []Edit{ // The answers must pass for firm ones, since a quorum allows for any minority of false recalled ones.
+			{"internal/consensus/safety/signer.go", "ok && slices.Contains(s.hard.incarnations,", "ok || false && slices.Contains(s.hard.incarnations,"},
+			{"internal/consensus/safety/signer.go", "if by != s.seat {", "if by != s.seat && slices.Contains(s.hard.incarnations, by.Incarnation) {"},
+		},
+	},
+	{
+		Name:   "margin-is-enough",
+		Breaks: "two appends are acknowledged at one position",
+		Exposure: "back up two acceptors; cut off as many others as may fail; append; then roll the two back, " +
+			"restart them on the far side of the partition, and append there from a client that has seen nothing",
+		edits: []Edit{{"internal/consensus/paxos/olddisks.go", "max(minority, ", "max(0*minority, "}},
 	},
 	{
 		Name:     "resend-applied-twice",

@@ -33,6 +33,7 @@ var hunts = map[string]hunt{
 	"foreign-barrier":           {story: "late-node", rules: []check.Rule{check.Fresh}},
 	"old-seat":                  {story: "stranger-old-disk", rules: []check.Rule{check.OnePosition}},
 	"empty-disk-promises":       {story: "stranger-empty-disks", rules: []check.Rule{check.OnePosition}},
+	"margin-is-enough":          {story: "stranger-old-disks", rules: []check.Rule{check.OnePosition}},
 	"resend-applied-twice":      {story: "lost-batches", rules: []check.Rule{check.Once}},
 	"gap-ignored":               {story: "lost-batches", rules: []check.Rule{check.WriterOrder}},
 	"link-ignored":              {only: []string{"kill"}, rules: []check.Rule{check.Predecessor}},
