@@ -13,5 +13,5 @@ So a trouble that came and went put it off for ever, and so could any one node w
 
 ## What is left
 
-Honest nodes repeat the leader's words, and only the leader knows how far a copy has got. So a lying leader can still feign progress (`TestKnownBugALeaderWithEverNewWordsKeepsACommandWaiting`).
-To ignore the leader would end every long copy with a timeout.
+Honest nodes repeat the leader's words, and only the leader knows how far a copy has got. So a lying leader can still feign progress.
+To ignore the leader would end every long copy with a timeout. [A `--timeout` that is given is now a deadline](status-patience.md).
