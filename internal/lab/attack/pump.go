@@ -59,5 +59,14 @@ func playPump(ctx context.Context, s *Scene) error {
 	for _, name := range honest {
 		err = errors.Join(err, s.Start(ctx, name))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	// With the fifth away, four that have restarted need a vouch, whatever the round's number.
+	ctx, cancel := context.WithTimeout(ctx, 3*HarmTimeout)
+	defer cancel()
+	if _, err := s.Operator.Vouch(ctx, honest...); err != nil {
+		s.Harm("the log does not go on after a vouch: %v", err)
+	}
+	return nil
 }
