@@ -102,11 +102,15 @@ func (c *Consortium) Enrol(request *enrol.Request, hospital string, rights []str
 	if err := c.checkUnclaimed(id); err != nil {
 		return err
 	}
-	grant, err := c.authority.Issue(id, request.Hosts()...)
+	hosts, err := c.hostsOf(request)
+	if err != nil {
+		return err
+	}
+	grant, err := c.authority.Issue(id, hosts...)
 	if err != nil {
 		return inputError{err}
 	}
-	twin, err := c.authority.IssueP256(id, request.P256Key, request.Hosts()...)
+	twin, err := c.authority.IssueP256(id, request.P256Key, hosts...)
 	if err != nil {
 		return inputError{err}
 	}
