@@ -39,7 +39,7 @@ func lookupCommand() *cobra.Command {
 		}
 		history, err := c.Lookup(cmd.Context(), args[0], options)
 		for i := 0; err == nil && receipts != "" && i < len(history.Entries); i++ {
-			err = saveReceipt(receipts, c.WithLineage(history.Entries[i].Receipt))
+			err = saveWholeReceipt(c, receipts, history.Entries[i].Receipt)
 		}
 		if err != nil {
 			return err

@@ -92,7 +92,7 @@ func read(cmd *cobra.Command, c *client.Client, query client.Query, raw bool, re
 	}
 	for entry, err := range c.Read(cmd.Context(), query) {
 		if err == nil && receipts != "" {
-			err = saveReceipt(receipts, c.WithLineage(entry.Receipt))
+			err = saveWholeReceipt(c, receipts, entry.Receipt)
 		}
 		if err == nil {
 			err = show(out, &entry)

@@ -11,11 +11,21 @@ import (
 	"path/filepath"
 	"strings"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/ledger"
 )
 
 // maxSaveAttempts bounds how often other commands may take a name first.
 const maxSaveAttempts = 8
+
+// saveWholeReceipt saves nothing that could not be verified against genesis alone.
+func saveWholeReceipt(c *client.Client, dir string, receipt *ledger.Receipt) error {
+	whole, err := c.StandAlone(receipt)
+	if err != nil {
+		return err
+	}
+	return saveReceipt(dir, whole)
+}
 
 func saveReceipt(dir string, receipt *ledger.Receipt) error {
 	return saveDocument(filepath.Join(dir, fmt.Sprintf("%d.json", receipt.Position)), receipt)
