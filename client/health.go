@@ -67,6 +67,10 @@ func (c *Client) gatherStatus(ctx context.Context, answered func()) (*api.Status
 	}
 	rs.checkForks(ctx)
 	status, _ := rs.judge()
+	claimed := slices.ContainsFunc(rs.all, func(r *report) bool { return r.value.GetFresh() })
+	if claimed && !status.Fresh && !status.Fork && ctx.Err() != nil && !rs.mostAnswered() { // the caller's timeout is no proof of a lost quorum
+		return nil, ended(ctx, errors.New("a node says that it has a quorum, and there was no time to confirm that: allow longer"))
+	}
 	return status, nil
 }
 

@@ -13,6 +13,7 @@
 
 The client had the same fault: two cut-off nodes answer "no quorum" first, and began a grace of 0.5 s. It now begins no grace until most acceptors have answered, and each answer counts as progress.
 The cost is that with most acceptors silent, and not refusing connections, the status takes until their calls fail or `--timeout` passes.
+That was not enough. `far-apart` gives each status 5 s, in which only the leader answered, and its word alone still read as no quorum. Such a call now ends in an error that says to allow longer.
 A quorum that takes over 8 s still reads "no quorum answered in time".
 
 ## A leader with ever new words

@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -21,6 +22,13 @@ func TestTheStatusFindsTheQuorumAcrossLongRoundTrips(t *testing.T) {
 			m.Distance = roundTrip / 4
 		}
 		time.Sleep(time.Minute) // the nodes learn how far apart they are
+		for limit := time.Second; limit < 8*time.Second; limit += 400 * time.Millisecond {
+			ctx, cancel := context.WithTimeout(c.ctx, limit)
+			if status, err := desks["all"].Status(ctx); err == nil && !status.Fresh {
+				c.t.Errorf("a deadline of %v reads as no quorum: %q", limit, status.Problems)
+			}
+			cancel()
+		}
 		for range 5 {
 			for asked, desk := range desks {
 				status, err := desk.Status(c.ctx)
