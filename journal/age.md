@@ -1,7 +1,7 @@
 # Showing a log at eleven years
 
 Anchors and chunked snapshots were built for an old log, and then the data path changed. Nothing had been shown since.
-So each promise about age got a command or a test on real processes. [The benchmark's page](../docs/bench.md#eleven-years-old) has those, and their figures.
+So each promise about age got a command or a test on real processes. [The benchmark's page](earlier-figures.md#eleven-years-old) has those, and their figures.
 All was measured on one 32-core machine, which other work kept at a load of 35 to 480.
 
 ## The worst seconds were the first five

@@ -89,5 +89,5 @@ The judge's lost case could not have been told from its false alarms. To close i
 `filtered-read` passed six runs of six, two of them with nothing to spare. Its read is not fresh, and a receipt can come before the replica has the entry.
 So it may one day fail with no fault in the system. A fresh read, compared with the receipts' positions, would mend both that and the count.
 
-Since the first check, [the figures](../docs/performance.md#readers-recovery-and-age) say which targets are missed, and `docs/api.md` has the reader's timeout right.
+Since the first check, [the figures](earlier-figures.md#readers-recovery-and-age) say which targets are missed, and `docs/api.md` has the reader's timeout right.
 CI still runs neither `filtered-read` nor the bugs that are planted for this judge.

@@ -52,7 +52,7 @@ On real processes, a flood of the core's own fetches took 1,319 MiB from an acce
 
 ## On real processes
 
-These ran on one 32-core virtual machine, with `--link 180 --replicas 8 --archive s3`. [scale.md](../docs/scale.md#figures) has the figures.
+These ran on one 32-core virtual machine, with `--link 180 --replicas 8 --archive s3`. [scale.md](earlier-figures.md#replicas) has the figures.
 
 - **The replica that serves a whole reader cannot also carry.** Its reader got half the log. It is now excused, and the other seven send about 155 MB/s in place of 135.
   The first version counted bytes read and not bytes sent, and excused a replica that sent only 18 MB/s.

@@ -25,7 +25,7 @@ The refusal used to say "order again under the survivor". That left the first or
 ## Delivery on several connections
 
 The 520 was a sync of the cursor for each message, [which is gone](hl7-delivery.md#speed). What remains is MLLP itself: one message waits for each answer.
-A listener that takes 2 ms got 430 a second on one connection, and 10,400 on 32 ([the figures](../docs/performance.md#conditions-lookups-and-hl7)).
+A listener that takes 2 ms got 430 a second on one connection, and 10,400 on 32 ([the figures](earlier-figures.md#conditions-lookups-and-hl7)).
 
 | Option | Why not, or why |
 |---|---|

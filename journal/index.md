@@ -102,7 +102,7 @@ Only reasoned about: ingesting sorted files spares the memtable, but leaves comp
 
 ## On a quiet machine, with buckets
 
-[performance.md](../docs/performance.md#conditions-lookups-and-hl7) has the runs, at `56c8fb8`. They settle what the first ones could not.
+[performance.md](earlier-figures.md#conditions-lookups-and-hl7) has the runs, at `56c8fb8`. They settle what the first ones could not.
 
 - Conditions on half of the peak add 6% to the median wait, and 1 to 3% to the nodes' CPU. The worst second is no worse at the median, though like runs differ by half or more.
 - A real replica's index takes 0.045 of a core, by its profile, and is at most 0.33 s behind. That lag includes the replica's own.

@@ -1,6 +1,6 @@
 # One machine: huge pages, a reader's link, and what is still missed
 
-[performance.md](../docs/performance.md#on-one-machine) has the final figures. These are the trials before them.
+[performance.md](earlier-figures.md#on-one-machine) has the final figures. These are the trials before them.
 All are measured on a quiet 32-core virtual machine (AMD EPYC), alternately, at 120,000 random appends a second. Runs took 6 to 8 s, and times are in milliseconds.
 "Links" is `--link 300 --replicas 8 --archive s3`.
 
