@@ -1,43 +1,77 @@
 package kestrel_test
 
 import (
-	"io/fs"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 )
 
-func TestTheReadmeListsEachKnownBug(t *testing.T) {
-	readme, err := os.ReadFile("README.md")
-	if err != nil {
-		t.Fatal(err)
+// matches returns what the pattern's first group matches, each time that the pattern is in text.
+func matches(pattern, text string) (found []string) {
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		found = append(found, match[1])
 	}
-	var tested []string
-	declaration := regexp.MustCompile(`(?m)^func TestKnownBug(\w+)`)
-	err = filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(path, "_test.go") {
-			return err
-		}
-		source, err := os.ReadFile(path)
-		for _, found := range declaration.FindAllSubmatch(source, -1) {
-			tested = append(tested, string(found[1]))
-		}
-		return err
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, name := range tested {
-		if !strings.Contains(string(readme), "`"+name+"`") {
-			t.Errorf("the README's known issues lack TestKnownBug%s", name)
+	return found
+}
+
+// testsNamed returns the rest of the name of each Go test that begins with prefix.
+func testsNamed(files map[string]string, prefix string) (names []string) {
+	for path, text := range files {
+		if strings.HasSuffix(path, "_test.go") {
+			names = append(names, matches(`(?m)^func `+prefix+`([A-Z]\w*)`, text)...)
 		}
 	}
-	for _, row := range regexp.MustCompile("(?m)`([A-Z]\\w+)` \\|$").FindAllSubmatch(readme, -1) {
-		if !slices.Contains(tested, string(row[1])) {
-			t.Errorf("the README names TestKnownBug%s, and there is no such test", row[1])
+	return names
+}
+
+// knownBugRow matches a row of the known issues, which ends in its test's name less the prefix.
+const knownBugRow = "(?m)`([A-Z]\\w+)` \\|$"
+
+func TestEachKnownBugAndLimitIsListed(t *testing.T) {
+	files := textFiles(t)
+	for _, list := range []struct{ page, prefix, row string }{
+		{"docs/known-issues.md", "TestKnownBug", knownBugRow},
+		{"docs/threat-model.md", "TestLimit", "`TestLimit(\\w+)`"},
+	} {
+		tested := testsNamed(files, list.prefix)
+		for _, name := range tested {
+			if !regexp.MustCompile("`(" + list.prefix + ")?" + name + "`").MatchString(files[list.page]) {
+				t.Errorf("%s lacks %s%s", list.page, list.prefix, name)
+			}
+		}
+		for _, name := range matches(list.row, files[list.page]) {
+			if !slices.Contains(tested, name) {
+				t.Errorf("%s names %s%s, and there is no such test", list.page, list.prefix, name)
+			}
+		}
+	}
+}
+
+func TestTheReadmeNamesEachLossAndWrongAnswer(t *testing.T) {
+	files := textFiles(t)
+	_, section, found := strings.Cut(files["docs/known-issues.md"], "\n## Data can be lost, or an answer can be wrong\n")
+	if !found {
+		t.Fatal("the known issues have no section on lost data and wrong answers")
+	}
+	section, _, _ = strings.Cut(section, "\n## ")
+	for _, name := range matches(knownBugRow, section) {
+		if !strings.Contains(files["README.md"], "`"+name+"`") {
+			t.Errorf("the README's known issues lack %s", name)
+		}
+	}
+}
+
+func TestEachTestThatThePromisesNameExists(t *testing.T) {
+	files := textFiles(t)
+	tests := testsNamed(files, "Test")
+	named := matches("`Test(\\w+)`", files["docs/promises.md"])
+	if len(named) == 0 {
+		t.Fatal("the promises name no test")
+	}
+	for _, name := range named {
+		if !slices.Contains(tests, name) {
+			t.Errorf("the promises name Test%s, and there is no such test", name)
 		}
 	}
 }

@@ -54,6 +54,27 @@ func TestReadme(t *testing.T) {
 	runDocument(t, "README.md", "/tmp/log", "amoxicillin 500 mg", "You may switch off n2, n3.")
 }
 
+// The README's Go example leaves out the checks of errors, so one is put after each call.
+func TestReadmeGoExample(t *testing.T) {
+	t.Parallel()
+	readme, err := os.ReadFile("../../README.md")
+	check(t, err)
+	example := regexp.MustCompile(`(?m)^.*err := .*`).ReplaceAllString(string(goBlock.FindSubmatch(readme)[1]), "$0\nif err != nil { panic(err) }")
+	source := filepath.Join(t.TempDir(), "main.go")
+	check(t, os.WriteFile(source, []byte(`package main
+import ("context"; "fmt"; "os"; "example.com/kestrel/client")
+func main() {
+ctx := context.Background()
+`+example+"}"), 0o600))
+
+	cmd := exec.CommandContext(t.Context(), "go", "run", source)
+	cmd.Env = append(os.Environ(), "KESTREL_PROFILE="+startCluster(t, 3, 0).ProfilePath())
+	out, err := cmd.CombinedOutput()
+	if err != nil || !strings.HasSuffix("\n"+string(out), "\n0 1\n") {
+		t.Fatalf("want position 0 and one entry: %v\n%s", err, out)
+	}
+}
+
 func TestCurlExamples(t *testing.T) {
 	runDocument(t, "docs/api.md", "demo", "\n0\n", "\n1\n2\n", "by the entry at position 3", "\namoxicillin 500 mg\n", "\nn1 127.0.0.1:", `"healthy"`)
 }

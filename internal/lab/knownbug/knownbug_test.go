@@ -21,10 +21,12 @@ func TestOnlyTheKnownFailurePasses(t *testing.T) {
 		"another failure":   {errors.New("no such host"), true},
 		"no failure":        {nil, true},
 	} {
-		r := &recorder{TB: t}
-		Expect(r, c.broken, "entries of 8")
-		if r.failed != c.fails {
-			t.Errorf("%s: the test failed: %t, want %t", name, r.failed, c.fails)
+		for mark, expect := range map[string]func(testing.TB, error, string){"Expect": Expect, "ExpectLimit": ExpectLimit} {
+			r := &recorder{TB: t}
+			expect(r, c.broken, "entries of 8")
+			if r.failed != c.fails {
+				t.Errorf("%s, %s: the test failed: %t, want %t", mark, name, r.failed, c.fails)
+			}
 		}
 	}
 }
