@@ -25,13 +25,10 @@ func testsNamed(files map[string]string, prefix string) (names []string) {
 	return names
 }
 
-// knownBugRow matches a row of the known issues, which ends in its test's name less the prefix.
-const knownBugRow = "(?m)`([A-Z]\\w+)` \\|$"
-
 func TestEachKnownBugAndLimitIsListed(t *testing.T) {
 	files := textFiles(t)
 	for _, list := range []struct{ page, prefix, row string }{
-		{"docs/known-issues.md", "TestKnownBug", knownBugRow},
+		{"docs/known-issues.md", "TestKnownBug", "(?m)`([A-Z]\\w+)` \\|$"},
 		{"docs/threat-model.md", "TestLimit", "`TestLimit(\\w+)`"},
 	} {
 		tested := testsNamed(files, list.prefix)
@@ -55,23 +52,26 @@ func TestTheReadmeNamesEachLossAndWrongAnswer(t *testing.T) {
 		t.Fatal("the known issues have no section on lost data and wrong answers")
 	}
 	section, _, _ = strings.Cut(section, "\n## ")
-	for _, name := range matches(knownBugRow, section) {
-		if !strings.Contains(files["README.md"], "`"+name+"`") {
-			t.Errorf("the README's known issues lack %s", name)
+	rows := matches(`(?m)^\| (.*)`, section)
+	for _, row := range rows[min(1, len(rows)):] {
+		if title := matches(`^\*\*(.+?)\*\*`, row); title == nil || !strings.Contains(files["README.md"], title[0]) {
+			t.Errorf("a row must begin with words in bold that the README repeats: %s", row)
 		}
 	}
 }
 
-func TestEachTestThatThePromisesNameExists(t *testing.T) {
+func TestEachTestThatIsCitedAsACheckExists(t *testing.T) {
 	files := textFiles(t)
 	tests := testsNamed(files, "Test")
-	named := matches("`Test(\\w+)`", files["docs/promises.md"])
-	if len(named) == 0 {
-		t.Fatal("the promises name no test")
-	}
-	for _, name := range named {
-		if !slices.Contains(tests, name) {
-			t.Errorf("the promises name Test%s, and there is no such test", name)
+	for _, page := range []string{"docs/promises.md", "docs/threat-model.md"} {
+		named := matches("`Test(\\w+)`", files[page])
+		if len(named) == 0 {
+			t.Errorf("%s names no test", page)
+		}
+		for _, name := range named {
+			if !slices.Contains(tests, name) {
+				t.Errorf("%s names Test%s, and there is no such test", page, name)
+			}
 		}
 	}
 }

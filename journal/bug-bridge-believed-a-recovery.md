@@ -23,3 +23,5 @@ A cursor with no landmark, or one that a person has just raised, needs a person 
 A page's `era_from` is still the recovery's word (`TestKnownBugEraFromBelievesARecoveryThatKnewOfNoFork`). Take a plain restore, and the same restore after a fork of which only a liar and one reader know.
 An honest node holds the same bytes in both, and `ReadPage` asks it the same. So it can be right in the second only by answering 0 after every restore, which sends every plain reader through the whole log again.
 A reader that is to do better must keep hashes of its own, as the Go and Python clients do.
+
+`era_from` has since been removed: [the caller carries a hash](the-caller-carries-a-hash.md).

@@ -9,3 +9,5 @@
 **Test.** `TestAJSONPageSaysWhereANewEraBegan` in `cmd/kestrel`.
 
 **Cost.** Two fields in `ReadResponse`. Like decoded entries they are a node's word, and the follower must compare them.
+
+`era_from` has since been removed: [the caller carries a hash](the-caller-carries-a-hash.md).
