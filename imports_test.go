@@ -10,7 +10,7 @@ import (
 
 const module = "example.com/kestrel/"
 
-// A row is one line of the table of packages in docs/architecture.md.
+// A row is one line of the table of packages in docs/design/architecture.md.
 type row struct {
 	number  int
 	root    string
@@ -19,7 +19,7 @@ type row struct {
 
 // rowOf returns the row of a package, or of the nearest folder above it.
 func rowOf(t *testing.T) func(pkg string) row {
-	doc, err := os.ReadFile("docs/architecture.md")
+	doc, err := os.ReadFile("docs/design/architecture.md")
 	if err != nil {
 		t.Fatal(err)
 	}

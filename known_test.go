@@ -29,7 +29,7 @@ func TestEachKnownBugAndLimitIsListed(t *testing.T) {
 	files := textFiles(t)
 	for _, list := range []struct{ page, prefix, row string }{
 		{"docs/known-issues.md", "TestKnownBug", "(?m)`([A-Z]\\w+)` \\|$"},
-		{"docs/threat-model.md", "TestLimit", "`TestLimit(\\w+)`"},
+		{"docs/design/threat-model.md", "TestLimit", "`TestLimit(\\w+)`"},
 	} {
 		tested := testsNamed(files, list.prefix)
 		for _, name := range tested {
@@ -63,7 +63,7 @@ func TestTheReadmeNamesEachLossAndWrongAnswer(t *testing.T) {
 func TestEachTestThatIsCitedAsACheckExists(t *testing.T) {
 	files := textFiles(t)
 	tests := testsNamed(files, "Test")
-	for _, page := range []string{"docs/promises.md", "docs/threat-model.md"} {
+	for _, page := range []string{"docs/reference/promises.md", "docs/design/threat-model.md"} {
 		named := matches("`Test(\\w+)`", files[page])
 		if len(named) == 0 {
 			t.Errorf("%s names no test", page)

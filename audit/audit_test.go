@@ -165,13 +165,13 @@ func TestOldDisksAreNotNamedUntilTheLogForks(t *testing.T) {
 }
 
 // Node n1 was restored from a backup, and n2 only pretended to be. The evidence is the same, byte for byte, if they swap parts.
-func TestKnownBugAForkNamesARestoredNodeBesideTheLiar(t *testing.T) {
+func TestLimitAForkNamesARestoredNodeBesideTheLiar(t *testing.T) {
 	attack := attack("lost-votes")
 	var broken error
 	if named := culprits(t, attack.Left, auditor(attack.Left, attack.Receipts[:]...).Report()); slices.Contains(named, "n1: lost state") {
 		broken = fmt.Errorf("the restored node is named: %q", named)
 	}
-	knownbug.Expect(t, broken, "the restored node is named")
+	knownbug.ExpectLimit(t, broken, "the restored node is named")
 }
 
 func TestVouchedDiskIsPutOnItsNodeAndTheOperator(t *testing.T) {

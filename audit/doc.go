@@ -5,7 +5,7 @@
 // [ledger.Proof] for each culprit, which anyone can check with genesis alone.
 // Evidence is kept and carried in bundles: see [AppendRecord] and [ReadBundle].
 //
-// docs/threat-model.md has the argument, and docs/formats.md the bytes.
+// docs/design/threat-model.md has the argument, and docs/reference/formats.md the bytes.
 //
 // This package only searches. Every proof must pass [ledger.Lineage.CheckProof], so
 // a mistake here could miss a culprit, but could not name an honest node.

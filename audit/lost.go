@@ -85,7 +85,7 @@ func (q *inquiry) addFork(p *ledger.Proof) bool {
 }
 
 // forks returns a fork for each charter that drops a certified block, and has a certified block behind it. Any such pair
-// holds a contradiction (docs/threat-model.md), so it takes the earliest, whose lines are the shortest.
+// holds a contradiction (docs/design/threat-model.md), so it takes the earliest, whose lines are the shortest.
 func (a *Auditor) forks() (forks []*ledger.Fork) {
 	tops := a.certifiedTops()
 	firstBehind := func(c *ledger.Charter) int {

@@ -8,11 +8,11 @@ import (
 	"example.com/kestrel/internal/api"
 )
 
-// advise says what an operator can do about a status. docs/runbook.md has the whole procedures.
+// advise says what an operator can do about a status. docs/operate/runbook.md has the whole procedures.
 // It also reports whether all that is unhealthy is work that the cluster is getting on with.
 func advise(s *Status, view *api.StatusResponse) (advice []string, working bool) {
 	if s.Fork {
-		return []string{`Erase nothing, and follow "A fork" in docs/runbook.md.`}, false
+		return []string{`Erase nothing, and follow "A fork" in docs/operate/runbook.md.`}, false
 	}
 	if !s.Fresh {
 		advice = []string{"Start every acceptor and matchmaker that is down, and check the network between them. Erase nothing."}
@@ -29,7 +29,7 @@ func advise(s *Status, view *api.StatusResponse) (advice []string, working bool)
 	if len(advice) > 0 {
 		return advice, false
 	} else if !view.GetRoutine() {
-		return []string{"See to the problems above: docs/runbook.md has the procedures. Stop no node until the cluster is healthy."}, false
+		return []string{"See to the problems above: docs/operate/runbook.md has the procedures. Stop no node until the cluster is healthy."}, false
 	}
 	return []string{"Wait: every member that is needed is up, and is getting on. Stop no node until the cluster is healthy."}, true
 }

@@ -164,7 +164,7 @@ func TestAnotherHospitalLooksUpInAClusterOfOne(t *testing.T) {
 }
 
 // Only an index that is authenticated could show that one node's answer is whole.
-func TestKnownBugTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup(t *testing.T) {
+func TestLimitTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup(t *testing.T) {
 	t.Parallel()
 	f := withOrders(t)
 	f.do(func() { f.nodes[0].onLookup = func(r *api.LookupResponse) { r.Selections = nil } })
@@ -173,5 +173,5 @@ func TestKnownBugTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup(t *testing.T) {
 	if err == nil && len(h.Entries) == 0 {
 		broken = errors.New("the lookup left an order out")
 	}
-	knownbug.Expect(t, broken, "left an order out")
+	knownbug.ExpectLimit(t, broken, "left an order out")
 }

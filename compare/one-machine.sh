@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs every case that docs/performance.md gives for one machine, each on a fresh cluster.
-# It prints a line for each run, and then each case's medians. docs/bench.md defines the figures.
+# Runs every case that docs/reference/performance.md gives for one machine, each on a fresh cluster.
+# It prints a line for each run, and then each case's medians. docs/develop/bench.md defines the figures.
 # It needs Linux, Go, 32 cores to itself, 60 GB of memory, and 15 GB under TMPDIR, which should be on the disk to be measured.
 #
 # Usage: compare/one-machine.sh [ROUNDS [GROUP...]]

@@ -34,7 +34,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has refused a merge, so one patient may have orders under two identifiers."
-          action: Find it in the sender's queue of errors, and settle it as docs/hl7.md says.
+          action: Find it in the sender's queue of errors, and settle it as docs/use/hl7.md says.
       - alert: KestrelHL7Down
         expr: up{job="kestrel-hl7"} == 0
         for: 1m

@@ -8,8 +8,8 @@
 // which shows the same of one [Entry]. A [Proof] shows who committed an offence,
 // and needs genesis alone.
 //
-// docs/formats.md specifies the bytes, and numbers the rules that comments here
-// cite (C1, R3, P1 and so on). docs/threat-model.md says why they are enough.
+// docs/reference/formats.md specifies the bytes, and numbers the rules that comments here
+// cite (C1, R3, P1 and so on). docs/design/threat-model.md says why they are enough.
 //
 // # Reading order
 //

@@ -22,7 +22,7 @@ var update = flag.Bool("update", false, "rewrite the test vectors, which is a ch
 
 const vectorDir = "../testdata/vectors"
 
-// A vector is one line of cases.jsonl. docs/formats.md describes the fields.
+// A vector is one line of cases.jsonl. docs/reference/formats.md describes the fields.
 type vector struct {
 	File     string           `json:"file"`
 	Genesis  string           `json:"genesis"`
@@ -163,7 +163,7 @@ func TestVectorsArePinned(t *testing.T) {
 			wantFault(t, name, os.WriteFile(path, want, 0o644), "")
 		}
 		if got, err := os.ReadFile(path); err != nil || !bytes.Equal(got, want) {
-			t.Errorf("%s is not what the code now writes (%v). If that is meant, change docs/formats.md and run with -update", name, err)
+			t.Errorf("%s is not what the code now writes (%v). If that is meant, change docs/reference/formats.md and run with -update", name, err)
 		}
 	}
 }

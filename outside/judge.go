@@ -76,7 +76,7 @@ type status struct {
 	SilentReplicas      []string `json:"silent_replicas"`
 }
 
-// A judgement is the promises broken, by their numbers in docs/promises.md, and how often each was put to the test.
+// A judgement is the promises broken, by their numbers in docs/reference/promises.md, and how often each was put to the test.
 type judgement struct {
 	*history
 	found    report

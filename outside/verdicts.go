@@ -64,7 +64,7 @@ func (r *result) summary() string {
 	return fmt.Sprintf("%7d appends; nothing broken", r.Operations["appends"])
 }
 
-// promises are those of docs/promises.md, each with what is counted as a test of it. One with nothing there is not checked here.
+// promises are those of docs/reference/promises.md, each with what is counted as a test of it. One with nothing there is not checked here.
 var promises = [...][2]string{
 	1:  {"one fixed position", "acknowledged appends read back"},
 	2:  {"one log at every node", "positions"},

@@ -10,7 +10,7 @@ import (
 	"example.com/kestrel/internal/tools/cli"
 )
 
-// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/each-finding.md.
+// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/checks/each-finding.md.
 var withoutFixes = flag.Bool("without-fixes", false, "also build without each attack's fix, and require the harm")
 
 func TestAbuse(t *testing.T) {

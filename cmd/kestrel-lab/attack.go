@@ -83,10 +83,10 @@ func abuseCommand() *cobra.Command {
 		Short: "Set one corrupt key against honest nodes and writers, and see whether any harm lasts",
 	}
 	flags := cmd.Flags()
-	// Off, since it builds a faulty program: turn it on to see that the attack does harm. It has no gain to measure. Mentioned in journal/archive.md.
+	// Off, since it builds a faulty program: turn it on to see that the attack does harm. It has no gain to measure. Mentioned in journal/design/archive.md.
 	withoutFix := flags.Bool("without-fix", false, "build nodes and clients that lack the attack's fix; needs Go, and the source tree as the working folder")
 	rate := flags.Float64("rate", 0, "appends a second from the honest hospitals, in a process of their own, in place of the attack's own light load")
-	// Off, since it only chooses a scenario: turn it on to run that. It has no gain to measure. Mentioned in journal/fair-shares.md.
+	// Off, since it only chooses a scenario: turn it on to run that. It has no gain to measure. Mentioned in journal/design/fair-shares.md.
 	defaultLimits := flags.Bool("default-limits", false, "keep the nodes' default rates, which the floods otherwise lower")
 	cmd.MarkFlagsMutuallyExclusive("without-fix", "rate")
 	cmd.MarkFlagsMutuallyExclusive("without-fix", "default-limits")

@@ -79,7 +79,7 @@ func chaosCommand() *cobra.Command {
 	flags.IntVar(&options.Acceptors, "acceptors", 0, "3, 5 or 7 (default: by the seed)")
 	flags.Var(&retain, "retain", "how much of the log each node keeps, with the rest in an archive (default: by the seed)")
 	flags.StringSliceVar(&options.Only, "only", nil, "draw only these `kinds` of fault")
-	// Off, since it only chooses a scenario: turn it on to run that. It has no gain to measure. Mentioned in journal/checking-from-outside.md.
+	// Off, since it only chooses a scenario: turn it on to run that. It has no gain to measure. Mentioned in journal/checks/checking-from-outside.md.
 	flags.BoolVar(&options.Relay, "relay", false, "have replicas feed each other, each with clients of its own, and aim many faults at them")
 	flags.IntVar(&options.Races, "races", chaos.DefaultRaces, "how many races between hospitals go on at once")
 	flags.StringVar(&options.Story, "story", "", "in place of random faults, one of "+strings.Join(chaos.Stories(), ", "))

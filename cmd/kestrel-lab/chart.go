@@ -38,7 +38,7 @@ func chartCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:       "chart seconds|rates",
 		Short:     "Turn the last lines of swap runs into an SVG: each run second by second, or wait against rate",
-		Example:   "  kestrel-lab chart seconds < docs/replacement.jsonl > docs/replacement.svg",
+		Example:   "  kestrel-lab chart seconds < journal/superseded/replacement.jsonl > journal/superseded/replacement.svg",
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		ValidArgs: []string{"seconds", "rates"},
 		RunE: func(cmd *cobra.Command, args []string) error {

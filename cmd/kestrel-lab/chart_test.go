@@ -9,7 +9,7 @@ import (
 )
 
 func TestTheChartsInTheDocumentsComeFromTheirFigures(t *testing.T) {
-	for kind, path := range map[string]string{"seconds": "../../docs/replacement"} {
+	for kind, path := range map[string]string{"seconds": "../../journal/superseded/replacement"} {
 		figures, err := os.ReadFile(path + ".jsonl")
 		if err != nil {
 			t.Fatal(err)

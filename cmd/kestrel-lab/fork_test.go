@@ -15,7 +15,7 @@ import (
 	"example.com/kestrel/internal/tools/cli"
 )
 
-// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/bug-dropped-block-indexed.md.
+// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/bugs/blame/bug-dropped-block-indexed.md.
 var everyAttack = flag.Bool("every-attack", false, "also run the attacks that replace members or start more than three nodes")
 
 func buildKestrel(t *testing.T) string {

@@ -41,7 +41,7 @@ func plotCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "plot",
 		Short:   "Turn the last lines of scale runs into an SVG",
-		Example: "  kestrel-lab plot < docs/scale.jsonl > docs/scale.svg",
+		Example: "  kestrel-lab plot < journal/superseded/scale.jsonl > journal/superseded/scale.svg",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			runs, err := readRuns(cmd.InOrStdin())

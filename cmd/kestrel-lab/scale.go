@@ -83,7 +83,7 @@ func scaleCommand() *cobra.Command {
 	flags.IntVar(&s.nodes, "nodes", 60, "processes in all: seven acceptors, two spares, and the rest replicas")
 	flags.Var(&s.retain, "retain", "how much of the log each node keeps (default: about 12 GiB in all)")
 	flags.DurationVar(&s.idle, "idle", 5*time.Second, "how long replicas rest after the load, and are then measured; 0 skips it")
-	// Off, since it only chooses a scenario: turn it on to run that. It has no gain to measure. Mentioned in journal/readers-and-recovery.md.
+	// Off, since it only chooses a scenario: turn it on to run that. It has no gain to measure. Mentioned in journal/design/readers-and-recovery.md.
 	flags.BoolVar(&s.control, "control", false, "replace and kill nothing, for comparison")
 	return cmd
 }

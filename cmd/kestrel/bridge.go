@@ -38,7 +38,7 @@ func mllpCommand() *cobra.Command {
 Each is appended once, and acknowledged only when it is proved to be in the log.
 With --deliver, send the log's messages to an MLLP listener, in order. A message that the listener does not
 take is kept in a folder beside the cursor, and tried again while later ones wait.
-docs/hl7.md has the fields and the acknowledgements.`,
+docs/use/hl7.md has the fields and the acknowledgements.`,
 		Example: "  kestrel bridge mllp --listen 127.0.0.1:2575 --authority NHS\n  kestrel bridge mllp --deliver 127.0.0.1:2576 --cursor pharmacy.cursor --type RDE",
 		Args:    cobra.NoArgs,
 	}
@@ -51,7 +51,7 @@ docs/hl7.md has the fields and the acknowledgements.`,
 	flags.BoolVar(&f.in.RequireFinalCR, "require-final-cr", true,
 		"refuse a message whose last segment has no carriage return, since it may be cut short; give =false for a sender that cannot add one")
 	// Lets training messages through. Off, since they would be stored as real orders; turn it on only for a test log. No gain was measured.
-	// journal/hl7-delivery.md says why they are refused.
+	// journal/design/hl7-delivery.md says why they are refused.
 	flags.BoolVar(&f.in.AllowTraining, "allow-training", false, "take and deliver training and test messages too (MSH-11 T or D)")
 	flags.StringVar(&f.deliver, "deliver", "", "deliver messages to the listener at this `HOST:PORT`")
 	flags.StringVar(&f.out.CursorFile, "cursor", "", "the `FILE` that records how far the listener has acknowledged")
@@ -61,10 +61,10 @@ docs/hl7.md has the fields and the acknowledgements.`,
 	flags.StringVar(&f.out.Key, "key", "", "deliver only the messages with this `KEY`")
 	flags.StringSliceVar(&f.out.Types, "type", nil, "deliver only messages of these `TYPES`, such as RDE,RDS^O13")
 	// Gives the listener each message's position, mark and first control id. Off, since a delivered message is promised to have no segment
-	// that its sender did not write; turn it on if the listener needs those. See journal/hl7-safe-defaults.md.
+	// that its sender did not write; turn it on if the listener needs those. See journal/design/hl7-safe-defaults.md.
 	flags.BoolVar(&f.out.Annotate, "annotate", false, "end each delivered message with a ZKR segment: its position, mark, hospital and first control id")
 	// "patient" keeps one refused message from stopping every patient's. It is not the default, since other patients' messages then pass
-	// that one; choose it if the listener needs only each patient's order, as a pharmacy does. See journal/hl7-safe-defaults.md.
+	// that one; choose it if the listener needs only each patient's order, as a pharmacy does. See journal/design/hl7-safe-defaults.md.
 	flags.StringVar(&f.order, "order", "log",
 		"the `ORDER` to keep: log, in which all messages wait behind a refused one, or patient, in which only its patient's do")
 	// Suits a listener that takes one message on a connection. Off, since each message then costs a connection; turn it on for such a listener. No gain was

@@ -55,7 +55,7 @@ func listen(t testing.TB, handle func(message string) string) (address string) {
 	return listener.Addr().String()
 }
 
-// A dispensary follows docs/hl7.md: it ignores a repeated control id. It files the NTE segment of each message that it accepts.
+// A dispensary follows docs/use/hl7.md: it ignores a repeated control id. It files the NTE segment of each message that it accepts.
 type dispensary struct {
 	mu      sync.Mutex
 	refuses func(note string) (code string, refused bool)
@@ -237,7 +237,7 @@ func wantBridgeMetrics(t *testing.T, address string, lines ...string) {
 	defer func() { _ = response.Body.Close() }()
 	page, err := io.ReadAll(response.Body)
 	check(t, err)
-	for _, path := range []string{"../../deploy/hl7-alerts.yml", "../../docs/hl7.md"} {
+	for _, path := range []string{"../../deploy/hl7-alerts.yml", "../../docs/use/hl7.md"} {
 		text, err := os.ReadFile(path)
 		check(t, err)
 		for _, name := range regexp.MustCompile(`kestrel_hl7_\w+`).FindAllString(string(text), -1) {

@@ -227,7 +227,7 @@ func (n *narrator) judgeWindow(ratio, longestGapMS float64) {
 		return
 	}
 	n.missed("One second fell to %.1f%% of what was offered, and the aim is %.0f%%. The longest pause was %.0f ms.", percent, 100*demoWindowFloor, longestGapMS)
-	n.say("  Here the nodes and the hospitals all share one machine. docs/performance.md has the measurements.")
+	n.say("  Here the nodes and the hospitals all share one machine. docs/reference/performance.md has the measurements.")
 }
 
 func (d *demo) replace(ctx context.Context, note func(format string, args ...any)) error {

@@ -18,7 +18,7 @@ import (
 	"example.com/kestrel/internal/tools/dev"
 )
 
-func TestDeploymentGuide(t *testing.T) { followGuide(t, "../../docs/deployment.md") }
+func TestDeploymentGuide(t *testing.T) { followGuide(t, "../../docs/operate/deployment.md") }
 
 func TestEnrollingByHand(t *testing.T) { followGuide(t, "testdata/by-hand.md") }
 

@@ -76,11 +76,11 @@ ctx := context.Background()
 }
 
 func TestCurlExamples(t *testing.T) {
-	runDocument(t, "docs/api.md", "demo", "\n0\n", "\n1\n2\n", "by the entry at position 3", "\namoxicillin 500 mg\n", "\nn1 127.0.0.1:", `"healthy"`)
+	runDocument(t, "docs/use/api.md", "demo", "\n0\n", "\n1\n2\n", "by the entry at position 3", "\namoxicillin 500 mg\n", "\nn1 127.0.0.1:", `"healthy"`)
 }
 
 func TestRunbook(t *testing.T) {
-	runDocument(t, "docs/runbook.md", "drill", "kestrel member replace n1=n", "kestrel vouch n2 n3 n4 n5", "Vouched for n2, n3, n4, n5.", "\nfirst\nsecond\nthird\n",
+	runDocument(t, "docs/operate/runbook.md", "drill", "kestrel member replace n1=n", "kestrel vouch n2 n3 n4 n5", "Vouched for n2, n3, n4, n5.", "\nfirst\nsecond\nthird\n",
 		"FROM POSITION 1 ON MAY BE LOST", "OVERRIDDEN", "\nkept\nsent again\nfrom the archive\n", "Anchored round")
 }
 

@@ -24,7 +24,7 @@ func inviteCommand(dir *string) *cobra.Command {
 		Short: "Invite the nodes and clients that a file describes, and enrol each as it joins",
 		Long: `Write an invitation for each node and client of the description that has not joined, and wait until they all have.
 The log begins once its first acceptors have joined. With names, invite just those: that renews their certificates.
-It may be interrupted and run again. docs/deployment.md has a description.`,
+It may be interrupted and run again. docs/operate/deployment.md has a description.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return setupError(invite(cmd, *dir, listen, args[0], args[1:]))

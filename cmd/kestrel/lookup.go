@@ -27,7 +27,7 @@ func lookupCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	// Includes every acknowledged append. Off, since it needs a quorum and a wait for a commit; turn it on before acting on the answer. No gain was
-	// measured. See "Fresh reads" in journal/believing-no-node.md.
+	// measured. See "Fresh reads" in journal/design/believing-no-node.md.
 	flags.BoolVar(&options.Fresh, "fresh", false, "include every append acknowledged before now")
 	flags.Uint64Var((*uint64)(&options.From), "from", 0, "leave out the entries before this `POSITION`")
 	flags.StringVar(&receipts, "receipts", "", "save each entry's proof as `DIR`/POSITION.json")

@@ -106,7 +106,7 @@ func (o *operation) monitor() {
 	}
 
 	var named []string
-	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/monitoring.md"} {
+	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/operate/monitoring.md"} {
 		text, err := os.ReadFile(path)
 		check(o.t, err)
 		named = append(named, regexp.MustCompile(`kestrel_\w+`).FindAllString(string(text), -1)...)

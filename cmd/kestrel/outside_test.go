@@ -11,10 +11,10 @@ import (
 
 var goBlock = regexp.MustCompile("(?s)```go\n(.*?)```")
 
-// TestAProgramOutsideTheRepository follows docs/go.md, with no network, and then builds again without the clone.
+// TestAProgramOutsideTheRepository follows docs/use/go.md, with no network, and then builds again without the clone.
 func TestAProgramOutsideTheRepository(t *testing.T) {
 	t.Parallel()
-	guide, err := os.ReadFile("../../docs/go.md")
+	guide, err := os.ReadFile("../../docs/use/go.md")
 	check(t, err)
 	repository, err := filepath.Abs("../..")
 	check(t, err)

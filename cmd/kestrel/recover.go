@@ -35,7 +35,7 @@ data folders and the archive, with the named nodes as its acceptors and
 matchmakers. Acknowledged entries after that block are given up, so it refuses if
 any source shows that there are some, until you choose what to lose. It is for a
 fork, or the loss of a majority's disks. Stop every node first.
-See "The last resort" in docs/runbook.md.`,
+See "The last resort" in docs/operate/runbook.md.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c, err := setup.OpenToRecover(*dir)
@@ -70,18 +70,18 @@ See "The last resort" in docs/runbook.md.`,
 	flags.StringVar(&proof, "proof", "", "after a fork, the proof `FILE` (default: those that the kept nodes saved)")
 	flags.StringSliceVar(&r.Revoke, "revoke", nil, "the `NAME`s of keys to revoke, such as any that were revoked in the blocks that are lost")
 	// Ends the use of a lost or stolen root key. Off, since every holder then needs new files; turn it on only for such a key. No gain was measured. See
-	// journal/bug-recovery-put-old-root-back.md.
+	// journal/bugs/recovery/bug-recovery-put-old-root-back.md.
 	flags.BoolVar(&r.NewRoot, "new-root", false, "replace a root key that is lost or stolen, and enrol every other key again")
 	flags.StringVar(&profile, "profile", "", "the `FILE` of a client with which to ask the old log's nodes (default: the root key enrols one)")
 	flags.StringSliceVar(&r.Despite, "despite", nil, "the `NAME`s of running nodes that cannot be asked, or whose claim to hold more is not believed")
 	losses = addLossFlags(cmd, &r, 0)
 	// Lets an era begin where a plain start is stuck. Off, since that start keeps entries which a recovery gives up; turn it on once the start has failed.
-	// See journal/kept-or-listed.md.
+	// See journal/design/kept-or-listed.md.
 	flags.BoolVar(&r.GiveUpPending, "give-up-pending", false, "give up pending entries that have no certificate, though the folders are those of most acceptors")
 	flags.UintSliceVar(&r.Unused, "unused", nil, "the `ERA`s that were signed and never given to any node or client, so that what they gave up may be kept")
 	flags.Uint64Var(&r.BackTo, "back-to", 0, "go on from the base of this `ERA`, if nothing of it is left and the survivors go beyond that base")
 	// Shows what would be lost before anything is signed. Off, since the command is for signing; turn it on for a first look. No gain was measured.
-	// journal/bug-unreadable-taken-for-lost.md only mentions it.
+	// journal/bugs/storage/bug-unreadable-taken-for-lost.md only mentions it.
 	flags.BoolVar(&r.DryRun, "dry-run", false, "say where the log would go on from, and sign nothing")
 	cli.Require(cmd, "nodes")
 	return cmd

@@ -26,7 +26,7 @@ func addLossFlags(cmd *cobra.Command, r *setup.Restoration, giveUp time.Duration
 	flags.StringSliceVar(&f.evidence, "evidence", nil, "`SOURCE`s that prove blocks committed: receipts, clients' PROFILE.kept folders, evidence bundles, or folders of those")
 	flags.DurationVar(&r.GiveUp, "give-up", giveUp, "give up at most this much of the log that is known to have been committed")
 	// Keeps what follows a hole. Off, since the log then answers for nothing before the hole; turn it on when no survivor can fill it. No gain was measured.
-	// See journal/last-resort.md.
+	// See journal/design/last-resort.md.
 	flags.BoolVar(&r.DeclareLost, "declare-lost", false, "go on from the last block known, and declare lost the entries before it that do not survive")
 	return f
 }

@@ -155,7 +155,7 @@ func TestDefaultCommandsRememberTheirBranch(t *testing.T) {
 	f.runAgain("after\n", "append").exits(cli.ExitDone)
 }
 
-// TestRecovery follows docs/runbook.md, "A fork".
+// TestRecovery follows docs/operate/runbook.md, "A fork".
 func TestRecovery(t *testing.T) {
 	for _, c := range []struct {
 		attack string

@@ -16,7 +16,7 @@ import (
 	"testing"
 )
 
-// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/changed-tests-5.md.
+// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/checks/changed-tests-5.md.
 var buildRelease = flag.Bool("release", false, "build a whole release, which takes minutes")
 
 func TestRelease(t *testing.T) {

@@ -36,7 +36,7 @@ operators of two hospitals have run this command.`,
 		},
 	}
 	// Switches without waiting for nodes that have no seat. Off, since those then cannot follow the log; turn it on if they can be upgraded later. No gain
-	// was measured. journal/upgrades.md tells of such nodes, and does not name the flag.
+	// was measured. journal/design/upgrades.md tells of such nodes, and does not name the flag.
 	cmd.Flags().BoolVar(&leaveBehind, "leave-behind", false, "switch even though some spares, replicas or gateways lack the version")
 	return withClient(cmd, func(c *client.Client, _ []string) error {
 		status, err := c.Status(cmd.Context())

@@ -15,7 +15,7 @@ contents:
   - {src: deploy/archive-policy.json, dst: /usr/share/kestrel/archive-policy.json}
   - {src: deploy/consortium.toml, dst: /usr/share/kestrel/consortium.toml}
   - {src: deploy/dashboard.json, dst: /usr/share/kestrel/dashboard.json}
-  - {src: docs/*.md, dst: /usr/share/doc/kestrel/}
+  - {src: docs, dst: /usr/share/doc/kestrel, type: tree}
   - {src: LICENSE, dst: /usr/share/doc/kestrel/copyright}
 scripts:
   postinstall: deploy/package/postinst

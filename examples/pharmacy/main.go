@@ -1,5 +1,5 @@
 // Pharmacy orders, cancels and dispenses drugs on a Kestrel log. However many hospitals run it at once, no patient
-// gets two drugs of one class, and no order is both cancelled and dispensed. docs/conditions.md explains it.
+// gets two drugs of one class, and no order is both cancelled and dispensed. docs/use/conditions.md explains it.
 //
 //	pharmacy order PATIENT DRUG
 //	pharmacy cancel PATIENT DRUG

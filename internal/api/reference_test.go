@@ -15,11 +15,11 @@ var update = flag.Bool("update", false, "write the API reference")
 
 const (
 	schemaPath    = "../../proto/kestrel/v1/kestrel.proto"
-	referencePath = "../../docs/api-reference.md"
+	referencePath = "../../docs/reference/api-reference.md"
 
 	referenceHead = `# API reference
 
-Generated from [the schema](../proto/kestrel/v1/kestrel.proto) by ` + "`go generate ./internal/api`" + `. [api.md](api.md) shows it in use.
+Generated from [the schema](../../proto/kestrel/v1/kestrel.proto) by ` + "`go generate ./internal/api`" + `. [api.md](../use/api.md) shows it in use.
 In JSON, bytes are in base64, 64-bit numbers come back as strings, and enumerations as their names.
 `
 )

@@ -23,7 +23,7 @@ var (
 	s3Settings     = []string{"endpoint", "region", "sse", "kms_key"}
 )
 
-// An Address says where an archive is: file:///PATH or s3://BUCKET/PREFIX, with the settings of docs/storage.md as its query.
+// An Address says where an archive is: file:///PATH or s3://BUCKET/PREFIX, with the settings of docs/design/storage.md as its query.
 type Address struct {
 	bucket string // empty for a folder
 	path   string

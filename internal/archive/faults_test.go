@@ -128,13 +128,13 @@ func TestAFolderThatGoesAwayIsNotAnEmptyOne(t *testing.T) {
 	s.wantBlock(s.reader(), s.log, 10)
 }
 
-func TestKnownBugAListingThatLagsPassesForTheEnd(t *testing.T) {
+func TestLimitAListingThatLagsPassesForTheEnd(t *testing.T) {
 	s := newFaulty(t, listings, http.StatusOK, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
 	top, err := s.reader().Top(t.Context())
 	if check(t, err); top != 10 {
 		err = fmt.Errorf("the archive is said to end at block %d", top)
 	}
-	knownbug.Expect(t, err, "is said to end")
+	knownbug.ExpectLimit(t, err, "is said to end")
 }
 
 func TestAnObjectOfAnotherVersionIsRefusedAsSuch(t *testing.T) {

@@ -45,7 +45,7 @@ func (a *Alarm) Problems(membership *state.Membership) (problems []string) {
 	case a.heardEra > a.Fork.Era():
 		problems = append(problems, "FORK: the log has been recovered on a branch that this node is not on; run `kestrel node recover` on it")
 	default:
-		problems = append(problems, fmt.Sprintf(`FORK: %v; appends and reads are halted until it is recovered (docs/runbook.md, "A fork")`, a.Fork))
+		problems = append(problems, fmt.Sprintf(`FORK: %v; appends and reads are halted until it is recovered (docs/operate/runbook.md, "A fork")`, a.Fork))
 	}
 	for _, f := range a.Findings(membership) {
 		problems = append(problems, fmt.Sprintf("%s: %s", f.Offence, f.Sentence))

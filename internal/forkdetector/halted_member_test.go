@@ -7,7 +7,7 @@ import (
 	"example.com/kestrel/internal/lab/knownbug"
 )
 
-func TestKnownBugAHaltedMemberOnTheKeptBranchStaysHalted(t *testing.T) {
+func TestLimitAHaltedMemberOnTheKeptBranchStaysHalted(t *testing.T) {
 	a := newAftermath(t)
 	n := a.latecomer(t)
 	n.status.Seat = a.kept.Seat(2) // it is a member after all
@@ -19,5 +19,5 @@ func TestKnownBugAHaltedMemberOnTheKeptBranchStaysHalted(t *testing.T) {
 	if n.Alarm().Fork != nil {
 		broken = errors.New("it is still halted, though the fork was recovered on its own branch")
 	}
-	knownbug.Expect(t, broken, "still halted")
+	knownbug.ExpectLimit(t, broken, "still halted")
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // metrics are worked out when they are asked for, from what the node keeps anyway.
-// docs/monitoring.md lists them.
+// docs/operate/monitoring.md lists them.
 func (n *node) metrics() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

@@ -1,5 +1,5 @@
 // Package replicate copies the committed log to a node that lacks it: the end as it grows, and the history behind that.
-// It fetches outlines by height and bodies by id, from other nodes or from the archive. docs/scale.md describes it.
+// It fetches outlines by height and bodies by id, from other nodes or from the archive. docs/design/scale.md describes it.
 //
 // It cannot sign or commit. The core checks each new outline, an old one must be linked by hashes to the node's own chain,
 // and a body must have the hash that its outline gives. So the worst that another node can do is to delay this one.

@@ -1,7 +1,7 @@
 """A client of Kestrel, and a second verifier of its receipts, refusals and proofs.
 
-Both are written from docs/formats.md and docs/api.md, and not from the Go code. The names of the
-structures and of the rules (C1, R3, P2) are those of docs/formats.md.
+Both are written from docs/reference/formats.md and docs/use/api.md, and not from the Go code. The names of the
+structures and of the rules (C1, R3, P2) are those of docs/reference/formats.md.
 """
 
 from .client import Client, History, Writer

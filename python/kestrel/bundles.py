@@ -1,4 +1,4 @@
-"""Reading evidence bundles (docs/formats.md, section 9). Nothing here checks a signature."""
+"""Reading evidence bundles (docs/reference/formats.md, section 9). Nothing here checks a signature."""
 
 from contextlib import suppress
 

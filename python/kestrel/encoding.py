@@ -1,4 +1,4 @@
-"""The binary encoding, messages and Merkle trees (docs/formats.md, section 1).
+"""The binary encoding, messages and Merkle trees (docs/reference/formats.md, section 1).
 
 A type is anything with read(reader) and write(value).
 """

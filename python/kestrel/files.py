@@ -1,4 +1,4 @@
-"""The JSON files: genesis, receipts, refusals and proofs (docs/formats.md, sections 1, 3, 7 and 8).
+"""The JSON files: genesis, receipts, refusals and proofs (docs/reference/formats.md, sections 1, 3, 7 and 8).
 
 Each json_ function checks the form of one value strictly, and returns it in its binary type.
 """

@@ -1,4 +1,4 @@
-"""Charters, anchors and commits (docs/formats.md, section 6, and rules R3 to R5)."""
+"""Charters, anchors and commits (docs/reference/formats.md, section 6, and rules R3 to R5)."""
 
 from .encoding import Invalid, Kind, digest, require
 from .log import check_enrolment

@@ -1,4 +1,4 @@
-"""What genesis alone can check: signatures, recoveries and quorums (docs/formats.md, sections 3 and 5)."""
+"""What genesis alone can check: signatures, recoveries and quorums (docs/reference/formats.md, sections 3 and 5)."""
 
 import re
 

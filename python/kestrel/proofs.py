@@ -1,4 +1,4 @@
-"""Proofs of offences (docs/formats.md, section 8)."""
+"""Proofs of offences (docs/reference/formats.md, section 8)."""
 
 from .encoding import Kind, digest, includes, leaf, require
 from .lineage import Lineage

@@ -1,4 +1,4 @@
-"""Entries, packs, receipts and refusals (docs/formats.md, sections 4 and 7)."""
+"""Entries, packs, receipts and refusals (docs/reference/formats.md, sections 4 and 7)."""
 
 from .encoding import U64, Kind, digest, includes, leaf, list_of, require, sha256
 from .log import check_enrolment

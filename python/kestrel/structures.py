@@ -1,4 +1,4 @@
-"""The structures of docs/formats.md, and what can be said of them without knowing their log."""
+"""The structures of docs/reference/formats.md, and what can be said of them without knowing their log."""
 
 from collections import namedtuple
 

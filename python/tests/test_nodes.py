@@ -12,7 +12,7 @@ from types import SimpleNamespace
 from kestrel.encoding import Invalid
 from kestrel.nodes import MAX_ANSWER_BYTES, Node, Nodes
 
-MAX_SPAN_BYTES = 64 << 20  # docs/protocol.md
+MAX_SPAN_BYTES = 64 << 20  # docs/design/protocol.md
 
 
 def exchange(body):

@@ -1,5 +1,5 @@
 // Package paxos is Kestrel's consensus: signed Matchmaker MultiPaxos over a chain
-// of blocks. docs/protocol.md describes the protocol, and docs/glossary.md its words.
+// of blocks. docs/design/protocol.md describes the protocol, and docs/reference/glossary.md its words.
 //
 // A [Core] is one node's whole part in it. It does no I/O, reads no clock and gives
 // payloads no meaning. Its caller gives it messages ([Core.Step]) and the time

@@ -70,21 +70,21 @@ func TestTwoOfThreeGoOnWhenTheLeaderFallsSilent(t *testing.T) {
 
 // The leader commits a block with n2, and shows n3 a later round that leaves it out. That round has no certificate,
 // but the liar's own vote would complete one. So no base can be both as high as n3's tip and on the log.
-func TestKnownBugALieThatForksNothingHaltsTheLog(t *testing.T) {
+func TestLimitALieThatForksNothingHaltsTheLog(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
 	pair, other := survivors(t, l), l.Fork()
 	l.Append("order")
 	other.Open(other.ByYield(l.Seat(0), l.Group(0, 1, 2)))
 	pair[0].mustHear(committed(l, 2))
 	pair[1].mustHear(pending(other, 2))
-	knownbug.Expect(t, goOn(pair, time.Minute), "commits nothing")
+	knownbug.ExpectLimit(t, goOn(pair, time.Minute), "commits nothing")
 }
 
 // While n3 is cut off, the liar raises n2's round number for a minute. Then n3 takes as long to believe it.
-func TestKnownBugPumpedRoundNumbersStallABareMajority(t *testing.T) {
+func TestLimitPumpedRoundNumbersStallABareMajority(t *testing.T) {
 	pair := survivors(t, ledgertest.New(1, 3, 0))
 	pair[0].pass(time.Minute, math.MaxUint64, 0)
-	knownbug.Expect(t, goOn(pair, 30*time.Second), "commits nothing")
+	knownbug.ExpectLimit(t, goOn(pair, 30*time.Second), "commits nothing")
 	if err := goOn(pair, 2*time.Minute); err != nil {
 		t.Errorf("the stall outlasts the pumping: %v", err)
 	}

@@ -12,7 +12,7 @@ import (
 	"example.com/kestrel/internal/lab/slowtest"
 )
 
-// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/steady-tests.md.
+// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/design/steady-tests.md.
 var long = flag.Bool("long", false, "also tell the stories that need many nodes or much load")
 
 func TestMain(m *testing.M) {

@@ -1,6 +1,6 @@
 // Package chaos puts a cluster of real processes under load and under faults
 // drawn from a seed, records what its clients send and get back, and has
-// package check judge that record. docs/chaos.md describes a run.
+// package check judge that record. docs/develop/chaos.md describes a run.
 //
 // Like the checker it was written from the documents alone. A seed fixes the
 // draws but not the timing, so it repeats a kind of run and not each step.
@@ -26,7 +26,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// The limits allow for the longest timer in docs/protocol.md, 32 s, and for a
+// The limits allow for the longest timer in docs/design/protocol.md, 32 s, and for a
 // busy machine. They tell a stall from a delay: a result says how long it really took.
 const (
 	// ProgressLimit is how long a cluster with a quorum may take to acknowledge a new append and answer a fresh read.

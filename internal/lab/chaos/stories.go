@@ -326,7 +326,7 @@ func (r *run) addBallast(ctx context.Context) error {
 	return err
 }
 
-// rollingRestart does as docs/runbook.md says, and asks for the status the moment that each node is back.
+// rollingRestart does as docs/operate/runbook.md says, and asks for the status the moment that each node is back.
 func (r *run) rollingRestart(ctx context.Context) error {
 	for _, name := range r.budget.members() {
 		f := &fault{kind: "stop"}

@@ -1,10 +1,10 @@
 // Package check judges a record of what clients sent and got back against the
-// promises in docs/promises.md. It knows nothing of how a node works: it was
+// promises in docs/reference/promises.md. It knows nothing of how a node works: it was
 // written from the documents, and imports none of the server.
 //
 // A record is one or more histories of one log, each a file of JSON lines.
-// docs/bench.md specifies the lines that `kestrel bench` writes, and
-// docs/chaos.md those that the lab adds. Positions are compared across
+// docs/develop/bench.md specifies the lines that `kestrel bench` writes, and
+// docs/develop/chaos.md those that the lab adds. Positions are compared across
 // histories, and times only within one.
 package check
 

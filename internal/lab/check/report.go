@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// A Rule is one way in which a promise can be broken. docs/promises.md maps promises to rules.
+// A Rule is one way in which a promise can be broken. docs/reference/promises.md maps promises to rules.
 type Rule string
 
 // The rules that a record shows by itself.

@@ -15,7 +15,7 @@ import (
 	"example.com/kestrel/internal/tools/dev"
 )
 
-// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/steady-tests.md.
+// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/design/steady-tests.md.
 var long = flag.Bool("long", false, "also run the stories that take over a minute on eight cores")
 
 func TestFiftyReplacementsEachErasingItsLeaver(t *testing.T) {
@@ -109,7 +109,7 @@ func (s *story) ackedAtLeast(want int) error {
 
 func TestTwentyTimesTheRetentionGoesThroughTheArchive(t *testing.T) {
 	slowtest.Mark(t)
-	// The slack is that of docs/storage.md. It covers the archive's delay, the spare segments and the evidence.
+	// The slack is that of docs/design/storage.md. It covers the archive's delay, the spare segments and the evidence.
 	const retention, entryBytes, slack = 1 << 20, 1000, 24 << 20
 	s := beginWith(t, dev.Options{Retain: retention, Archive: "file://" + t.TempDir()}, 2000)
 	acceptors, most := s.acceptors(), int64(0)

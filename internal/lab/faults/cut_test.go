@@ -20,7 +20,7 @@ import (
 // The promise: while a majority that includes the leader all reach each other,
 // a hospital that reaches one of them goes on appending, whichever other links are cut.
 
-// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/steady-tests.md.
+// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/design/steady-tests.md.
 var everyCut = flag.Bool("long", false, "try every shape of cut in every way")
 
 const (

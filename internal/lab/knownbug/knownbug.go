@@ -1,6 +1,6 @@
 // Package knownbug marks a test as expected to fail. The test really runs, and must fail in the known way.
 // A TestKnownBug shows a bug that is still open, and that docs/known-issues.md lists.
-// A TestLimit shows a limit or an intended behaviour, which docs/threat-model.md lists.
+// A TestLimit shows a limit or an intended behaviour, which docs/design/threat-model.md lists.
 package knownbug
 
 import (
@@ -20,7 +20,7 @@ func Expect(t testing.TB, broken error, symptom string) {
 // The test passes only if beyond is an error whose text includes symptom.
 func ExpectLimit(t testing.TB, beyond error, symptom string) {
 	t.Helper()
-	expect(t, beyond, symptom, "limit", "either Kestrel now guesses where it cannot know, or docs/threat-model.md is out of date")
+	expect(t, beyond, symptom, "limit", "either Kestrel now guesses where it cannot know, or docs/design/threat-model.md is out of date")
 }
 
 func expect(t testing.TB, err error, symptom, kind, advice string) {

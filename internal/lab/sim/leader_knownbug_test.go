@@ -11,7 +11,7 @@ import (
 )
 
 // After each restart the liar says nothing to whoever leads, so it looks stranded. The followers' reports of that are true.
-func TestKnownBugALiarMovesTheLeadEachTimeThatItRestarts(t *testing.T) {
+func TestLimitALiarMovesTheLeadEachTimeThatItRestarts(t *testing.T) {
 	const restarts = 3
 	s := tell(t, Options{Acceptors: 5})
 	liar := s.followers()[0]
@@ -32,11 +32,11 @@ func TestKnownBugALiarMovesTheLeadEachTimeThatItRestarts(t *testing.T) {
 	if moves > 0 {
 		broken = fmt.Errorf("a sound leader lost the lead at %d of the liar's restarts", moves)
 	}
-	knownbug.Expect(t, broken, fmt.Sprint("lost the lead at ", restarts, " of"))
+	knownbug.ExpectLimit(t, broken, fmt.Sprint("lost the lead at ", restarts, " of"))
 }
 
 // Among three, a leader that hears both followers makes way only if both say that they are quicker. The liar gives no round trip.
-func TestKnownBugALiarThatTheMajorityNeedsKeepsASlowLeader(t *testing.T) {
+func TestLimitALiarThatTheMajorityNeedsKeepsASlowLeader(t *testing.T) {
 	s := tell(t, Options{Acceptors: 3})
 	slow, liar := s.Leader(), s.followers()[0]
 	s.Intercept = func(from, to *Machine, m paxos.Message) bool {
@@ -56,14 +56,14 @@ func TestKnownBugALiarThatTheMajorityNeedsKeepsASlowLeader(t *testing.T) {
 	if !s.Await(time.Minute, anotherLeads) && s.Leader() == slow {
 		broken = errors.New("the leader stays, though it is 6 s from two followers that are near each other")
 	}
-	knownbug.Expect(t, broken, "the leader stays")
+	knownbug.ExpectLimit(t, broken, "the leader stays")
 
 	s.Intercept = nil
 	s.await("another leads once the lie ends", anotherLeads)
 }
 
 // The nodes' own messages fill such a link, with no load. This network queues all that it is given, and drops nothing.
-func TestKnownBugVeryThinLinksStopTheLog(t *testing.T) {
+func TestLimitVeryThinLinksStopTheLog(t *testing.T) {
 	s := tell(t, Options{Acceptors: 5})
 	s.thin(5_000)
 	s.Run(20 * time.Second)
@@ -72,7 +72,7 @@ func TestKnownBugVeryThinLinksStopTheLog(t *testing.T) {
 	if !s.Append(45 * time.Second) {
 		broken = errors.New("one small append is not taken in 45 s, with every node up and connected")
 	}
-	knownbug.Expect(t, broken, "is not taken")
+	knownbug.ExpectLimit(t, broken, "is not taken")
 
 	s.Intercept = nil
 	s.Heal()

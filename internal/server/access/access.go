@@ -1,7 +1,7 @@
 // Package access keeps a node's record of who read, wrote, gave orders or was denied, as JSON lines.
 //
 // No call waits for the record. Events gather in memory, where like ones are added up, and are written and
-// synced once a second. The record holds keys, which name patients, and never a payload. docs/monitoring.md has the fields.
+// synced once a second. The record holds keys, which name patients, and never a payload. docs/operate/monitoring.md has the fields.
 package access
 
 import (

@@ -4,7 +4,7 @@
 // journal of segment files, written once and never moved. A vote waits only for that.
 // A background task then files what the journal holds into tables addressed by height,
 // and saves a catalog, so that a start replays only the last moments.
-// docs/storage.md gives the formats.
+// docs/design/storage.md gives the formats.
 //
 //	write.go, journal.go              the path of a write
 //	catalog.go, file.go, table.go     what the records add up to, and filing that

@@ -1,5 +1,5 @@
 // Package disk is the journal that the block store and the pack store both write through, and the small files beside it.
-// A store adds only what its records mean, and its indexes. docs/storage.md explains the design, and gives the formats.
+// A store adds only what its records mean, and its indexes. docs/design/storage.md explains the design, and gives the formats.
 //
 //	record.go    labels, and checksummed records
 //	journal.go   appending records to a segment, and syncing them

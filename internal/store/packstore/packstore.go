@@ -6,7 +6,7 @@
 // the pack or, if it never saw that block, above the pack's last height.
 //
 // Memory does not grow with the number of packs. Each segment has an index file, and a
-// pack's last height says which few segments can hold the pack. docs/storage.md gives the formats.
+// pack's last height says which few segments can hold the pack. docs/design/storage.md gives the formats.
 //
 //	write.go            the path of a Put, and its two journals
 //	index.go, read.go   finding and reading bodies

@@ -50,7 +50,7 @@ type Config struct {
 	// Share, if set, makes this run one hospital's part of a load that comes from many machines.
 	Share *Share
 
-	History  io.Writer    // if set, gets the record that docs/bench.md specifies
+	History  io.Writer    // if set, gets the record that docs/develop/bench.md specifies
 	OnSecond func(Second) // if set, hears of each second soon after it ends
 
 	OnReceipt func(due time.Duration, receipt *ledger.Receipt) // if set, is called for each append, from several goroutines
@@ -69,13 +69,13 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.Rate, "rate", c.Rate, "mean appends a second; 0 is as fast as it will go")
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "how long to offer load")
 	flags.StringVar((*string)(&c.Payload), "payload", string(c.Payload), "orders (JSON) or random (incompressible)")
-	// Off, since it only chooses a load: turn it on to time conditional appends. journal/index.md has its figures.
+	// Off, since it only chooses a load: turn it on to time conditional appends. journal/design/index.md has its figures.
 	flags.BoolVar(&c.Conditional, "conditional", c.Conditional,
 		"give half of the appends a condition, with a few keys very busy; a refusal counts as an answer")
 	flags.IntVar(&c.Writers, "writers", c.Writers, "ordered sequences of appends, shared out among the hospitals")
 	flags.IntVar(&c.Clients, "clients", c.Clients, "connections to the cluster, among which the hospitals are shared out")
 	// Takes the checking reader off the load machine. Off, since it keeps every answer, which took 2.3 GB in one run; turn it on for short runs. Its gain
-	// alone was not measured: see journal/load-figures.md and journal/slowest-appends.md.
+	// alone was not measured: see journal/design/load-figures.md and journal/superseded/slowest-appends.md.
 	flags.BoolVar(&c.ReadLater, "read-later", c.ReadLater, "check the answers after the load instead of during it; the log must keep them all")
 	flags.StringSliceVar(&c.Via, "via", c.Via, "tie the writers' clients to these `NODES` in turn")
 	flags.StringSliceVar(&c.Watch, "watch", c.Watch, "time delivery with a further reader at each of these `NODES`")

@@ -203,7 +203,7 @@ func TestAnInterruptedRunDoesNotPass(t *testing.T) {
 	}
 }
 
-// The history is decoded here by the names in docs/bench.md, not by the types that wrote it.
+// The history is decoded here by the names in docs/develop/bench.md, not by the types that wrote it.
 func TestHistory(t *testing.T) {
 	var out bytes.Buffer
 	f := at(100, func(f *fakeLog, _ ledger.Entry, done answer) { done(nil, client.ErrOutcomeUnknown) })
@@ -247,5 +247,5 @@ func TestHistory(t *testing.T) {
 	}
 }
 
-// payloadHash is the "hash" of docs/bench.md.
+// payloadHash is the "hash" of docs/develop/bench.md.
 func payloadHash(payload []byte) string { return fmt.Sprintf("%.8x", sha256.Sum256(payload)) }

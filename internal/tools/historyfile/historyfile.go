@@ -1,5 +1,5 @@
 // Package historyfile writes down what clients sent and got back, as JSON lines,
-// for package check to judge. docs/bench.md specifies the format.
+// for package check to judge. docs/develop/bench.md specifies the format.
 package historyfile
 
 import (

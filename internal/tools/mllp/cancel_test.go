@@ -77,14 +77,14 @@ func TestADispenseIsTakenThoughItsOrderIsCancelled(t *testing.T) {
 }
 
 // Nothing tells this order from a new one that was written after the cancellation of some other.
-func TestKnownBugACancellationThatSharesNoNumberWithItsOrderCanOvertakeIt(t *testing.T) {
+func TestLimitACancellationThatSharesNoNumberWithItsOrderCanOvertakeIt(t *testing.T) {
 	x := new(fakeIndex)
 	x.add("north", strings.Replace(anOrder, "|17|", "|18|", 1)+"ORC|CA||9")
 	var broken error
 	if x.try(t, anOrder+"ORC|NW|7") == "append since 1" {
 		broken = errors.New("the cancellation is before its order")
 	}
-	knownbug.Expect(t, broken, "before its order")
+	knownbug.ExpectLimit(t, broken, "before its order")
 }
 
 // The pharmacy's first copy lies in a paused bridge, which reads it only after the prescriber has used the number again.

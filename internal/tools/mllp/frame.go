@@ -2,7 +2,7 @@
 //
 // [Inbound] appends each message once, and acknowledges it only when it holds a verified proof that the message is in the log.
 // It keeps nothing on disk. [Outbound] delivers the log's messages to a listener, at least once, in the log's order or in each patient's.
-// No log line or error holds any part of a message. docs/hl7.md specifies the fields and the acknowledgements.
+// No log line or error holds any part of a message. docs/use/hl7.md specifies the fields and the acknowledgements.
 //
 // An MLLP frame is the byte 0x0B, one message or batch, and the bytes 0x1C 0x0D.
 package mllp

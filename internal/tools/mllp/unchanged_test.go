@@ -10,7 +10,7 @@ import (
 )
 
 // Senders' control ids clash, and a listener that ignores repeats would then drop orders. So the bridge gives its own.
-func TestKnownBugADeliveredMessageHasAnotherControlID(t *testing.T) {
+func TestLimitADeliveredMessageHasAnotherControlID(t *testing.T) {
 	sent := split(anOrder)
 	var entry client.Entry
 	entry.Payload = []byte(anOrder)
@@ -19,7 +19,7 @@ func TestKnownBugADeliveredMessageHasAnotherControlID(t *testing.T) {
 	if delivered.header(mshControlID) != sent.header(mshControlID) {
 		broken = errors.New("the message is delivered with another control id")
 	}
-	knownbug.Expect(t, broken, "another control id")
+	knownbug.ExpectLimit(t, broken, "another control id")
 }
 
 // A listener that does not read MSH-11 would file such a message as a real order.

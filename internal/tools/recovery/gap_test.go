@@ -159,7 +159,7 @@ func TestAFolderWithOnlyTheHeadersOfALostSegmentLinksWhatIsBeforeIt(t *testing.T
 }
 
 // No hash that is left names blocks 16 to 20.
-func TestKnownBugBlocksJustBeforeALostSegmentCannotBeReadFromTheLog(t *testing.T) {
+func TestLimitBlocksJustBeforeALostSegmentCannotBeReadFromTheLog(t *testing.T) {
 	useFaultyDisks(t)
 	l, address := gapped(t)
 	damage, lost := restoreAcrossGap(t, l, address)
@@ -167,5 +167,5 @@ func TestKnownBugBlocksJustBeforeALostSegmentCannotBeReadFromTheLog(t *testing.T
 	if left := without(lost, damage.Missing); len(left) > 0 {
 		broken = fmt.Errorf("the archive has %v, which no node can link", left)
 	}
-	knownbug.Expect(t, broken, "no node can link")
+	knownbug.ExpectLimit(t, broken, "no node can link")
 }

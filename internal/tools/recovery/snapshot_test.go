@@ -107,9 +107,9 @@ func TestASurvivorWithNoStateDoesNotPassForEmpty(t *testing.T) {
 }
 
 // Only a hash of the state is left.
-func TestKnownBugATrimmedLogWhoseStateIsLostEverywhereCannotGoOn(t *testing.T) {
+func TestLimitATrimmedLogWhoseStateIsLostEverywhereCannotGoOn(t *testing.T) {
 	_, _, broken := draftWithNoState(t)
-	knownbug.Expect(t, broken, "neither a sound snapshot nor the log's first block")
+	knownbug.ExpectLimit(t, broken, "neither a sound snapshot nor the log's first block")
 }
 
 // The plan has a snapshot, and the folder has the block that it belongs to already.

@@ -12,7 +12,7 @@ import (
 	"example.com/kestrel/internal/lab/faults/plant"
 )
 
-// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/steady-tests.md.
+// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/design/steady-tests.md.
 var long = flag.Bool("long", false, "also run a cluster with each bug, and require the checker to catch it")
 
 // maxSeeds allows for timing, which a seed does not fix.

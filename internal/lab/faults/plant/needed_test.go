@@ -11,7 +11,7 @@ import (
 	"example.com/kestrel/internal/lab/faults/plant"
 )
 
-// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/each-finding.md.
+// Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/checks/each-finding.md.
 var withoutFixes = flag.Bool("without-fixes", false, "also run each test without its fix, and require the harm")
 
 // A fix is one for a fault that needs no liar. An attack names its own, in package abuse.

@@ -6,7 +6,7 @@ import "context"
 const NextVersion = "v0.0.0-next"
 
 // next is the program as a later release might be. It differs in each way that a protocol version may,
-// and each difference waits for the log's switch. docs/protocol.md, "Upgrades", has the rules that it follows.
+// and each difference waits for the log's switch. docs/design/protocol.md, "Upgrades", has the rules that it follows.
 var next = []Edit{
 	{"ledger/protocol.go", "LatestProtocol Protocol = 6", "LatestProtocol Protocol = 7"},
 

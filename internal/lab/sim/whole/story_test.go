@@ -14,7 +14,7 @@ import (
 
 var (
 	// The boolean flags are off since they only add slow or failing stories, or output: turn one on for that. They have no gain to measure. Mentioned in
-	// journal/readers-and-recovery.md.
+	// journal/design/readers-and-recovery.md.
 	long     = flag.Bool("long", false, "also tell the long stories, and require each planted bug to be caught")
 	missed   = flag.Bool("missed", false, "also tell the stories whose bounds are targets that Kestrel still misses")
 	seed     = flag.Uint64("seed", 1, "draws the distances, the load, and which machines are short")
@@ -97,7 +97,7 @@ var stories = map[string]story{
 	"two-groups":  {long: true, layout: layout{shares: slices.Repeat([]int{1}, 16), noArchive: true}, trouble: thinOneHospital},
 }
 
-// journal/readers-and-recovery.md says by how much each of these misses, and why.
+// journal/design/readers-and-recovery.md says by how much each of these misses, and why.
 var missedStories = map[string]story{
 	"lost-quorum": {
 		layout: layout{shares: fourHospitals}, shortFor: 3 * quorumLostFor, trouble: loseQuorum,

@@ -1,35 +1,0 @@
-# A position is gone only inside a declared range
-
-**The problem.** A failed read below `KeepFrom` searched the disk, the peers and the archive for the first entry that was left, and named it.
-[Seven fixes](bug-sound-entries-called-discarded.md) each left a narrower case: a stray pack, a block behind a damaged one, an entry on a slow peer.
-The search had timeouts, so the answer depended on who answered in time. No search can show that nobody has a copy.
-
-| Option | Result |
-|---|---|
-| A peer message that lists the packs of a gap | Not built. A silent peer would still change the answer |
-| Remove `discard` | Rejected. `expire=`, `lost=` and `from=` need the same answer |
-| Refuse every read inside a declared range | Rejected. A replica with a longer retention could no longer serve what it keeps |
-| Put the gaps in the log, with witnesses | Right, and needs a new protocol version. Only `History.declaredGaps` would change |
-| **Try every source, and then name the end of the declared range** | Chosen |
-
-"Gone" now means "given up", and not "no copy is left". The start that it names is the first entry that the log must keep.
-If only empty blocks part two ranges, it names the end of the second. An archive that does not answer never gives "gone".
-That removed the searches on disk, on peers, in the archive and at a block's edge, and `WithoutStart`, which only skipped them. A node still answers `askWhole`, always with "not found", since 0161e2d asks it.
-
-**Costs.**
-
-- A reader that follows the error skips what is left inside the range. It can still read that by position. Write off no more than is lost.
-- `read --since` steps over a declared gap, whose blocks the error gives. Below a gap that is not declared it may be unavailable, where eight guesses used to find the time.
-- With one acceptor of three stopped, "gone" took 4.8 s on real nodes, and 0.04 s with all up. Both named the same position. The read still waits for the silent peer, which may have the entry.
-
-**What stayed.** A page that fails inside a range still grows from its first block. The first plan was one retry with that block alone.
-But each failure can take seconds, so a reader near a gap would have paid that for every block.
-
-## Evidence is not entries
-
-A node that lacked a discarded block's evidence called a time discarded. The first fix said "ask again" for every such commit. That was wrong in two ways:
-evidence that `lost=` or `from=` has written off never comes, and the search for a time still got "gone" from the header.
-Both now say "gone" only if the evidence is written off (`TestEvidenceThatIsWrittenOffIsGone`, `TestANodeThatLacksTheEvidenceDoesNotCallATimeDiscarded`).
-
-The status [advised a write-off](fixes-tried-evidence.md) while a silent leaver had the headers. It now waits for the same condition as the release does
-(`TestANodeDoesNotDoWithoutEvidenceThatASilentLeaverMayHave`).

@@ -1,50 +1,0 @@
-# Old disks: wait, and do not guess
-
-**Problem.** With no liar, two restored disks and two silent nodes of seven got one position acknowledged twice, on real processes.
-The five that answer have no trace of the entry, and cannot tell that from the death of the other two.
-[The earlier proof](bug-slow-true-disk.md) that no fix exists was sound, but only given the promise to outlive a dead node unaided after a general restart. A fault may cost time and never an entry, so that promise gave way.
-
-## Options
-
-| Option | Result |
-|---|---|
-| A margin of 1, with a grace and heartbeat claims (0161e2d) | Loses entries whenever the true disks are wholly silent |
-| A wider margin in genesis | Genesis is signed, so no existing log would get it |
-| A counter kept at peers | Only the silent nodes saw the commit. Reasoned |
-| **Nodes require a firm majority, or every seat** | No format changes. After a general restart, one node that stays away costs a vouch |
-
-So a person is needed more often, and must be told: the status, `kestrel_awaits_vouch` and its alert give the command.
-
-## The warning before a vouch
-
-A vouch for a restored disk still loses entries. The prototype dropped the use of claims, and with it the warning.
-It is back, and decides nothing. The old one compared claims with the campaign's base. But the wait now nearly always comes at the matchmakers, before any promise, where the base is only the candidate's own height.
-So claims are compared with those of the nodes that have answered. Otherwise a candidate that is behind would warn against every true disk.
-Claims of bookings are still sent, for 0161e2d's candidates, and give no warning: stuck campaigns leave bookings everywhere.
-
-## The cost of claims
-
-Ten seeds of `TestExplore`, one profile of each, on a busy machine:
-
-| | Processor time | `hearsay` | all of `ownHeartbeat` |
-|---|--:|--:|--:|
-| before | 14.8 s | 19.8% | 24.9% |
-| no claim in a node's view of itself; no sorted list; only peers that add something are looked up | 11.9 s | 6.0% | 9.7% |
-
-The two changes were not measured apart.
-
-## What the rule did to the tests
-
-- **Lost state left the simulator.** It now takes every seat's answer, so one world has no honest acceptor to read it. That world seats a newcomer. No random history of 1,000 forked that way, so one in 16 now sets out to.
-- **The planted bug `empty-disk-promises` was caught in none of four runs.** Two false recalled answers are now harmless.
-  The first try was a story that starts all four voters on empty folders, and mounts their disks again later. It caught the bug, but the sound program stalled in it too:
-  a candidate had booked a round with the seats of the empty folders' processes, and those were then lost. That is four lost disks, and outside the promise, so the story was dropped.
-  The bug now gives its false answers as firm ones. The old rule is planted too, as `margin-is-enough`.
-- **Two mutants survived**: the grace, which now matters only to vouched answers, and the vote in a certified round. Each has a test.
-- **The explorer** vouched whenever a disk was lost. It now does so only if more than a minority of the processes have ended too.
-
-## What is left
-
-An acceptor checks the quorums of the round that it votes in, and not those of an uncertified round beneath it. By reasoning, a lying candidate can so build on a round of its own that rests on the margin.
-That takes a liar, which can fork the log anyway, and an old disk, which may then be named beside it.
-To check the whole line could stop the log for good, if acceptors of 0161e2d had voted in such a round and its certificate was lost.
