@@ -65,6 +65,7 @@ type Orphans struct {
 	taken              map[ledger.Hash]bool                     // the committed blocks that have been read
 	positions          map[ledger.Hash]map[ledger.Position]bool // of each block's entries that have been found
 	dirs               []string                                 // the data folders
+	hasArchive         bool
 	evidence, receipts Evidence
 	listed             map[ledger.Hash]uint64 // the eras of the entries of earlier lists, by leaf; nil if no list was given
 
@@ -73,6 +74,8 @@ type Orphans struct {
 
 	// Gaps says, in sentences, where a source shows abandoned blocks but lacks their entries.
 	Gaps []string
+	// Beyond is what would be in Gaps of the other entries that receipts prove committed, if only receipts were given.
+	Beyond []string
 }
 
 // placed is an entry's leaf hash and its position.
@@ -238,6 +241,7 @@ func (o *Orphans) AddArchive(ctx context.Context, address string) error {
 	if _, err := a.Marker(ctx); err != nil { // an empty mount point must not pass for an archive with no orphans
 		return err
 	}
+	o.hasArchive = true
 	abandoned := archive.NewAbandoned(a, o.lineage)
 	abandoned.NoneKept = o.era == 0
 	var cutOff ledger.Height

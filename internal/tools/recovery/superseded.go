@@ -71,8 +71,7 @@ func (o *Orphans) isAbandoned(block *ledger.Header) bool {
 // addProved takes the entries of the blocks that only the evidence proves committed, from whichever folders hold them.
 func (o *Orphans) addProved() error {
 	teachEvidence(o.lineage, &o.evidence)
-	shown := o.proved(&o.evidence)
-	wanted := slices.Concat(shown, o.proved(&o.receipts))
+	wanted := slices.Concat(o.proved(&o.evidence), o.proved(&o.receipts))
 	if len(wanted) == 0 {
 		return nil
 	}
@@ -113,24 +112,30 @@ func (o *Orphans) addProved() error {
 		})
 	}
 	for _, b := range found {
-		shown = append(shown, &b.Header)
+		wanted = append(wanted, &b.Header)
 	}
-	o.noteUnlisted(shown)
+	if unlisted := o.describeUnlisted(wanted); o.onlyReceipts() {
+		o.Beyond = unlisted
+	} else {
+		o.Gaps = append(o.Gaps, unlisted...)
+	}
 	return err
 }
 
-// noteUnlisted names the abandoned blocks that are proved committed, and of which no source has given all the entries.
-// A receipt alone is no such proof here: a hospital that lists its own receipts does not ask about other entries.
-func (o *Orphans) noteUnlisted(proved []*ledger.Header) {
-	listed := map[ledger.Position]bool{}
-	for at := range o.found {
-		listed[at.position] = true
-	}
+// onlyReceipts reports whether the sources are those of a hospital that asks about its own receipts, and not about other entries.
+func (o *Orphans) onlyReceipts() bool {
+	return len(o.dirs) == 0 && len(o.evidence.commits) == 0 && !o.hasArchive
+}
+
+// describeUnlisted names the abandoned blocks that are proved committed, and of which no source has given all the entries.
+func (o *Orphans) describeUnlisted(proved []*ledger.Header) (sentences []string) {
 	known := map[ledger.Hash]bool{}
 	for _, block := range proved {
 		known[block.Hash()] = true
 	}
-	var lacking, below blockstore.Ranges
+	listed := o.listedPositions()
+	var lacking blockstore.Ranges
+	var below ledger.Height
 	for _, block := range proved {
 		if !o.isAbandoned(block) {
 			continue
@@ -139,16 +144,35 @@ func (o *Orphans) noteUnlisted(proved []*ledger.Header) {
 			lacking = lacking.With(blockstore.Range{Low: block.Height, High: block.Height})
 		}
 		parentSeen := known[block.Parent] || o.taken[block.Parent] || o.kept[block.Parent]
-		if !parentSeen && block.First > o.base.End() && !listed[block.First-1] {
-			below = below.With(blockstore.Range{Low: block.Height - 1, High: block.Height - 1})
+		if !parentSeen && !o.listsAncestors(block, listed) {
+			below = max(below, block.Height-1)
 		}
 	}
-	for _, run := range lacking {
-		o.noteGap("no source has all the entries of the abandoned %v, which were committed", run)
+	if len(lacking) > 0 {
+		sentences = append(sentences, fmt.Sprintf("no source has all the entries of these abandoned blocks, which were committed: %v", lacking))
 	}
-	for _, run := range below {
-		o.noteGap("no source has the abandoned %v, which were committed, and earlier ones may be missing too", run)
+	if below > 0 {
+		sentences = append(sentences, fmt.Sprintf("no source has the abandoned block %d, which was committed, and earlier ones may be missing too", below))
 	}
+	return sentences
+}
+
+// listedPositions returns those of the entries that have been found, in order.
+func (o *Orphans) listedPositions() (positions []ledger.Position) {
+	for at := range o.found {
+		positions = append(positions, at.position)
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions)
+}
+
+// listsAncestors reports whether every position of an abandoned branch, up to a block, is among those listed.
+// After a fork the branch may begin anywhere, so positions cannot show that.
+func (o *Orphans) listsAncestors(block *ledger.Header, listed []ledger.Position) bool {
+	from, sure := o.lineage.LostFrom(block)
+	low, _ := slices.BinarySearch(listed, from)
+	high, _ := slices.BinarySearch(listed, block.First)
+	return sure && from <= block.First && len(listed[low:high]) == int(block.First-from) //nolint:gosec // far below the limit
 }
 
 // unlisted returns how many of a block's entries no source has given.

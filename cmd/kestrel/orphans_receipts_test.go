@@ -1,0 +1,31 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"example.com/kestrel/internal/tools/cli"
+)
+
+// A hospital may have saved only its latest receipt. That proves all the entries before it committed too.
+func TestOrphansSaysWhatAReceiptProvesAndNoSourceHolds(t *testing.T) {
+	d, earlier, latest := newDisaster(t, 3, false), t.TempDir(), t.TempDir()
+	d.run("kept\n", "append").exits(cli.ExitDone)
+	d.run("", "read --fresh --node n2").exits(cli.ExitDone)
+	check(t, d.Stop("n2"))
+	d.run("earlier\n", "append --receipts "+earlier).exits(cli.ExitDone)
+	d.run("latest\n", "append --receipts "+latest).exits(cli.ExitDone)
+	d.strike("n2")
+	stale := filepath.Join(t.TempDir(), "data")
+	check(t, os.CopyFS(stale, os.DirFS(d.node("n2").DataDir)))
+	check(t, os.RemoveAll(d.ProfilePath()+".kept"))
+	kestrel(t, "", "dev", "restore", "--dir", d.options.Dir).exits(cli.ExitDone)
+	d.up()
+	orphans := func(sources string) outcome {
+		return d.run("", "orphans --out "+filepath.Join(t.TempDir(), "lists")+" "+sources)
+	}
+	orphans(stale+" "+latest).exits(cli.ExitFailed, "no source has")
+	orphans(latest).exits(cli.ExitDone, "Only receipts were given", "no source has")
+	orphans(stale + " " + latest + " " + earlier).exits(cli.ExitDone)
+}
