@@ -105,17 +105,22 @@ func (d *driver) useJSON(hospital int) {
 		turn--
 		return errors.Join(err, json.Unmarshal(body, response))
 	}
+	links := map[uint64]string{} // to give with each sequence number
 	d.post(58, hospital, func(it *item) *entry { return it.entry("json@0", 0) }, func(e *entry) (int64, error) {
 		var answer struct {
 			Position int64 `json:",string"`
 			End      int64 `json:",string"`
+			Link     string
 		}
 		if r := (read{Group: "json", Fresh: true, Pinned: true, Began: now()}); e.Sequence%2 == 0 {
 			r.OK = call("ReadPage", map[string]any{"last": 1, "fresh": true}, &answer) == nil
 			r.Ended, r.End = now(), answer.End
 			d.keep(func(all *report) { all.Reads = append(all.Reads, r) })
 		}
-		err := call("Append", map[string]any{"writer": e.Writer, "sequence": e.Sequence, "key": e.Key, "payload": e.Payload}, &answer)
+		err := call("Append", map[string]any{"writer": e.Writer, "sequence": e.Sequence, "link": links[e.Sequence], "key": e.Key, "payload": e.Payload}, &answer)
+		if err == nil {
+			links[e.Sequence+1] = answer.Link
+		}
 		return answer.Position, err
 	})
 }

@@ -65,7 +65,7 @@ func TestSlipsAreMetWithTheirCures(t *testing.T) {
 	run("--version").exits(cli.ExitDone).prints(run("version").stdout)
 
 	run("consortium found --dir DIR/c --name Meridian").exits(cli.ExitDone)
-	run("node init --dir DIR/a --name a --peer a:1 --client a:2 --retain 1TB --retain-age 30d --archive s3://b/p").exits(cli.ExitDone)
+	run("node init --dir DIR/a --name a --peer a:1 --client a:2 --retain 1TB --retain-age 30d --archive s3://orders/log").exits(cli.ExitDone)
 	settings, err := config.Read(filepath.Join(dir, "a", "node.toml"))
 	if check(t, err); settings.History.RetainAge != config.Age(720*time.Hour) || settings.History.RetainBytes != 1e12 || settings.History.Archive == "" {
 		t.Errorf("the settings are %+v", settings.History)

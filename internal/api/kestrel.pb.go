@@ -50,6 +50,9 @@ const (
 	// Final. The writer's earlier entries in the log are not those that the link stands for, or not
 	// those that were sent before this one in its call or stream. It added nothing. (already_exists, 409)
 	Reason_REASON_UNLINKED Reason = 20
+	// Final. The log no longer has the block that a read goes on from, so entries that the caller has read may
+	// be lost. Go on from an earlier page, or from position 0. (failed_precondition, 400)
+	Reason_REASON_ABANDONED Reason = 21
 	// Retry, with the earlier entries first. The log lacks some. (aborted, 409)
 	Reason_REASON_GAP Reason = 6
 	// Retry after a pause. The node did not take this request. (resource_exhausted, 429)
@@ -78,6 +81,7 @@ var (
 		5:  "REASON_GONE",
 		12: "REASON_CONDITION_FAILED",
 		20: "REASON_UNLINKED",
+		21: "REASON_ABANDONED",
 		6:  "REASON_GAP",
 		7:  "REASON_BUSY",
 		8:  "REASON_OUTCOME_UNKNOWN",
@@ -94,6 +98,7 @@ var (
 		"REASON_GONE":             5,
 		"REASON_CONDITION_FAILED": 12,
 		"REASON_UNLINKED":         20,
+		"REASON_ABANDONED":        21,
 		"REASON_GAP":              6,
 		"REASON_BUSY":             7,
 		"REASON_OUTCOME_UNKNOWN":  8,
@@ -313,13 +318,15 @@ type Failure struct {
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// With REASON_GAP: the sequence number that the log takes next from the writer.
 	NextSequence uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
-	// With REASON_GONE: the first position that can still be read.
+	// With REASON_GONE: the first position after the declared range.
 	FirstPosition uint64 `protobuf:"varint,4,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	// With REASON_CONDITION_FAILED: the position of the entry that won. Unset if the mark was too old or bad.
 	ConflictPosition *uint64 `protobuf:"varint,5,opt,name=conflict_position,json=conflictPosition,proto3,oneof" json:"conflict_position,omitempty"`
 	// With REASON_CONDITION_FAILED: the JSON document that `kestrel verify` reads. A gRPC call's error leaves out
 	// one that would not fit in its trailers. To get it, send the entry again with AppendBatch.
-	Refusal       string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// With REASON_CONDITION_FAILED: the link to give with the writer's next entry, as in AppendResponse.
+	Link          string `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +403,13 @@ func (x *Failure) GetRefusal() string {
 	return ""
 }
 
+func (x *Failure) GetLink() string {
+	if x != nil {
+		return x.Link
+	}
+	return ""
+}
+
 // The entry's origin and system are the hospital and the name in the client's certificate.
 type AppendRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -413,11 +427,11 @@ type AppendRequest struct {
 	// For no condition, leave it out: an empty mark is invalid, and so is null.
 	UnchangedSince *string `protobuf:"bytes,5,opt,name=unchanged_since,json=unchangedSince,proto3,oneof" json:"unchanged_since,omitempty"`
 	// Include the lineage in the receipt or the refusal, so that genesis alone can check it.
-	// Off, since the lineage can be large. Set it for a checker that has only genesis. No gain was measured. No journal entry
-	// names it.
+	// The lineage can be large, so set it only for a checker that has nothing else.
 	WithLineage bool `protobuf:"varint,6,opt,name=with_lineage,json=withLineage,proto3" json:"with_lineage,omitempty"`
-	// Optional. The link of the writer's entries before this one, as sixteen hexadecimal digits: see docs/api.md.
-	// The entry is appended only behind those. With none, only entries of the same call are checked.
+	// The link from the answer to the writer's entry before this one, or from LastSequence. The entry is appended only behind
+	// the entries that it stands for. Leave it out for sequence 1, or if the same batch has the entry before. Any other entry
+	// with no link is never appended: it gets its first answer if it is a resend, and otherwise REASON_INVALID.
 	Link          string `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -506,7 +520,9 @@ type AppendResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// The JSON document that `kestrel verify` reads.
-	Receipt       string `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt string `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// The link to give with the writer's next entry. It is empty for a resend that had no link.
+	Link          string `protobuf:"bytes,3,opt,name=link,proto3" json:"link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,17 +571,22 @@ func (x *AppendResponse) GetReceipt() string {
 	return ""
 }
 
+func (x *AppendResponse) GetLink() string {
+	if x != nil {
+		return x.Link
+	}
+	return ""
+}
+
 type AppendBatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If one is invalid, the call fails and none is sent. None may ask for the lineage.
 	Entries []*AppendRequest `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Give each entry's receipt as well as its position.
-	// Off, since receipts make the answer larger. Set it to check or keep them. No gain was measured. No journal entry names
-	// it.
+	// Set it to check or keep them.
 	WithReceipts bool `protobuf:"varint,2,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
 	// Allow an entry behind a conditional one of its writer. It is appended even if that condition fails.
-	// Off, so that no entry outlives a refusal unawares. Set it if the entries do not depend on each other. No gain was
-	// measured. No journal entry names it.
+	// Set it if the entries do not depend on each other.
 	PastConditions bool `protobuf:"varint,3,opt,name=past_conditions,json=pastConditions,proto3" json:"past_conditions,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -669,10 +690,12 @@ func (x *AppendBatchResponse) GetOutcomes() []*Outcome {
 
 // An Outcome has either a position or a failure.
 type Outcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      *uint64                `protobuf:"varint,1,opt,name=position,proto3,oneof" json:"position,omitempty"`
-	Receipt       string                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Failure       *Failure               `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position *uint64                `protobuf:"varint,1,opt,name=position,proto3,oneof" json:"position,omitempty"`
+	Receipt  string                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Failure  *Failure               `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	// As in AppendResponse, if the entry has a position or its condition failed.
+	Link          string `protobuf:"bytes,4,opt,name=link,proto3" json:"link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -728,6 +751,13 @@ func (x *Outcome) GetFailure() *Failure {
 	return nil
 }
 
+func (x *Outcome) GetLink() string {
+	if x != nil {
+		return x.Link
+	}
+	return ""
+}
+
 // A request is at most 4 MiB. A stream's entries are numbered from 0 in the
 // order sent, across requests, and answers name them by that index.
 type AppendStreamRequest struct {
@@ -735,8 +765,9 @@ type AppendStreamRequest struct {
 	// Each is an encoded ledger.Entry whose origin and system are the hospital and the
 	// name in the client's certificate. Send each writer's entries in order.
 	Entries [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Empty, or for each entry the link of its writer's entries before it, or 0. An entry with no link is appended only behind
-	// the writer's earlier entries on this stream, and may have to wait for their answers.
+	// Empty, or for each entry the link of its writer's entries before it, as in AppendRequest. The node fills in a link that is left out
+	// or 0, if the entry follows its writer's latest on this stream. Any other 0 vouches for the writer's earlier entries: give it only
+	// if each has had its answer and the link is lost. The stream's later entries may then wait for each other's answers.
 	Links         []uint64 `protobuf:"fixed64,2,rep,packed,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -792,7 +823,9 @@ type AppendStreamResponse struct {
 	Refusals         []*Refusal             `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// Sent once if this node is being replaced. It goes on serving until it is
 	// released, so there is time to connect to another first.
-	Leaving       bool `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving bool `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// For each acknowledged entry, in order, the link to give with its writer's next. It is 0 if the entry's own was not known.
+	Links         []uint64 `protobuf:"fixed64,4,rep,packed,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,6 +879,13 @@ func (x *AppendStreamResponse) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *AppendStreamResponse) GetLinks() []uint64 {
+	if x != nil {
+		return x.Links
+	}
+	return nil
 }
 
 // An Acknowledgement proves where a block lists some entries of one pack. Each has a position,
@@ -1103,14 +1143,12 @@ type PackStreamRequest struct {
 	// If it is given, the acceptor checks the pack whole, and holds it.
 	Body []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
 	// Have the pack listed, and send back what became of it.
-	// Off for an acceptor that is only to hold a copy. A packer sets it for the one that is to sponsor the pack. No gain was
-	// measured. See journal/five-copies.md.
+	// A packer sets it for the acceptor that is to sponsor the pack. The others only hold a copy.
 	Offer bool `protobuf:"varint,4,opt,name=offer,proto3" json:"offer,omitempty"`
 	// If not 0, the acceptor sends it back once it has had a barrier committed.
 	Probe uint64 `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Copy the pack to the other acceptors, except those with these keys. It needs the body.
-	// One copy cut the busiest uplink from 170 MB/s to 77. Off, since it added 42 ms. Set it on a thin uplink. See
-	// journal/five-copies.md.
+	// Set it on a thin uplink. The pack then takes one more hop.
 	Forward       bool     `protobuf:"varint,6,opt,name=forward,proto3" json:"forward,omitempty"`
 	Except        [][]byte `protobuf:"bytes,7,rep,name=except,proto3" json:"except,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1671,14 +1709,12 @@ type ReadRequest struct {
 	Limit uint64 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Take the end of the log to be after every append that was acknowledged
 	// before this call began. Without it, the end is wherever this node has got to.
-	// Off, since it needs a quorum and a wait for a commit. Set it before acting on the answer. No gain was measured. See
-	// journal/believing-no-node.md.
+	// Set it before acting on the answer. It needs a quorum, and waits for a commit.
 	Fresh bool `protobuf:"varint,4,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// Do not stop at the end of the log.
-	// Off, so that a read ends. Set it to keep up with the log. No gain was measured. No journal entry names it.
 	Follow bool `protobuf:"varint,5,opt,name=follow,proto3" json:"follow,omitempty"`
 	// Send spans, which the client can verify, in place of decoded entries.
-	// Off, since the caller must decode them. Set it to take no node's word. No gain was measured. See journal/python.md.
+	// Set it to take no node's word.
 	Spans bool `protobuf:"varint,6,opt,name=spans,proto3" json:"spans,omitempty"`
 	// If set, send only the entries from this hospital, or with this key, or both.
 	// From, last and limit still count positions. With spans, a selection comes in
@@ -1689,9 +1725,11 @@ type ReadRequest struct {
 	// A read that follows the log from a time to come starts at the end.
 	SinceUnixMs uint64 `protobuf:"varint,9,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
 	// With spans, send selections even with no filter. That costs less for a few entries.
-	// Off, since each entry then comes with a proof. Set it for a short read, or a verifier that knows only receipts. No gain
-	// was measured. See journal/python.md.
-	Selections    bool `protobuf:"varint,10,opt,name=selections,proto3" json:"selections,omitempty"`
+	// Set it for a short read, or a verifier that knows only receipts.
+	Selections bool `protobuf:"varint,10,opt,name=selections,proto3" json:"selections,omitempty"`
+	// The last_block of the page that this read goes on from. If the log no longer has that block, as after a
+	// recovery, the read fails with REASON_ABANDONED.
+	AfterBlock    string `protobuf:"bytes,11,opt,name=after_block,json=afterBlock,proto3" json:"after_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1796,6 +1834,13 @@ func (x *ReadRequest) GetSelections() bool {
 	return false
 }
 
+func (x *ReadRequest) GetAfterBlock() string {
+	if x != nil {
+		return x.AfterBlock
+	}
+	return ""
+}
+
 // A ReadResponse delivers the positions from `from` up to, but not, `next`.
 // Each response of a stream starts where the one before it stopped.
 type ReadResponse struct {
@@ -1817,11 +1862,11 @@ type ReadResponse struct {
 	Before []byte `protobuf:"bytes,7,opt,name=before,proto3" json:"before,omitempty"`
 	// This node is being replaced. It goes on serving until it is released, so there is time to move.
 	Leaving bool `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	// The log's era. A follower that finds it one higher than on its last page drops this page, and goes on from
-	// the lower of its own position and era_from. If it is higher still, it goes on from 0.
+	// The log's era. Each recovery begins a new one.
 	Era uint64 `protobuf:"varint,9,opt,name=era,proto3" json:"era,omitempty"`
-	// What the era before had from this position on may be lost. It is 0 if that may be anything, as after a fork.
-	EraFrom       uint64 `protobuf:"varint,10,opt,name=era_from,json=eraFrom,proto3" json:"era_from,omitempty"`
+	// Names the last block that the read has covered, by its hash. Send it as after_block when you go on from next.
+	// It may be empty until the read has covered a position.
+	LastBlock     string `protobuf:"bytes,11,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1919,11 +1964,11 @@ func (x *ReadResponse) GetEra() uint64 {
 	return 0
 }
 
-func (x *ReadResponse) GetEraFrom() uint64 {
+func (x *ReadResponse) GetLastBlock() string {
 	if x != nil {
-		return x.EraFrom
+		return x.LastBlock
 	}
-	return 0
+	return ""
 }
 
 // A Selection is the entries of a span that were picked, in order, each with its proof.
@@ -2183,12 +2228,10 @@ type LookupRequest struct {
 	// Answer as of this mark, in place of the end of the log.
 	AsOf string `protobuf:"bytes,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// Send selections, which the client can verify, in place of decoded entries.
-	// Off, since the caller must decode them. Set it to take no node's word for an entry. No gain was measured. See
-	// journal/python.md.
+	// Set it to take no node's word for an entry.
 	Selections bool `protobuf:"varint,5,opt,name=selections,proto3" json:"selections,omitempty"`
 	// Give each entry's receipt too.
-	// Off, since receipts make the answer larger. Set it to check or keep them. No gain was measured. No journal entry names
-	// it.
+	// Set it to check or keep them.
 	WithReceipts bool `protobuf:"varint,6,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
 	// If set, give only this hospital's entries. Such a lookup gives no mark, which would cover entries that it leaves
 	// out. So it needs as_of, and its last page is the one whose next reaches that.
@@ -2380,8 +2423,7 @@ type ReceiptRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// Include the lineage in the receipt, so that genesis alone can check it.
-	// Off, since the lineage can be large. Set it for a checker that has only genesis. No gain was measured. No journal entry
-	// names it.
+	// The lineage can be large, so set it only for a checker that has nothing else.
 	WithLineage   bool `protobuf:"varint,2,opt,name=with_lineage,json=withLineage,proto3" json:"with_lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2745,14 +2787,12 @@ type LineageRequest struct {
 	// An encoded ledger.Round. Only charters of later rounds are wanted. Empty means all.
 	After []byte `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Skip nothing. Otherwise a caller that has no charter, or is far behind an anchor, gets those from the latest anchor on.
-	// Off, since an old log's lineage is long. Set it to check what lies behind an anchor. No gain was measured. See
-	// journal/anchors.md.
+	// Set it to check what lies behind an anchor.
 	Whole bool `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
 	// About how much to send. 0 means the most, which is 1 MiB.
 	MaxBytes uint64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// Send that charter and those before it, newest first, and nothing else. The caller can check each by its hash alone.
-	// Off, since a new client goes forwards. Set it to fill in what an anchor skipped. No gain was measured. See
-	// journal/bug-two-readers-across-an-anchor.md.
+	// Set it to fill in what an anchor skipped.
 	NewestFirst   bool `protobuf:"varint,5,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2970,8 +3010,7 @@ func (x *EvidenceResponse) GetBundle() []byte {
 type MembersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Leave out released members, and other hospitals' replicas and gateway-only nodes, unless they are barred.
-	// Off, so that the list is whole. Set it in a client that only looks for nodes to use. No gain was measured. No journal
-	// entry names it.
+	// Set it in a client that only looks for nodes to use.
 	Brief bool `protobuf:"varint,1,opt,name=brief,proto3" json:"brief,omitempty"`
 	// With brief: the name of one more member to list.
 	Also          string `protobuf:"bytes,2,opt,name=also,proto3" json:"also,omitempty"`
@@ -4150,8 +4189,7 @@ func (x *ShutOutResponse) GetAnyHospital() bool {
 type ActionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Give only the height, at once, even without a quorum.
-	// Off, since it gives no actions. Set it to learn only how far a node has got. No gain was measured. No journal entry
-	// names it.
+	// Set it to learn only how far a node has got.
 	OnlyHeight    bool `protobuf:"varint,1,opt,name=only_height,json=onlyHeight,proto3" json:"only_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4354,14 +4392,15 @@ var File_kestrel_v1_kestrel_proto protoreflect.FileDescriptor
 const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"\x18kestrel/v1/kestrel.proto\x12\n" +
-	"kestrel.v1\"\xfd\x01\n" +
+	"kestrel.v1\"\x91\x02\n" +
 	"\aFailure\x12*\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
 	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x12%\n" +
 	"\x0efirst_position\x18\x04 \x01(\x04R\rfirstPosition\x120\n" +
 	"\x11conflict_position\x18\x05 \x01(\x04H\x00R\x10conflictPosition\x88\x01\x01\x12\x18\n" +
-	"\arefusal\x18\x06 \x01(\tR\arefusalB\x14\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\x12\x12\n" +
+	"\x04link\x18\a \x01(\tR\x04linkB\x14\n" +
 	"\x12_conflict_position\"\xe8\x01\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x1a\n" +
@@ -4371,28 +4410,31 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0funchanged_since\x18\x05 \x01(\tH\x00R\x0eunchangedSince\x88\x01\x01\x12!\n" +
 	"\fwith_lineage\x18\x06 \x01(\bR\vwithLineage\x12\x12\n" +
 	"\x04link\x18\a \x01(\tR\x04linkB\x12\n" +
-	"\x10_unchanged_since\"F\n" +
+	"\x10_unchanged_since\"Z\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
-	"\areceipt\x18\x02 \x01(\tR\areceipt\"\x97\x01\n" +
+	"\areceipt\x18\x02 \x01(\tR\areceipt\x12\x12\n" +
+	"\x04link\x18\x03 \x01(\tR\x04link\"\x97\x01\n" +
 	"\x12AppendBatchRequest\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.kestrel.v1.AppendRequestR\aentries\x12#\n" +
 	"\rwith_receipts\x18\x02 \x01(\bR\fwithReceipts\x12'\n" +
 	"\x0fpast_conditions\x18\x03 \x01(\bR\x0epastConditions\"F\n" +
 	"\x13AppendBatchResponse\x12/\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\"\x80\x01\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\"\x94\x01\n" +
 	"\aOutcome\x12\x1f\n" +
 	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x88\x01\x01\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\tR\areceipt\x12-\n" +
-	"\afailure\x18\x03 \x01(\v2\x13.kestrel.v1.FailureR\afailureB\v\n" +
+	"\afailure\x18\x03 \x01(\v2\x13.kestrel.v1.FailureR\afailure\x12\x12\n" +
+	"\x04link\x18\x04 \x01(\tR\x04linkB\v\n" +
 	"\t_position\"E\n" +
 	"\x13AppendStreamRequest\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x14\n" +
-	"\x05links\x18\x02 \x03(\x06R\x05links\"\xaa\x01\n" +
+	"\x05links\x18\x02 \x03(\x06R\x05links\"\xc0\x01\n" +
 	"\x14AppendStreamResponse\x12G\n" +
 	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.kestrel.v1.AcknowledgementR\x10acknowledgements\x12/\n" +
 	"\brefusals\x18\x02 \x03(\v2\x13.kestrel.v1.RefusalR\brefusals\x12\x18\n" +
-	"\aleaving\x18\x03 \x01(\bR\aleaving\"\xb2\x01\n" +
+	"\aleaving\x18\x03 \x01(\bR\aleaving\x12\x14\n" +
+	"\x05links\x18\x04 \x03(\x06R\x05links\"\xb2\x01\n" +
 	"\x0fAcknowledgement\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1c\n" +
 	"\tplacement\x18\x06 \x01(\fR\tplacement\x12\x18\n" +
@@ -4455,7 +4497,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\vuntraceable\x18\x03 \x03(\x04R\vuntraceable\x1a9\n" +
 	"\vOthersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xfd\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9e\x02\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
@@ -4469,7 +4511,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"selections\x18\n" +
 	" \x01(\bR\n" +
-	"selections\"\x9d\x02\n" +
+	"selections\x12\x1f\n" +
+	"\vafter_block\x18\v \x01(\tR\n" +
+	"afterBlock\"\xb1\x02\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x10\n" +
@@ -4479,9 +4523,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\tselection\x18\x06 \x01(\v2\x15.kestrel.v1.SelectionR\tselection\x12\x16\n" +
 	"\x06before\x18\a \x01(\fR\x06before\x12\x18\n" +
 	"\aleaving\x18\b \x01(\bR\aleaving\x12\x10\n" +
-	"\x03era\x18\t \x01(\x04R\x03era\x12\x19\n" +
-	"\bera_from\x18\n" +
-	" \x01(\x04R\aeraFrom\"S\n" +
+	"\x03era\x18\t \x01(\x04R\x03era\x12\x1d\n" +
+	"\n" +
+	"last_block\x18\v \x01(\tR\tlastBlockJ\x04\b\n" +
+	"\x10\vR\bera_from\"S\n" +
 	"\tSelection\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12.\n" +
 	"\x05packs\x18\x02 \x03(\v2\x18.kestrel.v1.SelectedPackR\x05packs\"\x8c\x01\n" +
@@ -4664,7 +4709,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\tR\acommand\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x1c\n" +
-	"\twitnesses\x18\x05 \x03(\tR\twitnesses*\xb8\x02\n" +
+	"\twitnesses\x18\x05 \x03(\tR\twitnesses*\xce\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x13\n" +
@@ -4673,7 +4718,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0eREASON_EXPIRED\x10\x04\x12\x0f\n" +
 	"\vREASON_GONE\x10\x05\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10\f\x12\x13\n" +
-	"\x0fREASON_UNLINKED\x10\x14\x12\x0e\n" +
+	"\x0fREASON_UNLINKED\x10\x14\x12\x14\n" +
+	"\x10REASON_ABANDONED\x10\x15\x12\x0e\n" +
 	"\n" +
 	"REASON_GAP\x10\x06\x12\x0f\n" +
 	"\vREASON_BUSY\x10\a\x12\x1a\n" +

@@ -27,6 +27,11 @@ var ErrFull = errors.New("this node is offered more than the log can take: try a
 // ErrStopped reports that the packer has stopped. It says nothing of whether an unanswered entry is in the log.
 var ErrStopped = errors.New("the node or the client is stopping")
 
+func errNoLink(sequence uint64) error {
+	return fmt.Errorf("%w: entry %d has no link: send it again with the link from the answer to entry %d. "+
+		"If that is lost, ask LastSequence for it (Python: Client.resume), or use a new writer", ledger.ErrEntry, sequence, sequence-1)
+}
+
 // A GapError reports an entry that a block has skipped, because earlier entries of its writer are not in the log.
 type GapError struct {
 	Next uint64           // the first sequence number that is missing
