@@ -11,6 +11,7 @@ type class string
 const (
 	noClock   class = "no real clock" // it only takes longer on busy cores
 	realClock class = "real clock"    // it has timeouts, so it needs slack
+	spareTime class = "spare time"    // it has no clock, and runs at idle priority on any core that nothing else wants
 	alone     class = "alone"         // it has every core, after the other classes
 )
 

@@ -2,8 +2,9 @@
 //
 // A job is one process: a command, a test, or some of a package's tests. Jobs with no real clock keep their cores
 // busy, which would make tests with real timeouts fail by chance. So the two kinds get separate cores, and the cores
-// of the second kind stay half idle. The longest jobs start first, by the figures in .ci/times. No job is run twice,
-// and a failure stops no other job. The reasons and measurements are in journal/ci-schedule.md.
+// of the second kind are not filled. Only the simulator may use that slack, at idle priority, so it gives way at once.
+// The longest jobs start first, by the figures in .ci/times. No job is run twice, and a failure stops no other job.
+// The reasons and measurements are in journal/ci-schedule.md.
 //
 // To refresh the figures from the output of a whole run:
 //
@@ -29,7 +30,10 @@ var (
 	tools    = flag.String("tools", "", "the `folder` that .ci/build has filled")
 	only     = flag.String("only", "", "run only the jobs whose names match this `pattern`")
 	listOnly = flag.Bool("list", false, "print the jobs, and run none")
-	results  = flag.String("results", "", "write the verdict of each test and subtest to this `file`")
+	// Off, since the clusters' slack then goes unused, which is reckoned to cost five minutes on 32 cores. Turn it on to
+	// learn whether the simulator has a part in a test's failure. See journal/ci-schedule.md.
+	apart   = flag.Bool("apart", false, "keep the simulator off the cores of the jobs with real clocks")
+	results = flag.String("results", "", "write the verdict of each test and subtest to this `file`")
 )
 
 func main() {

@@ -63,7 +63,11 @@ func (r *runner) runIn(temp string, j *job, cores []int) (res result) {
 
 	ctx, cancel := context.WithTimeout(r.ctx, jobTimeout)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, "taskset", append([]string{"--cpu-list", coreList(cores)}, j.command...)...)
+	arguments := []string{"--cpu-list", coreList(cores)}
+	if j.class == spareTime {
+		arguments = append(arguments, "chrt", "--idle", "0")
+	}
+	cmd := exec.CommandContext(ctx, "taskset", append(arguments, j.command...)...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = filepath.Clean(j.dir), log, log
 	// With -p, a job that compiles does not take all of its class's cores.
 	cmd.Env = slices.Concat(cmd.Environ(), []string{"TMPDIR=" + temp, slowtest.Variable + "=1", goFlags("-p=4")}, j.env)

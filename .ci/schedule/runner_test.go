@@ -91,7 +91,7 @@ func TestAJobFailsUnlessItsTestsRanAndPassed(t *testing.T) {
 func TestASlowSubtestThatWasLeftOutMakesItsTestNeeded(t *testing.T) {
 	p, run := sample(t)
 	list := filepath.Join(t.TempDir(), "list")
-	j := p.command("readme", realClock, p.program(".").path, "-test.skip=^Test[^S]") // -test.run would ask for slow tests
+	j := p.command("readme", realClock, p.program(".").path, "-test.skip=^Test([^S]|Sp)") // -test.run would ask for slow tests
 	if res := run(j, sampleVariable+"=slow", slowtest.Variable+"=", slowtest.ListVariable+"="+list); res.err != nil {
 		t.Fatalf("%v\n%s", res.err, res.output)
 	}
@@ -99,6 +99,13 @@ func TestASlowSubtestThatWasLeftOutMakesItsTestNeeded(t *testing.T) {
 		if got, err := leftOut(list, ".", test); got != want || err != nil {
 			t.Errorf("%s is needed: %v, %v", test, got, err)
 		}
+	}
+}
+
+func TestSpareTimeIsIdlePriority(t *testing.T) {
+	p, run := sample(t)
+	if res := run(p.command("policy", spareTime, "sh", "-c", "chrt --pid $$")); !strings.Contains(res.output, "SCHED_IDLE") {
+		t.Errorf("it ended with %v:\n%s", res.err, res.output)
 	}
 }
 
