@@ -36,8 +36,8 @@ type duplicateLookup struct {
 	at       map[ledger.Height]map[state.Writer][]uint64 // indexes into asked, by the block to look in next
 	answers  []packer.Answer
 	response *api.TraceResponse
-	bytes    int   // of the response, roughly
-	gone     error // set once a body is found to be discarded
+	bytes    int                  // of the response, roughly
+	gone     *replicate.GoneError // the last gap in which a body could not be read
 }
 
 // Trace is the duplicate lookup. It finds the entries that first used some sequence numbers of a hospital's writers. Nothing
@@ -144,8 +144,9 @@ func (t *duplicateLookup) search(ctx context.Context, height ledger.Height) erro
 	if len(hits) == 0 {
 		return nil
 	}
-	if err = t.prove(ctx, b, hits); isGone(err) {
-		t.gone = err
+	err = t.prove(ctx, b, hits)
+	if gone, ok := errors.AsType[*replicate.GoneError](err); ok {
+		t.gone = gone
 		for _, h := range slices.Concat(slices.Collect(maps.Values(hits))...) {
 			t.response.Untraceable = append(t.response.Untraceable, h.asked)
 		}
@@ -171,8 +172,8 @@ func (t *duplicateLookup) descending(ctx context.Context, height ledger.Height) 
 func (t *duplicateLookup) prove(ctx context.Context, b *state.Block, hits map[int][]hit) error {
 	needed := map[ledger.Signature]bool{}
 	for i := range hits {
-		if t.gone != nil && b.Packs[i].Body == nil {
-			return t.gone // bodies go oldest first, and it takes a while to ask every peer for each
+		if t.gone != nil && t.gone.Blocks.Has(b.Height) && b.Packs[i].Body == nil {
+			return t.gone // the whole gap is given up, and it takes a while to ask every peer for each body
 		}
 		needed[b.Packs[i].Signature] = true
 	}

@@ -21,6 +21,7 @@ import (
 	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/internal/server/barrier"
 	"example.com/kestrel/internal/server/gateway"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -28,8 +29,9 @@ import (
 type Leader struct {
 	sync.Mutex
 	*ledgertest.Log
-	Discarded ledger.Height // blocks up to this are gone
-	ReadError error         // fails every read
+	Discarded ledger.Height    // blocks up to this are gone
+	Lost      blockstore.Range // the bodies of these blocks are gone, and their outlines are left
+	ReadError error            // fails every read
 	Reads     int
 
 	held sync.Map // packs, by id
@@ -85,7 +87,7 @@ func (l *Leader) Read(_ context.Context, from ledger.Height, _ int) (*ledger.Spa
 	case l.ReadError != nil:
 		return nil, l.ReadError
 	case from <= l.Discarded:
-		return nil, &replicate.GoneError{First: l.Block(l.Discarded).End()}
+		return nil, &replicate.GoneError{First: l.Block(l.Discarded).End(), Blocks: blockstore.Range{Low: 1, High: l.Discarded}}
 	}
 	return l.Span(from, min(from+1, l.Head().Height)), nil
 }
@@ -101,12 +103,21 @@ func (l *Leader) ReadSome(ctx context.Context, from ledger.Height, maxBytes int,
 	if err != nil {
 		return nil, err
 	}
+	l.Lock()
+	lost := l.Lost
+	gone := &replicate.GoneError{Blocks: lost}
+	if lost.Has(from) {
+		gone.First = l.Block(lost.High).End()
+	}
+	l.Unlock()
 	for i, whole := range span.Blocks {
 		b := *whole
 		b.Packs, span.Blocks[i] = slices.Clone(b.Packs), &b
 		for j, first := 0, b.First; j < len(b.Packs); j++ {
 			if !needed(&b.Packs[j], first) {
 				b.Packs[j].Body = nil
+			} else if i == 0 && lost.Has(from) {
+				return nil, gone
 			}
 			first += ledger.Position(b.Packs[j].Taken())
 		}
