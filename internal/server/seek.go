@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/ledger"
@@ -28,36 +29,48 @@ func (c *cursor) seek(ctx context.Context, top ledger.Height) error {
 }
 
 // lastBefore returns the header of the last block, up to top, that is earlier than a time. It is zero if there is none.
-// Blocks' times never fall, so this is a binary search. A header that cannot be read matters only if no later one is earlier than the time.
+// Blocks' times never fall, so this is a binary search. A declared gap matters only if no later block is earlier than the time.
 func lastBefore(ctx context.Context, log Log, unixMs uint64, top ledger.Height) (*ledger.Header, error) {
 	earlier := new(ledger.Header)
-	var unread error // why the header at low is not known
+	var gap *replicate.GoneError // that which ends at low
 	for low, high := ledger.Height(0), top+1; low+1 < high; {
-		middle := low + (high-low)/2
-		header, err := log.Header(ctx, middle)
+		middle, header, err := headerBetween(ctx, log, low, high)
 		gone, isGone := errors.AsType[*replicate.GoneError](err)
 		switch {
-		case ctx.Err() != nil:
-			return nil, ctx.Err()
 		case isGone:
-			low, unread = max(middle, gone.Blocks.High), err
+			low, gap = max(middle, gone.Blocks.High), gone
 		case err != nil:
-			low, unread = middle, err
+			return nil, err
 		case header.Time < unixMs:
-			low, unread, earlier = middle, nil, header
+			low, gap, earlier = middle, nil, header
 		default:
 			high = middle
 		}
 	}
-	gone, isGone := errors.AsType[*replicate.GoneError](unread)
-	if !isGone || gone.Blocks.Low <= 1 {
-		return earlier, unread
+	if gap == nil {
+		return earlier, nil
 	}
 	// The time is no later than a declared gap. It is inside that gap unless a block below the gap is late enough.
-	below := gone.Blocks.Low - 1
+	below := max(gap.Blocks.Low, 1) - 1
 	earlier, err := lastBefore(ctx, log, unixMs, below)
 	if err == nil && earlier.Height == below {
-		return nil, gone
+		return nil, gap
 	}
 	return earlier, err
+}
+
+// headerBetween finds a block between two heights whose header can be read, or is gone. Any will do for the search.
+// It tries the middle, and then halves the way to each end. So it gets past any one run of headers that cannot be had now.
+func headerBetween(ctx context.Context, log Log, low, high ledger.Height) (ledger.Height, *ledger.Header, error) {
+	var unread error
+	for step := (high - low) / 2; step > 0; step /= 2 {
+		for _, height := range slices.Compact([]ledger.Height{high - step, low + step}) {
+			header, err := log.Header(ctx, height)
+			if _, gone := errors.AsType[*replicate.GoneError](err); err == nil || gone || ctx.Err() != nil {
+				return height, header, err
+			}
+			unread = err
+		}
+	}
+	return 0, nil, unread
 }

@@ -29,7 +29,7 @@ func (l headlessLog) Header(ctx context.Context, h ledger.Height) (*ledger.Heade
 	return l.Log.Header(ctx, h)
 }
 
-func TestATimeIsNeverGuessedNorCalledGoneAtAGapThatIsNotDeclared(t *testing.T) {
+func TestATimeIsFoundOnEitherSideOfAnUndeclaredGapAndIsUnavailableInsideIt(t *testing.T) {
 	headless := func(h ledger.Height) bool { return 12 <= h && h <= 22 || 30 <= h && h <= 34 }
 	n := start(t, func(config *server.Config) { config.Log = headlessLog{config.Log, headless} })
 	n.fill(slices.Repeat([]string{"order"}, 40)...)
@@ -40,8 +40,11 @@ func TestATimeIsNeverGuessedNorCalledGoneAtAGapThatIsNotDeclared(t *testing.T) {
 		want := n.leader.Block(h).Header
 		n.leader.Unlock()
 		page, err := c.log.ReadPage(t.Context(), &api.ReadRequest{SinceUnixMs: want.Time, Limit: 1})
-		found := err == nil && page.From == uint64(want.First) && !headless(h) && !headless(h-1)
-		if waits := connect.CodeOf(err) == connect.CodeUnavailable && h <= 35; !found && !waits {
+		if headless(h) || headless(h-1) {
+			if connect.CodeOf(err) != connect.CodeUnavailable {
+				t.Errorf("the time of block %d gives %v, and %v", h, page, err)
+			}
+		} else if err != nil || page.From != uint64(want.First) {
 			t.Errorf("the time of block %d gives position %d, want %d: %v", h, page.GetFrom(), want.First, err)
 		}
 	}
