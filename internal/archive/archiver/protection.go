@@ -103,7 +103,8 @@ func (k *Keeper) followBackup(ctx context.Context) time.Duration {
 	defer cancel()
 	heights := disk.Range{Low: k.workFrom(status), High: status.Committed.Height}.Bottom(listBlocks)
 	gaps, err := k.reader.Gaps(ctx, archive.Evidence, heights)
-	if k.report(unlisted, err); err != nil {
+	k.report(unlisted, err)
+	if err != nil {
 		return choreEvery
 	}
 	below := max(heights.Low, heights.High+1)

@@ -1,7 +1,7 @@
 # An independent check of declared gaps and the undecided audit
 
-Two rules were tried on real processes: [a position is gone only inside a declared range](gone-only-by-declaration.md), and a timeout or a missing copy never reads as "no",
-[in an audit either](audit-undecided-without-headers.md). One break and one weakened test were found. Both are fixed.
+Two rules were tried on real processes: [a position is gone only inside a declared range](../design/gone-only-by-declaration.md), and a timeout or a missing copy never reads as "no",
+[in an audit either](../design/audit-undecided-without-headers.md). One break and one weakened test were found. Both are fixed.
 
 ## What was tried
 

@@ -1,6 +1,6 @@
 # An independent check: what any source proves committed is kept or listed
 
-[The rule](kept-or-listed.md) was tried on real processes, by the runbook's last resort. Recovery kept to it in every run. `kestrel orphans` broke it in two ways, and both are fixed.
+[The rule](../design/kept-or-listed.md) was tried on real processes, by the runbook's last resort. Recovery kept to it in every run. `kestrel orphans` broke it in two ways, and both are fixed.
 
 ## What was tried
 
