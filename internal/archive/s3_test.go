@@ -115,7 +115,11 @@ func TestAListingsQuirksHideNothing(t *testing.T) {
 		"the name to start after": before(func(q url.Values) string { return row(q.Get("start-after")) }),
 		"a folder":                before(func(q url.Values) string { return row(q.Get("prefix") + "z/") }),
 		"another prefix":          before(func(url.Values) string { return row("zebra") }),
-		"each name twice":         func(page string, _ url.Values) string { return rows.ReplaceAllString(page, "$0$0") },
+		"a stray too early":       before(func(q url.Values) string { return row(q.Get("prefix") + "z") }),
+		"a stray too late": func(page string, q url.Values) string {
+			return strings.Replace(page, "</Contents>", "</Contents>"+row(q.Get("start-after")+"!"), 1)
+		},
+		"each name twice": func(page string, _ url.Values) string { return rows.ReplaceAllString(page, "$0$0") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSample(t, serveAltered(t, func(w http.ResponseWriter, r *http.Request, answer *httptest.ResponseRecorder) {
@@ -141,7 +145,8 @@ func TestAListingsQuirksHideNothing(t *testing.T) {
 func TestAListingThatIsOutOfOrderIsAnError(t *testing.T) {
 	s := newSample(t, serveS3(t, func(w http.ResponseWriter, r *http.Request) bool {
 		if prefix := r.URL.Query().Get("prefix"); listings(r) {
-			fmt.Fprintf(w, "<ListBucketResult><Contents><Key>%s2</Key></Contents><Contents><Key>%[1]s1</Key></Contents></ListBucketResult>", prefix)
+			fmt.Fprintf(w, "<ListBucketResult><Contents><Key>%s%s</Key></Contents><Contents><Key>%[1]s%[3]s</Key></Contents></ListBucketResult>",
+				strings.TrimSuffix(prefix, string(Evidence)+"/"), nameAt(maxHeight, 0).path(Evidence), nameAt(maxHeight-1, 0).path(Evidence))
 		}
 		return listings(r)
 	}))
