@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"example.com/kestrel/internal/store/blockstore"
@@ -55,5 +56,25 @@ func TestAnObjectThatCannotBeFetchedHidesNoOther(t *testing.T) {
 				t.Errorf("an audit gets %d blocks of 10, and is told: %v", audited, err)
 			}
 		})
+	}
+}
+
+// A lifecycle rule for the whole prefix moves every object of the oldest segments to cold storage.
+func TestAPositionInColdStorageIsNotCalledMissing(t *testing.T) {
+	for _, cold := range []int{0, 1} {
+		var heights atomic.Value // as they stand in the names of the segment's objects
+		heights.Store("none")
+		s := newSample(t, serveS3(t, func(w http.ResponseWriter, r *http.Request) bool {
+			refuse := strings.Contains(r.URL.Path, heights.Load().(string))
+			if refuse {
+				answerWith(http.StatusForbidden, "InvalidObjectState")(w)
+			}
+			return refuse
+		})).fill(20)
+		n := s.names[cold]
+		heights.Store(fmt.Sprintf("/%03d-%d-", n.High, n.Low))
+		if _, err := s.reader().Locate(t.Context(), s.log.Block(n.Low+2).First, 20); !errors.Is(err, ErrWithheld) || Lacks(err) {
+			t.Errorf("with %v in cold storage: %v", n.Range, err)
+		}
 	}
 }
