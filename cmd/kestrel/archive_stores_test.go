@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -90,6 +91,7 @@ func (s realStore) outliveEveryDisk(t *testing.T, bucket string) {
 	check(t, d.Down())
 	if versioned {
 		s.doTheWorst(t, bucket)
+		s.takeFoldersNames(t, bucket)
 	}
 
 	read().exits(cli.ExitDone).prints(sent.String())
@@ -143,5 +145,24 @@ func (s realStore) doTheWorst(t *testing.T, bucket string) {
 		options.Internal.SourceVersionID = ""
 		_, err = node.PutObject(ctx, bucket, object.Key, strings.NewReader(junk), int64(len(junk)), options)
 		check(t, err)
+	}
+}
+
+// takeFoldersNames tries, with a node's keys, to put an object under the name of each folder. MinIO would then list nothing in that folder.
+func (s realStore) takeFoldersNames(t *testing.T, bucket string) {
+	ctx, node := deadline(t), s.client(t, nodeKey, nodeSecret)
+	objects := s.objects(t, bucket, "")
+	tried := map[string]bool{".": true}
+	for _, object := range objects {
+		for folder := path.Dir(object.Key); !tried[folder]; folder = path.Dir(folder) {
+			tried[folder] = true
+			_, _ = node.PutObject(ctx, bucket, folder, strings.NewReader("x"), 1, minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true})
+		}
+	}
+	listed := s.objects(t, bucket, "")
+	for _, object := range objects {
+		if !slices.ContainsFunc(listed, func(l minio.ObjectInfo) bool { return l.Key == object.Key }) {
+			t.Fatalf("a node can hide %s", object.Key)
+		}
 	}
 }
