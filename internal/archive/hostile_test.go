@@ -143,7 +143,7 @@ func TestAServerThatNeverEndsCostsLittleAndEndsWithTheContext(t *testing.T) {
 	} {
 		a, err := Open(serveS3(t, func(w http.ResponseWriter, r *http.Request) bool { answer(w, r); return true }), ledger.Hash{})
 		check(t, err)
-		a.bucket.(*s3).tries = 1 // the bound is of one request
+		hurry(a)
 		ctx, cancel := context.WithCancel(t.Context())
 		if name == "no answer" {
 			time.AfterFunc(50*time.Millisecond, cancel)

@@ -53,7 +53,7 @@ func answerOf(err error) minio.ErrorResponse {
 
 // isPassing reports whether the same request may well succeed in a moment.
 func isPassing(err error) bool {
-	if errors.As(err, new(*tls.CertificateVerificationError)) {
+	if errors.As(err, new(*tls.CertificateVerificationError)) || errors.As(err, new(*http.MaxBytesError)) {
 		return false
 	}
 	answer := answerOf(err)
