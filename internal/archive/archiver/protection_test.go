@@ -121,9 +121,38 @@ func TestBlocksAreDroppedOnlyWhileTheBucketRefusesDeletes(t *testing.T) {
 		t.Fatalf("it may drop the blocks below %d, and says %v", below, k.Problems())
 	}
 	loosened.Store(true)
+	if lasts := time.Until(k.protection.found.Load().until); lasts > time.Minute {
+		t.Errorf("it relies on a probe for %v", lasts)
+	}
 	k.protection.found.Load().until = time.Time{}
 	if below := k.Release(t.Context(), disk.Range{Low: 2, High: c.top()}); below > 2 {
 		t.Errorf("it may drop the blocks below %d, and says %v", below, k.Problems())
+	}
+}
+
+func TestNothingIsDroppedWhileTheProbeGetsNoVerdict(t *testing.T) {
+	c, k := inBucket(t, func(r *http.Request) string {
+		if r.Method == http.MethodDelete {
+			return "InvalidAccessKeyId"
+		}
+		return refuseChanges(r)
+	})
+	if below := k.Release(t.Context(), disk.Range{Low: 1, High: c.top()}); below > 1 || len(k.Problems()) == 0 {
+		t.Errorf("it may drop the blocks below %d, and says %v", below, k.Problems())
+	}
+}
+
+func TestAPlaceThatIsNotTheLogsArchiveIsNotProbed(t *testing.T) {
+	var changes atomic.Int64
+	_, k := inBucket(t, func(r *http.Request) string {
+		if r.Method != http.MethodGet {
+			changes.Add(1)
+		}
+		return ""
+	})
+	changes.Store(0)
+	if err := k.checkMarker(t.Context(), ledger.Hash{2}, false); err == nil || changes.Load() > 0 {
+		t.Errorf("after %d requests for a change, the check gives %v", changes.Load(), err)
 	}
 }
 
