@@ -124,6 +124,27 @@ func TestANewCallWithNoLinkIsRefused(t *testing.T) {
 	}
 }
 
+// Every node reads each run of a pack, though it takes none of them.
+func TestEntriesWithNoLinkAreRefusedInOneRun(t *testing.T) {
+	c := newCluster(t, 1)
+	m, orders := c.newPacker(), c.orders("w", 1, 100, 10)
+	c.must(c.call(m, orders[0])[0].Err)
+	for i, a := range c.call(m, orders[1:]...) {
+		if !errors.Is(a.Err, ledger.ErrEntry) || c.end() != 1 {
+			t.Fatalf("entry %d got %v, and the log has %d entries", i+2, a.Err, c.end())
+		}
+	}
+	c.leader.Lock()
+	defer c.leader.Unlock()
+	for _, block := range c.leader.Blocks {
+		for _, summary := range block.Summaries {
+			if len(summary.Runs) > 1 {
+				t.Fatalf("a pack has %d runs", len(summary.Runs))
+			}
+		}
+	}
+}
+
 func TestEachAnswerGivesTheNextLinkUnlessItsEntryHadNone(t *testing.T) {
 	c := newCluster(t, 1)
 	m, orders := c.newPacker(), c.orders("w", 1, 300, 10<<10)
