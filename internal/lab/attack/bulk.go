@@ -38,7 +38,13 @@ func init() {
 	register(Attack{
 		Name:       "stuff",
 		Story:      "a writer stuffs all the streams of entries that it may open at its own hospital's node with the largest messages",
-		Play:       playStuff,
+		Play:       func(ctx context.Context, s *Scene) error { return playStuff(ctx, s, false) },
+		WithoutFix: []plant.Edit{withoutFrameQuota},
+	})
+	register(Attack{
+		Name:       "stuff-vouched",
+		Story:      "the same as stuff, with a link of 0 for each entry, by which the writer vouches for those before",
+		Play:       func(ctx context.Context, s *Scene) error { return playStuff(ctx, s, true) },
 		WithoutFix: []plant.Edit{withoutFrameQuota},
 	})
 	register(Attack{
@@ -135,7 +141,7 @@ func playStreams(ctx context.Context, s *Scene) error {
 	return nil
 }
 
-func playStuff(ctx context.Context, s *Scene) error {
+func playStuff(ctx context.Context, s *Scene, vouched bool) error {
 	f, err := newFlooder(s)
 	if err != nil {
 		return err
@@ -145,8 +151,11 @@ func playStuff(ctx context.Context, s *Scene) error {
 	for bytes := 0; bytes < api.MaxRequestBytes-1<<10; {
 		entry := f.kioskEntry("w", len(message.Entries)+2, []byte{1}) // they wait for the first, which never comes
 		message.Entries = append(message.Entries, entry)
-		message.Links = append(message.Links, 0)
-		bytes += len(entry) + 2 + 8
+		bytes += len(entry) + 2
+		if vouched {
+			message.Links = append(message.Links, 0)
+			bytes += 8
+		}
 	}
 	f.nodes = nil
 	for range keyStreams {
