@@ -4,7 +4,7 @@
 // busy, which would make tests with real timeouts fail by chance. So the two kinds get separate cores, and the cores
 // of the second kind are not filled. Only the simulator may use that slack, at idle priority, so it gives way at once.
 // The longest jobs start first, by the figures in .ci/times. No job is run twice, and a failure stops no other job.
-// The reasons and measurements are in journal/ci-schedule.md.
+// The reasons and measurements are in journal/design/ci-schedule.md.
 //
 // To refresh the figures from the output of a whole run:
 //
@@ -31,7 +31,7 @@ var (
 	only     = flag.String("only", "", "run only the jobs whose names match this `pattern`")
 	listOnly = flag.Bool("list", false, "print the jobs, and run none")
 	// Off, since the clusters' slack then goes unused, which is reckoned to cost five minutes on 32 cores. Turn it on to
-	// learn whether the simulator has a part in a test's failure. See journal/ci-schedule.md.
+	// learn whether the simulator has a part in a test's failure. See journal/design/ci-schedule.md.
 	apart   = flag.Bool("apart", false, "keep the simulator off the cores of the jobs with real clocks")
 	results = flag.String("results", "", "write the verdict of each test and subtest to this `file`")
 )

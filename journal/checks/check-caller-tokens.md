@@ -1,11 +1,11 @@
 # An independent check of the links and block hashes that callers carry
 
-**The rule** is in [the design](the-caller-carries-a-hash.md): a true caller is never refused for good or stuck, and a false one never lands or reads on.
+**The rule** is in [the design](../design/the-caller-carries-a-hash.md): a true caller is never refused for good or stuck, and a false one never lands or reads on.
 One attempt did not break it. The check did find one wrong refusal, and two tests that had become weaker. All three are mended.
 
 ## What was tried
 
-Each cluster was real processes: three acceptors, a replica and a gateway-only node. Callers went by [the guide](../docs/api.md), in JSON and gRPC, at all five.
+Each cluster was real processes: three acceptors, a replica and a gateway-only node. Callers went by [the guide](../../docs/use/api.md), in JSON and gRPC, at all five.
 
 | Trial | Counts | Result |
 |---|---|---|
