@@ -66,3 +66,31 @@ func TestTheStatusDoesNotWarnAgainstAVouchForTrueDisks(t *testing.T) {
 		t.Errorf("the warning names %s\n%s", named, s.describe())
 	}
 }
+
+// The others pass the lie on. It may bring a warning, and must not hold the log up.
+func TestAFalseClaimCostsNothingThatSilenceDoesNot(t *testing.T) {
+	for name, answers := range map[string]bool{"the liar answers": true, "the liar only claims": false} {
+		t.Run(name, func(t *testing.T) {
+			s := tell(t, Options{Acceptors: 5})
+			liar, honest := s.Leader(), s.followers()
+			s.Intercept = func(from, to *Machine, m paxos.Message) bool {
+				h, heartbeat := m.(*paxos.Heartbeat)
+				if heartbeat && from == liar {
+					lie := *h
+					lie.Committed += 1000
+					s.after(time.Millisecond, func() { to.step(liar, &lie) })
+				}
+				_, answer := m.(*paxos.Answer)
+				return from != liar || answer && answers
+			}
+			s.restart(s.Members()...)
+			if answers {
+				s.append()
+			} else if named := s.vouchAdvice(); named != liar.Name {
+				t.Errorf("the warning names %q\n%s", named, s.describe())
+			} else {
+				s.appendOnVouches(honest...)
+			}
+		})
+	}
+}
