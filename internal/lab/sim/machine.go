@@ -31,7 +31,6 @@ type Machine struct {
 	core         *paxos.Core // nil while it is off
 	lineage      *ledger.Lineage
 	incarnations []ledger.Incarnation
-	ended        bool // a process has, since the explorer last found the cluster healthy
 	booting      bool // its first write is not yet durable
 	resumeAt     time.Duration
 	tickAt       time.Duration
@@ -103,7 +102,6 @@ func (m *Machine) Start() {
 func (m *Machine) PowerOff() {
 	if m.core != nil {
 		m.w.note("power off", m)
-		m.ended = true
 		m.core, m.crashAtWrite, m.refuses = nil, 0, len(m.disk.durable)%2 == 0
 		m.persist(m.w.rng.IntN(len(m.disk.unsynced) + 1))
 		m.disk = newDisk(m.disk.durable)

@@ -89,6 +89,8 @@ type World struct {
 
 	wrongClocks bool // a block may have been dated by clocks that have since been set right, so honest nodes may refuse it
 
+	booked map[ledger.Round]ledger.Group // the acceptors of each round that a candidate has asked to book
+
 	weather weather
 	cut     map[[2]*Machine]bool
 	slow    map[[2]*Machine]time.Duration // what a link adds to each message
@@ -116,6 +118,7 @@ func New(o Options) *World {
 	w := &World{
 		Options: o, rng: rand.New(rand.NewPCG(o.Seed, 0)), weather: fair, payload: "5 mg",
 		byKey: map[ledger.Key]*Machine{}, cut: map[[2]*Machine]bool{}, slow: map[[2]*Machine]time.Duration{}, Counts: map[string]int{},
+		booked: map[ledger.Round]ledger.Group{},
 	}
 	w.root, w.operator = w.newKey(), w.newKey()
 	w.genesis = &ledger.Genesis{Root: ledger.KeyOf(w.root), Recovery: ledger.Key{1}, Policy: ledger.Policy{Margin: 1}}
@@ -256,6 +259,9 @@ func (w *World) Heal() {
 // send carries a message as its bytes, so that the codecs are under test too.
 func (w *World) send(from *Machine, e paxos.Envelope) {
 	w.sent(from, e.Message)
+	if b, ok := e.Message.(*paxos.Book); ok {
+		w.booked[b.Round] = b.Acceptors
+	}
 	if a, ok := e.Message.(*paxos.Answer); ok && w.Bug == LoseAnswers && a.Statement.Kind == ledger.KindStop {
 		return
 	}
