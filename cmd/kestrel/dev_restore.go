@@ -1,0 +1,39 @@
+//go:build unix
+
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/tools/setup"
+)
+
+func (f *devFlags) restoreCommand() *cobra.Command {
+	var r setup.Restoration
+	var losses *lossFlags
+	cmd := f.command("restore", "The last resort: begin a new era from whatever disks and archive a stopped cluster has left", 0,
+		func(ctx context.Context, cmd *cobra.Command, cluster *dev.Cluster, _ []string) error {
+			genesis, err := config.ReadGenesis(cluster.GenesisPath())
+			if err != nil {
+				return err
+			}
+			if err := losses.readEvidence(cmd, genesis.ID()); err != nil {
+				return err
+			}
+			if len(losses.evidence) > 0 && !cmd.Flags().Changed("give-up") {
+				r.GiveUp = 0
+			}
+			restored, err := cluster.RestoreWith(ctx, r)
+			if err != nil {
+				return err
+			}
+			return printRestored(cmd, restored, "Every node has it: run `kestrel dev up`.")
+		})
+	losses = addLossFlags(cmd, &r, dev.DefaultGiveUp)
+	cmd.Flags().Lookup("give-up").Usage += "; with --evidence, the default is none"
+	return cmd
+}
