@@ -1,0 +1,93 @@
+# CI's schedule
+
+## The problem
+
+CI took 52 minutes on 32 cores, and that limited how much could land. Its steps ran one after another, and most waited
+on a few cores: 81 attacks in a row kept about one busy. The aim was 25 minutes, with the same checks and no retries.
+
+## What was built
+
+`.ci/build` builds each test program once, plain and raced. `.ci/schedule` takes jobs from `-test.list` and from the
+catalogues, and starts the longest first, by `.ci/times`. Each job is in one class.
+
+| Class | Jobs | Cores |
+|---|---|---|
+| real clock | the README's command, most tests, attacks, chaos, hunts, Python, the rehearsal | its own, with 1.7 for each that a job keeps busy |
+| no real clock | tests of pure code and of the replicator, lint, fuzzing, mutants, the release | its own, kept full |
+| spare time | the simulator's seeds | any, at idle priority |
+| alone | `swap` and the plain demo, which pick their rates by the number of cores | all, at the end |
+
+When one of the first two classes ends, the other takes its cores. Under 16 cores they take turns.
+
+## Where the work is
+
+These figures are from one run on 32 cores with a cold build cache, while other work kept the load average over 100.
+Building took 81 s. The run was stopped 25 minutes later, with only work of no real clock left.
+**So this page has no time for a whole run.** The totals below suggest 22 to 24 minutes on a quiet machine.
+
+| Step | Before, minutes (estimated) | Jobs | Processor, s |
+|---|--:|--:|--:|
+| race, less most packages with no real clock | 13 | 152 | 5,866 |
+| hunts, stories and chaos | 7 | 50 | 7,157 |
+| the README's command, and the slow tests | 6.5 | 65 | 3,593 |
+| attacks | 9.5 | 84 | 1,167 |
+| `TestForks` | 8.5, with the next two rows | 5 | 2,582 |
+| `TestExplore`, at 1.65 s for each of the 2,600 seeds that ended | | 50 | 16,500 if whole |
+| rogues, ghosts, fuzzing, mutants and Python | | 12 | 1,185 |
+| release, lint and rehearsal | 5 | 5 | 1,055 |
+
+With the raced tests that did not run, that is about 42,000 s, where the first guess was 32,000. A seed takes 1.2 s on
+a quiet core and 1.65 s on a full machine, probably because its 32 processors are not 32 whole cores. The later work on
+the quorum rule made 16 seeds 22% cheaper. That leaves about 38,000 s, or 20 minutes of every core.
+
+## The options
+
+**The simulator on cores of its own** was the plan, and the run above had it. But 18,000 s of the work has real clocks.
+With that much slack beside it, no division of the cores ends in under 25 minutes. Taking the slack away is worse:
+on overloaded cores one raced story took 47 s and 120 s of processor time, against 10 s and 46 s alone, since its load
+goes on for as long as the story does. Two other stories ran out of time there.
+
+So the simulator uses the slack, at idle priority. A raced story of seven nodes on eight cores, in turns:
+
+| Beside it | Seconds |
+|---|---|
+| nothing | 6.1, 6.0, 5.9 |
+| eight threads of the simulator, at idle priority | 6.9, 6.2, 7.0 |
+| the same, at normal priority | 9.1, 9.8, 10.4 |
+
+That costs a story about 12%. Compilers and mutants have limits of their own, so they keep their own cores.
+`-apart` gives the first design, to compare with.
+
+**The race detector no longer watches the standard library's `edwards25519`.** One raced story fell from 10.3 s and
+46 s of processor time to 7.2 s and 26 s, in one run of each. The package computes on its own variables. A race that
+only its reads of the caller's bytes would show is now missed, but the keys, messages and signatures are also read by
+the watched code round it.
+
+**A process for every test** was rejected unbuilt. A raced program sleeps for a second as it ends, and `client` starts a
+cluster in `TestMain`. A raced test gets its own job once it has taken 20 s. The others of its package share one.
+
+**The README's command is not paid for twice.** `slowtest` lists what it skips, and only those tests run again.
+`go test -json` would have given the list too, but `GOFLAGS` would pass that flag to the tests' own calls of `go list`.
+The command gets `GOMAXPROCS=4`, or it would start sixteen packages at once beside the clusters.
+
+**The simulator's parts.** Sixteen seeds took 17.0 s of processor time with four threads, 15.4 s with one, and 14.8 s with
+one and `GOGC=1600`. So `TestExplore` runs as a hundred parts of two threads. `TestForks` was split at first, and passed.
+But it demands that two thirds of its histories fork, and 66 of the first 100 do, so a part could fail by its seeds alone.
+
+**Wrong guesses.** The rehearsal was to run alone, for its fixed ports, but those are below the ones that clusters draw.
+The first times were taken on overloaded cores, and were up to four times too long.
+
+## The same tests
+
+The old Makefile's commands and the new jobs were listed on one commit.
+
+| List | Before | After |
+|---|--:|--:|
+| plain tests, examples and fuzz targets | 1,660 | the same |
+| raced ones | 1,514 | the same, each in one job |
+| tests and subtests of the 63 tests that are wholly or partly slow | 289 | the same, with the same verdicts |
+| attacks, stories and hunts | 81, 18 and 23 | each ran |
+
+The counts that followed the number of cores are now those of 32 cores. The fifty replacements still need eight.
+
+`make check` took four minutes on four shared cores with no cached results, and 735 s of processor time.
