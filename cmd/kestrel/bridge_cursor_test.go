@@ -33,7 +33,7 @@ func TestBridgeLosesNothingToAWrongFilterOrASecondBridge(t *testing.T) {
 	to := []string{"--deliver", listen(t, d.handle), "--cursor", cursor}
 	command := "bridge mllp " + strings.Join(to, " ")
 
-	c.run("", command+" --hospital mercey").exits(cli.ExitUsage, "not a hospital of this log")
+	c.run("", command+" --hospital mercey").exits(cli.ExitUsage, "has no node in this log")
 	c.run("", command+" --hospital-has-no-node --hospital mercy,westfield").exits(cli.ExitUsage, "takes one name")
 	c.run("", command+" --order log --connections 2").exits(cli.ExitUsage, "only one connection")
 	if _, err := os.Stat(cursor); err == nil {

@@ -11,6 +11,9 @@ import (
 	"example.com/kestrel/internal/tools/cli"
 )
 
+// recentEntries is how far back checkHospital looks for an entry of a hospital that has no node.
+const recentEntries = 10_000
+
 // addNodelessFlag adds the flag with which a command skips checkHospital. A hospital whose clients sign for themselves
 // needs no node, and the log keeps no list of such hospitals.
 func addNodelessFlag(cmd *cobra.Command, nodeless *bool) {
@@ -34,7 +37,12 @@ func checkHospital(ctx context.Context, c *client.Client, name string) error {
 	if slices.Contains(known, name) {
 		return nil
 	}
+	for _, err := range c.Read(ctx, client.Query{Last: recentEntries, Fresh: true, Origin: name, Limit: 1}) {
+		if err == nil {
+			return nil
+		}
+	}
 	slices.Sort(known)
-	return cli.Usagef("--hospital %q is not a hospital of this log. Give one of: %s. If it writes with no node of its own, add --hospital-has-no-node",
+	return cli.Usagef("--hospital %q has no node in this log, and no recent entry. Give one of: %s. If it writes with no node of its own, add --hospital-has-no-node",
 		name, strings.Join(slices.Compact(known), ", "))
 }
