@@ -135,7 +135,7 @@ var bugs = []Bug{
 		Name:     "any-marker-will-do",
 		Breaks:   "entries go into another archive, and are lost when the log's own is put back",
 		Exposure: "with a small retention, swap the archive for another, write several times as much, and swap it back",
-		edits:    []Edit{{"internal/archive/marker.go", "\treturn marker, nil", "\treturn ledger.Hash{1}, nil"}},
+		edits:    []Edit{{"internal/archive/marker.go", "\t\treturn marker, nil", "\t\treturn ledger.Hash{1}, nil"}},
 	},
 	{
 		Name:     "archive-unwatched",
