@@ -23,7 +23,7 @@ When one of the first two classes ends, the other takes its cores. Under 16 core
 
 These figures are from one run on 32 cores with a cold build cache, while other work kept the load average over 100.
 Building took 81 s. The run was stopped 25 minutes later, with only work of no real clock left.
-**So this page has no time for a whole run.** The totals below suggest 22 to 24 minutes on a quiet machine.
+The totals below suggested 22 to 24 minutes on a quiet machine, which was [a little too hopeful](#whole-runs).
 
 | Step | Before, minutes (estimated) | Jobs | Processor, s |
 |---|--:|--:|--:|
@@ -91,3 +91,34 @@ The old Makefile's commands and the new jobs were listed on one commit.
 The counts that followed the number of cores are now those of 32 cores. The fifty replacements still need eight.
 
 `make check` took four minutes on four shared cores with no cached results, and 735 s of processor time.
+
+## Whole runs
+
+Both ran at `30a291f`, on 32 cores, and passed. The Debian packages were installed already.
+With Go's build cache warm, the run took **24.4 minutes**, of which building took 38 s. With the cache empty it took **24.8**, and building 73 s.
+The old schedule took 52 minutes at `0161e2d`. Its steps were never timed, so the column "Before" above is an estimate.
+
+| Step | Jobs | Warm: processor, s | ended at, s | Cold: processor, s | ended at, s |
+|---|--:|--:|--:|--:|--:|
+| simulator | 103 | 14,597 | 1,394 | 14,025 | 1,384 |
+| race | 184 | 8,349 | 1,278 | 8,256 | 1,292 |
+| hunts | 23 | 4,276 | 1,228 | 4,342 | 1,199 |
+| stories | 22 | 2,610 | 1,277 | 2,546 | 1,291 |
+| slow | 67 | 2,156 | 1,274 | 2,158 | 1,289 |
+| chaos | 7 | 2,129 | 856 | 1,912 | 863 |
+| tests | 2 | 1,632 | 1,192 | 1,750 | 1,222 |
+| attacks | 85 | 1,364 | 1,278 | 1,339 | 1,291 |
+| release | 1 | 389 | 278 | 573 | 376 |
+| fuzz | 1 | 222 | 176 | 534 | 335 |
+| mutants | 2 | 166 | 505 | 177 | 627 |
+| python | 1 | 148 | 213 | 145 | 217 |
+| rehearsal | 1 | 110 | 556 | 108 | 422 |
+| demo | 1 | 103 | 1,420 | 101 | 1,410 |
+| swap | 1 | 99 | 1,405 | 98 | 1,396 |
+| lint | 3 | 73 | 536 | 414 | 655 |
+
+The simulator ends last, and is over a third of the work. Its profile is flat: allocation takes a fifth, and heartbeats' claims a tenth.
+The cores were over nine tenths busy in most samples, so a shorter run needs less work, and not a better schedule.
+
+The first run on the merged changes failed, for three real faults: the program did not build for Windows, a released use of `read --hospital` was refused, and a planted bug no longer applied.
+No job failed by chance in it, though an independent check of the promises ran beside it. It was stopped once only the simulator and the two jobs that run alone were left.
