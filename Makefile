@@ -15,7 +15,7 @@ quick:
 	go test ./ledger ./audit ./internal/pack ./internal/consensus/...
 
 # Run this after each change. It vets every package, and tests all but those that spend minutes on whole clusters.
-CLUSTERS = /cmd/|/examples/|/lab/(e2e|faults|chaos|sim/whole|links)$$|/tools/(dev|bench)$$
+CLUSTERS = /cmd/|/examples/|/lab/(e2e|faults|chaos|sim/whole|links)$$|/internal/dev$$|/tools/bench$$
 check:
 	go vet ./...
 	go test -short -vet=off $$(go list ./... | grep -Ev '$(CLUSTERS)')

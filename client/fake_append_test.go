@@ -11,10 +11,10 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/holder"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/packer"
 	"example.com/kestrel/internal/packer/packstream"
-	"example.com/kestrel/internal/server/gateway"
 	"example.com/kestrel/ledger"
 )
 
@@ -78,7 +78,7 @@ func (n *fakeNode) servePacks(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer stream.Close()
-	_ = n.follower.Serve(r.Context(), stream, n.follower.Barrier, gateway.Sender{Hospital: "hospital-n1"}, func(*ledger.Enrolment) error {
+	_ = n.follower.Serve(r.Context(), stream, n.follower.Barrier, holder.Sender{Hospital: "hospital-n1"}, func(*ledger.Enrolment) error {
 		n.do(func() { n.packs++ })
 		return nil
 	})

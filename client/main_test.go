@@ -10,8 +10,8 @@ import (
 
 	"go.uber.org/goleak"
 
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/tools/cli/noderun"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/scratch"
 )
 

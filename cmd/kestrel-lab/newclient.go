@@ -15,13 +15,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/age"
 	"example.com/kestrel/internal/lab/links"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/store/charterstore"
 	"example.com/kestrel/internal/tools/bench"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/scratch"
 )
 

@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/node/config"
-	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/internal/tools/bench"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/scratch"
 )
 
@@ -291,7 +291,7 @@ func (s *scale) checkReplicas(ctx context.Context) error {
 				return err
 			case metrics["kestrel_next_position"] < float64(status.NextPosition):
 				return fmt.Errorf("%s has stopped at position %.0f of %d", node.Name, metrics["kestrel_next_position"], status.NextPosition)
-			case metrics["kestrel_relay_children"] > replicate.MaxChildren:
+			case metrics["kestrel_relay_children"] > follow.MaxChildren:
 				return fmt.Errorf("%s feeds %.0f replicas", node.Name, metrics["kestrel_relay_children"])
 			}
 			return nil

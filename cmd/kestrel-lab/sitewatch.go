@@ -14,10 +14,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/bucket"
 	"example.com/kestrel/internal/lab/links"
 	"example.com/kestrel/internal/tools/bench"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/scratch"
 )
 

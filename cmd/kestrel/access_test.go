@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/setup"
 )
 
 // enrol gives a new client of the first hospital some rights, as the deployment guide does, and returns its folder.

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/dev"
-	"example.com/kestrel/internal/tools/setup"
 )
 
 func TestAnAnchorIsSignedOnceEveryNodeHasMoved(t *testing.T) {

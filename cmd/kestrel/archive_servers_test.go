@@ -14,7 +14,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/dev"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 	"github.com/minio/minio-go/v7/pkg/lifecycle"
 
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/ledger"
 )
 

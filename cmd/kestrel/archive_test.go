@@ -14,10 +14,10 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/recovery"
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/recovery"
-	"example.com/kestrel/internal/tools/setup"
 	"example.com/kestrel/ledger"
 )
 

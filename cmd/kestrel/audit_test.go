@@ -11,10 +11,10 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/ledger"
 )
 

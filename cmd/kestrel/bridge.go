@@ -16,8 +16,8 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/hl7"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/mllp"
 )
 
 type bridgeFlags struct {
@@ -25,8 +25,8 @@ type bridgeFlags struct {
 	certificate, key, ca     string
 	order                    string
 	insecure, nodeless       bool
-	in                       mllp.Inbound
-	out                      mllp.Outbound
+	in                       hl7.Inbound
+	out                      hl7.Outbound
 }
 
 func mllpCommand() *cobra.Command {
@@ -47,7 +47,7 @@ docs/use/hl7.md has the fields and the acknowledgements.`,
 	flags.StringVar(&f.in.Authority, "authority", "",
 		"key messages by the PID-3 identifier from this assigning authority `NAME` or OID (default: the first identifier)")
 	flags.StringVar(&f.in.IdentifierType, "identifier-type", "", "take only a PID-3 identifier with this type `CODE`, such as NI, for the key (default: any type)")
-	flags.Uint64Var(&f.in.ResendWindow, "resend-window", mllp.DefaultResendWindow, "recognise a resend until the log has grown by this many `ENTRIES`")
+	flags.Uint64Var(&f.in.ResendWindow, "resend-window", hl7.DefaultResendWindow, "recognise a resend until the log has grown by this many `ENTRIES`")
 	flags.BoolVar(&f.in.RequireFinalCR, "require-final-cr", true,
 		"refuse a message whose last segment has no carriage return, since it may be cut short; give =false for a sender that cannot add one")
 	// Lets training messages through. Off, since they would be stored as real orders; turn it on only for a test log. No gain was measured.
@@ -71,7 +71,7 @@ docs/use/hl7.md has the fields and the acknowledgements.`,
 	// measured. No journal entry names it.
 	flags.BoolVar(&f.out.Reconnect, "reconnect", false, "deliver each message on a new connection")
 	flags.IntVar(&f.out.Connections, "connections", 1, "deliver on this many connections at once; more than one implies --order patient")
-	flags.DurationVar(&f.out.RetryEvery, "retry-every", mllp.DefaultRetryEvery, "how often to try the messages that the listener has not taken")
+	flags.DurationVar(&f.out.RetryEvery, "retry-every", hl7.DefaultRetryEvery, "how often to try the messages that the listener has not taken")
 	flags.StringVar(&f.metrics, "metrics", "", "serve Prometheus metrics at this `HOST:PORT`")
 	flags.StringVar(&f.certificate, "tls-cert", "", "use TLS, with the certificate in this PEM `FILE`")
 	flags.StringVar(&f.key, "tls-key", "", "the PEM `FILE` with that certificate's key")
@@ -90,8 +90,8 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 		return cli.Usagef("--deliver and --cursor go together")
 	case f.in.ResendWindow == 0:
 		return cli.Usagef("--resend-window must not be 0")
-	case f.out.Connections < 1 || f.out.Connections > mllp.MaxDeliveryConnections:
-		return cli.Usagef("--connections must be from 1 to %d", mllp.MaxDeliveryConnections)
+	case f.out.Connections < 1 || f.out.Connections > hl7.MaxDeliveryConnections:
+		return cli.Usagef("--connections must be from 1 to %d", hl7.MaxDeliveryConnections)
 	case f.order != "log" && f.order != "patient":
 		return cli.Usagef("--order must be log or patient")
 	case f.order == "log" && cmd.Flags().Changed("order") && f.out.Connections > 1:
@@ -100,7 +100,7 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 		return cli.Usagef("--hospital takes one name: run a bridge for each hospital, with a cursor of its own")
 	case f.out.RetryEvery <= 0:
 		return cli.Usagef("--retry-every must be more than 0")
-	case slices.ContainsFunc(f.out.Types, func(text string) bool { return !mllp.ValidType(text) }):
+	case slices.ContainsFunc(f.out.Types, func(text string) bool { return !hl7.ValidType(text) }):
 		return cli.Usagef("--type takes message types in capitals, such as RDE,RDS^O13: any other would match nothing")
 	}
 	secure, err := f.tlsConfig()
@@ -114,7 +114,7 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 	}
 	logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	group, ctx := errgroup.WithContext(cmd.Context())
-	metrics := mllp.NewMetrics()
+	metrics := hl7.NewMetrics()
 	if f.metrics != "" {
 		listener, err := bridgeListener(ctx, f.metrics, secure)
 		if err != nil {
@@ -168,9 +168,9 @@ func bridgeListener(ctx context.Context, address string, secure *tls.Config) (ne
 }
 
 // showLag prints each lag that differs from the last.
-func showLag(cmd *cobra.Command) func(mllp.Lag) {
-	var last *mllp.Lag
-	return func(lag mllp.Lag) {
+func showLag(cmd *cobra.Command) func(hl7.Lag) {
+	var last *hl7.Lag
+	return func(lag hl7.Lag) {
 		if last == nil || lag != *last {
 			_ = cli.Print(cmd, lag, "At position %d, %d entries behind: %d delivered, %d waiting, %d given up, %d not HL7, %d for training.",
 				lag.Next, lag.Entries, lag.Delivered, lag.Waiting, lag.GivenUp, lag.NotHL7, lag.Training)

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/tools/dev"
-	"example.com/kestrel/internal/tools/mllp"
+	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/hl7"
 	"example.com/kestrel/internal/tools/scratch"
 	"example.com/kestrel/ledger"
 )
@@ -41,7 +41,7 @@ func BenchmarkBridge(b *testing.B) {
 			defer func() { _ = log.Close() }()
 			listener, err := new(net.ListenConfig).Listen(b.Context(), "tcp", anyLoopbackPort)
 			must(err)
-			in := mllp.Inbound{Client: log, Authority: "NHS", ResendWindow: mllp.DefaultResendWindow, Metrics: mllp.NewMetrics(), Logger: slog.Default()}
+			in := hl7.Inbound{Client: log, Authority: "NHS", ResendWindow: hl7.DefaultResendWindow, Metrics: hl7.NewMetrics(), Logger: slog.Default()}
 			go func() { _ = in.Serve(b.Context(), listener) }()
 			var sent atomic.Int64
 			var senders sync.WaitGroup
@@ -52,7 +52,7 @@ func BenchmarkBridge(b *testing.B) {
 				senders.Go(func() {
 					defer func() { _ = conn.Close() }()
 					for r, i := bufio.NewReader(conn), 0; sent.Add(1) <= int64(b.N); i++ {
-						message := hl7("RDE^O11", fmt.Sprint(sender, "-", i), strconv.Itoa(i/perPatient*connections+sender), "NTE|"+strings.Repeat("x", 800))
+						message := hl7Message("RDE^O11", fmt.Sprint(sender, "-", i), strconv.Itoa(i/perPatient*connections+sender), "NTE|"+strings.Repeat("x", 800))
 						_, _ = fmt.Fprintf(conn, "\x0b%s\x1c\r", message)
 						if ack, err := r.ReadString(0x1c); !strings.Contains(ack, "|appended at") {
 							b.Errorf("the answer is %q, %v", ack, err)
@@ -71,7 +71,7 @@ func BenchmarkBridge(b *testing.B) {
 // BenchmarkDelivery delivers messages of 1 KB to a listener that answers at once, and to one that takes time over each.
 func BenchmarkDelivery(b *testing.B) {
 	for _, takes := range []time.Duration{0, 2 * time.Millisecond} {
-		for _, connections := range []int{1, mllp.MaxDeliveryConnections} {
+		for _, connections := range []int{1, hl7.MaxDeliveryConnections} {
 			b.Run(fmt.Sprintf("listener=%v/connections=%d", takes, connections), func(b *testing.B) { benchmarkDelivery(b, takes, connections) })
 		}
 	}
@@ -94,7 +94,7 @@ func benchmarkDelivery(b *testing.B, takes time.Duration, connections int) {
 	defer func() { _ = log.Close() }()
 	writer, err := log.NewWriter(b.Context())
 	must(err)
-	message := []byte(hl7("RDE^O11", "m", "ann", "NTE|"+strings.Repeat("x", 800)))
+	message := []byte(hl7Message("RDE^O11", "m", "ann", "NTE|"+strings.Repeat("x", 800)))
 	for i := range b.N {
 		err := writer.Send(b.Context(), strconv.Itoa(i%patients), message, func(*ledger.Receipt, error) {})
 		must(err)
@@ -110,10 +110,10 @@ func benchmarkDelivery(b *testing.B, takes time.Duration, connections int) {
 		}
 		return "AA"
 	})
-	out := mllp.Outbound{
-		Client: log, CursorFile: filepath.Join(b.TempDir(), "cursor"), RetryEvery: mllp.DefaultRetryEvery, Connections: connections, ByPatient: connections > 1,
+	out := hl7.Outbound{
+		Client: log, CursorFile: filepath.Join(b.TempDir(), "cursor"), RetryEvery: hl7.DefaultRetryEvery, Connections: connections, ByPatient: connections > 1,
 		Dial:  func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", address) },
-		OnLag: func(mllp.Lag) {}, Metrics: mllp.NewMetrics(), Logger: slog.Default(),
+		OnLag: func(hl7.Lag) {}, Metrics: hl7.NewMetrics(), Logger: slog.Default(),
 	}
 	b.ResetTimer()
 	must(out.Run(ctx))

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"example.com/kestrel/internal/tools/mllp"
+	"example.com/kestrel/internal/hl7"
 )
 
 // The listener refuses one order for a while, and leaves another unanswered until the bridge has been killed.
@@ -22,7 +22,7 @@ func TestBridgeKeepsEachPatientsOrderOnSeveralConnections(t *testing.T) {
 		for patient := range patients {
 			for step := 2 * pair; step < 2*pair+2; step++ {
 				name, note := fmt.Sprint(patient), fmt.Sprint(patient, "/", step)
-				wantAck(t, in.insist(hl7("RDE", note, name, "NTE|"+note)), "\rMSA|AA|")
+				wantAck(t, in.insist(hl7Message("RDE", note, name, "NTE|"+note)), "\rMSA|AA|")
 				want[name] = append(want[name], note)
 			}
 		}
@@ -51,7 +51,7 @@ func TestBridgeKeepsEachPatientsOrderOnSeveralConnections(t *testing.T) {
 	case <-deadline(t).Done():
 		t.Fatal("a refused order held up other patients")
 	}
-	for lag := (mllp.Lag{}); lag.Delivered == 0; { // the other connections go on meanwhile
+	for lag := (hl7.Lag{}); lag.Delivered == 0; { // the other connections go on meanwhile
 		check(t, out.lines.Decode(&lag))
 	}
 	out.kill()
@@ -59,7 +59,7 @@ func TestBridgeKeepsEachPatientsOrderOnSeveralConnections(t *testing.T) {
 
 	d.refuse(nil)
 	out = c.bridge(c.ProfilePath(), append(to, "--retry-every", "20ms")...)
-	for lag := (mllp.Lag{}); lag.Next < patients*each || lag.Waiting > 0; {
+	for lag := (hl7.Lag{}); lag.Next < patients*each || lag.Waiting > 0; {
 		check(t, out.lines.Decode(&lag))
 	}
 	got := map[string][]string{}

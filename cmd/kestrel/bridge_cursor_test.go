@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/kestrel/internal/hl7"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/mllp"
 )
 
 // editCursor sets a field of a cursor, as an operator would.
@@ -27,7 +27,7 @@ func editCursor(t *testing.T, cursor, field string, position uint64) {
 func TestBridgeLosesNothingToAWrongFilterOrASecondBridge(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 0)
-	wantAck(t, c.inbound(c.ProfilePath()).insist(hl7("RDE", "m1", "ann", "NTE|warfarin")), "\rMSA|AA|")
+	wantAck(t, c.inbound(c.ProfilePath()).insist(hl7Message("RDE", "m1", "ann", "NTE|warfarin")), "\rMSA|AA|")
 	var d dispensary
 	cursor := filepath.Join(t.TempDir(), "cursor")
 	to := []string{"--deliver", listen(t, d.handle), "--cursor", cursor}
@@ -41,7 +41,7 @@ func TestBridgeLosesNothingToAWrongFilterOrASecondBridge(t *testing.T) {
 	}
 
 	out := c.bridge(c.ProfilePath(), append(to, "--key", "SECRET-anne")...)
-	out.reaches(mllp.Lag{Next: 1})
+	out.reaches(hl7.Lag{Next: 1})
 	c.run("", command+" --key SECRET-anne").exits(cli.ExitFailed, "another bridge is delivering")
 	out.kill()
 
@@ -49,7 +49,7 @@ func TestBridgeLosesNothingToAWrongFilterOrASecondBridge(t *testing.T) {
 		c.run("", command+corrected).exits(cli.ExitFailed, `set "next_position" to 0`, `"from" to 1`)
 	}
 	editCursor(t, cursor, "next_position", 0)
-	c.bridge(c.ProfilePath(), append(to, "--key", "SECRET-ann")...).reaches(mllp.Lag{Next: 1, Delivered: 1})
+	c.bridge(c.ProfilePath(), append(to, "--key", "SECRET-ann")...).reaches(hl7.Lag{Next: 1, Delivered: 1})
 	d.has(t, "warfarin")
 }
 
@@ -58,18 +58,18 @@ func TestBridgeKeepsTheLogsOrderByDefault(t *testing.T) {
 	c := startCluster(t, 1, 0)
 	in := c.inbound(c.ProfilePath())
 	for _, patient := range []string{"ann", "bob"} {
-		wantAck(t, in.insist(hl7("RDE", "m1", patient, "NTE|"+patient)), "\rMSA|AA|")
+		wantAck(t, in.insist(hl7Message("RDE", "m1", patient, "NTE|"+patient)), "\rMSA|AA|")
 	}
 	var d dispensary
 	d.refuse(func(note string) (string, bool) { return "AE", note == "ann" })
 	to := []string{"--deliver", listen(t, d.handle), "--cursor", filepath.Join(t.TempDir(), "cursor"), "--retry-every", "20ms"}
 	for range 2 {
 		out := c.bridge(c.ProfilePath(), to...)
-		out.reaches(mllp.Lag{Next: 1, Entries: 1, Waiting: 1})
+		out.reaches(hl7.Lag{Next: 1, Entries: 1, Waiting: 1})
 		out.kill()
 	}
 	d.has(t)
 	d.refuse(nil)
-	c.bridge(c.ProfilePath(), to...).reaches(mllp.Lag{Next: 2, Delivered: 2})
+	c.bridge(c.ProfilePath(), to...).reaches(hl7.Lag{Next: 2, Delivered: 2})
 	d.has(t, "ann", "bob")
 }

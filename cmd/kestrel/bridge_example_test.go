@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/kestrel/internal/tools/mllp"
+	"example.com/kestrel/internal/hl7"
 )
 
 // The guide's sender and listener pass on orders in several character sets, and one that is larger than python-hl7 takes by default.
@@ -32,7 +32,7 @@ func TestBridgeWithTheGuidesExamples(t *testing.T) {
 	for _, o := range orders {
 		sender := exec.CommandContext(deadline(t), python, "../../examples/hl7/send.py", bridgePort)
 		lines := strings.NewReplacer("|NORTH|", "|"+o.facility+"|", "|2.5\r", "|2.5||||||"+o.charset+"\n", "\r", "\n")
-		sender.Stdin = strings.NewReader(lines.Replace(hl7("RDE^O11", "m1", "ann", "NTE|"+o.note)))
+		sender.Stdin = strings.NewReader(lines.Replace(hl7Message("RDE^O11", "m1", "ann", "NTE|"+o.note)))
 		ack, err := sender.CombinedOutput()
 		check(t, err)
 		wantAck(t, string(ack), "\nMSA|AA|m1|appended")
@@ -53,7 +53,7 @@ func TestBridgeWithTheGuidesExamples(t *testing.T) {
 		text, _ := io.ReadAll(pipe)
 		printed <- text
 	}()
-	c.bridge(c.ProfilePath(), "--deliver", address, "--cursor", filepath.Join(t.TempDir(), "cursor")).reaches(mllp.Lag{Next: 4, Delivered: 4})
+	c.bridge(c.ProfilePath(), "--deliver", address, "--cursor", filepath.Join(t.TempDir(), "cursor")).reaches(hl7.Lag{Next: 4, Delivered: 4})
 	check(t, listener.Process.Kill())
 	text := string(<-printed)
 	for _, o := range orders {

@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/hl7"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/mllp"
 )
 
 // listen starts an MLLP listener that answers each message with the code that handle returns. With none it hangs up.
@@ -105,21 +105,21 @@ func TestBridgeNeverTakesPartOfAnOrder(t *testing.T) {
 	// The bridge reads 4,096 bytes at a time, so one of the padded notes ends a read exactly at the stray bytes.
 	notes := []string{"NTE|INR\x1c2.5", "NTE|INR\x1c", "\x1c", "NTE|a\x0bb"}
 	for pad := range 4 {
-		notes = append(notes, "NTE|"+strings.Repeat("x", 4096-8+pad-len(hl7("RDE", "m1", "ann")))+"\x1c")
+		notes = append(notes, "NTE|"+strings.Repeat("x", 4096-8+pad-len(hl7Message("RDE", "m1", "ann")))+"\x1c")
 	}
 	for _, note := range notes {
-		b.answers(hl7("RDE", "m1", "ann", note, "RXR|PO"), "\rMSA|AE|m1|", "framing byte")
+		b.answers(hl7Message("RDE", "m1", "ann", note, "RXR|PO"), "\rMSA|AE|m1|", "framing byte")
 	}
-	whole := hl7("RDE", "m1", "ann")
+	whole := hl7Message("RDE", "m1", "ann")
 	withHeader := func(end string) string { return strings.Replace(whole, "|P|2.5", end, 1) }
 	for message, why := range map[string]string{
-		withHeader("|T|2.5"):                   "--allow-training",
-		withHeader("|D^T|2.5"):                 "ERR|||202^",
-		withHeader("||2.5"):                    "MSH-11 must be P",
-		withHeader("|P|2.5||part-2"):           "fragments",
-		whole + "DSC|part-2\r":                 "fragments",
-		"FHS|^~\\&\rBHS|^~\\&\r" + whole:       "batches",
-		hl7("ADT^A40", "m1", "ann", "MRG|bob"): "merges",
+		withHeader("|T|2.5"):                          "--allow-training",
+		withHeader("|D^T|2.5"):                        "ERR|||202^",
+		withHeader("||2.5"):                           "MSH-11 must be P",
+		withHeader("|P|2.5||part-2"):                  "fragments",
+		whole + "DSC|part-2\r":                        "fragments",
+		"FHS|^~\\&\rBHS|^~\\&\r" + whole:              "batches",
+		hl7Message("ADT^A40", "m1", "ann", "MRG|bob"): "merges",
 	} {
 		b.answers(message, "\rMSA|AE|", why)
 	}
@@ -129,12 +129,12 @@ func TestBridgeNeverTakesPartOfAnOrder(t *testing.T) {
 	c.wantMessages(0)
 
 	c.inbound(c.ProfilePath(), "--require-final-cr=false").answers(unterminated, "\rMSA|AA|m1|")
-	b.answers(hl7("OMP^O09^OMP_O09", "m2", "ann"), "\rMSA|AA|m2|")
+	b.answers(hl7Message("OMP^O09^OMP_O09", "m2", "ann"), "\rMSA|AA|m2|")
 	// A sender may send its next frame without waiting, and may go on after a refusal.
 	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", b.address)
 	check(t, err)
 	defer func() { _ = conn.Close() }()
-	_, err = io.WriteString(conn, "\x0b"+hl7("RDE", "m3", "ann", "NTE|\x1c", "RXR")+"\x1c\r\n\x0b"+hl7("RDE", "m4", "ann")+"\x1c\r")
+	_, err = io.WriteString(conn, "\x0b"+hl7Message("RDE", "m3", "ann", "NTE|\x1c", "RXR")+"\x1c\r\n\x0b"+hl7Message("RDE", "m4", "ann")+"\x1c\r")
 	check(t, err)
 	r := bufio.NewReader(conn)
 	for _, want := range []string{"\rMSA|AE|m3|", "\rMSA|AA|m4|"} {
@@ -151,19 +151,19 @@ func TestBridgeNeverMakesAListenerDropAnOrder(t *testing.T) {
 	check(t, err)
 	home, away := c.inbound(c.ProfilePath()), c.inbound(south, "--allow-training")
 	accepted := func(b *bridge, message string) { wantAck(t, b.insist(message), "\rMSA|AA|") }
-	accepted(home, hl7("RDE", "m7", "ann", "NTE|warfarin"))
-	accepted(home, hl7("RDE", "m7", "bob", "NTE|insulin"))
-	accepted(away, hl7("RDE", "m7", "ann", "NTE|heparin"))
-	accepted(away, strings.Replace(hl7("RDE", "m8", "cy", "NTE|do not answer"), "|P|2.5", "|P|2.5|||NE|NE", 1))
-	accepted(away, strings.Replace(hl7("RDE", "m9", "cy", "NTE|training"), "|P|", "|T|", 1))
-	accepted(home, hl7("RDE", "m10", "cy", "NTE|morphine"))
+	accepted(home, hl7Message("RDE", "m7", "ann", "NTE|warfarin"))
+	accepted(home, hl7Message("RDE", "m7", "bob", "NTE|insulin"))
+	accepted(away, hl7Message("RDE", "m7", "ann", "NTE|heparin"))
+	accepted(away, strings.Replace(hl7Message("RDE", "m8", "cy", "NTE|do not answer"), "|P|2.5", "|P|2.5|||NE|NE", 1))
+	accepted(away, strings.Replace(hl7Message("RDE", "m9", "cy", "NTE|training"), "|P|", "|T|", 1))
+	accepted(home, hl7Message("RDE", "m10", "cy", "NTE|morphine"))
 
 	var d dispensary
 	to := []string{"--deliver", listen(t, d.handle), "--cursor"}
-	c.bridge(south, append(to, filepath.Join(t.TempDir(), "cursor"))...).reaches(mllp.Lag{Next: 6, Delivered: 5, Training: 1})
+	c.bridge(south, append(to, filepath.Join(t.TempDir(), "cursor"))...).reaches(hl7.Lag{Next: 6, Delivered: 5, Training: 1})
 	d.has(t, "warfarin", "insulin", "heparin", "do not answer", "morphine")
 	// A bridge that has lost its disk repeats them under the same ids.
-	c.bridge(south, append(to, filepath.Join(t.TempDir(), "cursor"), "--allow-training")...).reaches(mllp.Lag{Next: 6, Delivered: 6})
+	c.bridge(south, append(to, filepath.Join(t.TempDir(), "cursor"), "--allow-training")...).reaches(hl7.Lag{Next: 6, Delivered: 6})
 	d.has(t, "warfarin", "insulin", "heparin", "do not answer", "morphine", "training")
 }
 
@@ -173,7 +173,7 @@ func TestBridgeNeverLetsOneMessageBlockTheRest(t *testing.T) {
 	in, sent := c.inbound(c.ProfilePath()), 0
 	order := func(patient, note string) {
 		sent++
-		wantAck(t, in.insist(hl7("RDE", fmt.Sprint("m", sent), patient, "NTE|"+note)), "\rMSA|AA|")
+		wantAck(t, in.insist(hl7Message("RDE", fmt.Sprint("m", sent), patient, "NTE|"+note)), "\rMSA|AA|")
 	}
 	var d dispensary
 	cursor := filepath.Join(t.TempDir(), "cursor")
@@ -184,7 +184,7 @@ func TestBridgeNeverLetsOneMessageBlockTheRest(t *testing.T) {
 	order("ann", "order")
 	order("ann", "cancel")
 	out := c.bridge(c.ProfilePath(), to...)
-	out.reaches(mllp.Lag{Next: 2, Waiting: 2})
+	out.reaches(hl7.Lag{Next: 2, Waiting: 2})
 	out.kill()
 	check(t, os.Rename(cursor, cursor+".moved"))
 	c.run("", "bridge mllp "+strings.Join(to, " ")).exits(cli.ExitFailed, "no cursor says of which log")
@@ -196,10 +196,10 @@ func TestBridgeNeverLetsOneMessageBlockTheRest(t *testing.T) {
 	out = c.bridge(c.ProfilePath(), append(to, "--metrics", ":0")...)
 	var started struct{ Metrics string }
 	check(t, out.lines.Decode(&started))
-	out.reaches(mllp.Lag{Next: 3, Waiting: 2, Delivered: 1})
+	out.reaches(hl7.Lag{Next: 3, Waiting: 2, Delivered: 1})
 	d.has(t, "insulin")
 	d.refuse(func(note string) (string, bool) { return "", note == "poison" })
-	out.reaches(mllp.Lag{Next: 3, Delivered: 3})
+	out.reaches(hl7.Lag{Next: 3, Delivered: 3})
 	d.has(t, "insulin", "order", "cancel")
 
 	// A message that it will never take is given up, and holds up only its own patient.
@@ -214,14 +214,14 @@ func TestBridgeNeverLetsOneMessageBlockTheRest(t *testing.T) {
 		check(t, ctx.Err())
 		order("bob", "more")
 	}
-	out.reaches(mllp.Lag{Next: uint64(sent), Waiting: 1, GivenUp: 1, Delivered: uint64(sent - 2)})
+	out.reaches(hl7.Lag{Next: uint64(sent), Waiting: 1, GivenUp: 1, Delivered: uint64(sent - 2)})
 	wantBridgeMetrics(t, started.Metrics, "kestrel_hl7_given_up 1\n", fmt.Sprintf("kestrel_hl7_delivered_total %d\n", sent-2))
 
 	d.refuse(nil)
 	files, err := os.ReadDir(cursor + ".given-up")
 	check(t, err)
 	check(t, os.Rename(filepath.Join(cursor+".given-up", files[0].Name()), filepath.Join(cursor+".waiting", files[0].Name())))
-	out.reaches(mllp.Lag{Next: uint64(sent), Delivered: uint64(sent)})
+	out.reaches(hl7.Lag{Next: uint64(sent), Delivered: uint64(sent)})
 	if filed := d.filed(); len(filed) != sent || filed[sent-2] != "poison" || filed[sent-1] != "after" {
 		t.Errorf("of %d messages, the listener has %q", sent, filed)
 	}
@@ -254,17 +254,17 @@ func wantBridgeMetrics(t *testing.T, address string, lines ...string) {
 func TestBridgeAfterARestore(t *testing.T) {
 	d := newDisaster(t, 3, false)
 	before := d.inbound(d.ProfilePath())
-	wantAck(t, before.insist(hl7("RDE", "m1", "ann", "ZKC|0")), "\rZKR|0|1|")
+	wantAck(t, before.insist(hl7Message("RDE", "m1", "ann", "ZKC|0")), "\rZKR|0|1|")
 	before.kill()
 	d.run("", "read --fresh --node n2").exits(cli.ExitDone)
 	check(t, d.Stop("n2"))
 	d.strike("n2")
 	d.restore()
 	after := d.inbound(d.ProfilePath())
-	wantAck(t, after.insist(hl7("RDE", "m2", "bob", "ZKC|0")), "\rMSA|AA|", "\rZKR|1|1:2|")
-	wantAck(t, after.insist(hl7("RDE", "m3", "ann", "ZKC|0")), "\rMSA|AE|", "\rZKW|0|1:1|")
-	wantAck(t, after.insist(hl7("RDE", "m3", "ann", "ZKC|1")), "\rMSA|AE|", "the log is in era 1")
-	wantAck(t, after.insist(hl7("RDE", "m3", "ann", "ZKC|1:1")), "\rMSA|AA|")
+	wantAck(t, after.insist(hl7Message("RDE", "m2", "bob", "ZKC|0")), "\rMSA|AA|", "\rZKR|1|1:2|")
+	wantAck(t, after.insist(hl7Message("RDE", "m3", "ann", "ZKC|0")), "\rMSA|AE|", "\rZKW|0|1:1|")
+	wantAck(t, after.insist(hl7Message("RDE", "m3", "ann", "ZKC|1")), "\rMSA|AE|", "the log is in era 1")
+	wantAck(t, after.insist(hl7Message("RDE", "m3", "ann", "ZKC|1:1")), "\rMSA|AA|")
 }
 
 func TestBridgeDeliversItsBacklogAfterARestore(t *testing.T) {
@@ -272,11 +272,11 @@ func TestBridgeDeliversItsBacklogAfterARestore(t *testing.T) {
 	var pharmacy dispensary
 	to := []string{"--deliver", listen(t, pharmacy.handle), "--cursor", filepath.Join(t.TempDir(), "cursor")}
 	order := func(note string) {
-		d.run(hl7("RDE", note, "ann", "NTE|"+note)+"\n", "append --key ann").exits(cli.ExitDone)
+		d.run(hl7Message("RDE", note, "ann", "NTE|"+note)+"\n", "append --key ann").exits(cli.ExitDone)
 	}
 	order("delivered")
 	out := d.bridge(d.ProfilePath(), to...)
-	out.reaches(mllp.Lag{Next: 1, Delivered: 1})
+	out.reaches(hl7.Lag{Next: 1, Delivered: 1})
 	out.kill()
 	order("backlog")
 	d.run("", "read --fresh --node n2").exits(cli.ExitDone)
@@ -284,7 +284,7 @@ func TestBridgeDeliversItsBacklogAfterARestore(t *testing.T) {
 	d.strike("n2")
 	d.restore()
 	order("new")
-	d.bridge(d.ProfilePath(), to...).reaches(mllp.Lag{Next: 3, Delivered: 2})
+	d.bridge(d.ProfilePath(), to...).reaches(hl7.Lag{Next: 3, Delivered: 2})
 	pharmacy.has(t, "delivered", "backlog", "new")
 }
 
@@ -295,14 +295,14 @@ func TestBridgeGoesBackToALandmarkThatARestoreKept(t *testing.T) {
 	cursor := filepath.Join(t.TempDir(), "cursor")
 	to := []string{"--deliver", listen(t, pharmacy.handle), "--cursor", cursor}
 	order := func(note string) {
-		d.run(hl7("RDE", note, "ann", "NTE|"+note)+"\n", "append --key ann").exits(cli.ExitDone)
+		d.run(hl7Message("RDE", note, "ann", "NTE|"+note)+"\n", "append --key ann").exits(cli.ExitDone)
 	}
 	order("kept")
 	d.run("", "read --fresh --node n2").exits(cli.ExitDone)
 	check(t, d.Stop("n2"))
 	order("lost")
 	out := d.bridge(d.ProfilePath(), to...)
-	out.reaches(mllp.Lag{Next: 2, Delivered: 2})
+	out.reaches(hl7.Lag{Next: 2, Delivered: 2})
 	out.kill()
 	d.strike("n2")
 	d.restore()
@@ -312,6 +312,6 @@ func TestBridgeGoesBackToALandmarkThatARestoreKept(t *testing.T) {
 	saved, err := os.ReadFile(cursor)
 	check(t, err)
 	check(t, os.WriteFile(cursor, []byte(strings.Replace(string(saved), `"next_position":2`, `"next_position":1`, 1)), 0o600))
-	d.bridge(d.ProfilePath(), to...).reaches(mllp.Lag{Next: 2, Delivered: 1})
+	d.bridge(d.ProfilePath(), to...).reaches(hl7.Lag{Next: 2, Delivered: 1})
 	pharmacy.has(t, "kept", "lost", "new")
 }

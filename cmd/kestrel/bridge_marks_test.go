@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/kestrel/internal/tools/mllp"
+	"example.com/kestrel/internal/hl7"
 )
 
 // The cursor passes messages that the listener is never shown: under a filter that is later taken off, and by an operator's hand.
@@ -22,13 +22,13 @@ func TestADeliveredMarkCoversNothingThatTheCursorPassedOver(t *testing.T) {
 	})}
 	sent := uint64(0)
 	order := func(kind, id, patient string, more ...string) {
-		wantAck(t, in.insist(hl7(kind, id, patient, more...)), "\rMSA|AA|")
+		wantAck(t, in.insist(hl7Message(kind, id, patient, more...)), "\rMSA|AA|")
 		sent++
 	}
 	deliverOne := func(filter ...string) (mark string) {
 		out := c.bridge(c.ProfilePath(), append(filter, to...)...)
 		defer out.kill()
-		out.reaches(mllp.Lag{Next: sent, Delivered: 1})
+		out.reaches(hl7.Lag{Next: sent, Delivered: 1})
 		return <-marks
 	}
 
@@ -37,7 +37,7 @@ func TestADeliveredMarkCoversNothingThatTheCursorPassedOver(t *testing.T) {
 	deliverOne("--type", "RDS")
 	editCursor(t, cursor, "from", sent) // to go on under another filter
 	order("RDE", "ibuprofen", "ann")
-	wantAck(t, in.insist(hl7("RDE", "heparin", "ann", "ZKC|"+deliverOne())), "\rMSA|AE|", "\rZKW|0|")
+	wantAck(t, in.insist(hl7Message("RDE", "heparin", "ann", "ZKC|"+deliverOne())), "\rMSA|AE|", "\rZKW|0|")
 
 	// A restart that changes nothing costs no mark.
 	order("RDE", "insulin", "cy")
@@ -48,5 +48,5 @@ func TestADeliveredMarkCoversNothingThatTheCursorPassedOver(t *testing.T) {
 
 	editCursor(t, cursor, "next_position", sent)
 	order("RDE", "ibuprofen", "cy")
-	wantAck(t, in.insist(hl7("RDE", "heparin", "cy", "ZKC|"+deliverOne())), "\rMSA|AE|", "never delivered")
+	wantAck(t, in.insist(hl7Message("RDE", "heparin", "cy", "ZKC|"+deliverOne())), "\rMSA|AE|", "never delivered")
 }

@@ -17,12 +17,12 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/hl7"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/mllp"
 )
 
-// hl7 returns a message in which each part that is about the patient says SECRET.
-func hl7(kind, id, patient string, more ...string) string {
+// hl7Message returns a message in which each part that is about the patient says SECRET.
+func hl7Message(kind, id, patient string, more ...string) string {
 	return strings.Join(append([]string{
 		`MSH|^~\&|CPOE|NORTH|PHARMACY|SOUTH|20270104120000||` + kind + "|" + id + "|P|2.5",
 		"PID|1||SECRET-77^^^NORTH^MR~SECRET-" + patient + "^^^NHS&2.16.840&ISO^NH||SECRET^ANN",
@@ -120,27 +120,27 @@ func TestBridgeAnswers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	b := c.inbound(c.ProfilePath())
-	first := hl7("RDE^O11", "m1", "ann", "ZKC|0")
+	first := hl7Message("RDE^O11", "m1", "ann", "ZKC|0")
 	b.answers(first, "|PHARMACY|SOUTH|CPOE|NORTH|", "\rMSA|AA|m1|", "\rZKR|0|1|")
 	b.answers(strings.Replace(first, "120000", "120500", 1), "\rMSA|AA|m1|already", "\rZKR|0|1|")
-	b.answers(hl7("RDE^O11", "m1", "ann", "NTE|other"), "\rMSA|AE|m1|", "ERR|||205^")
-	b.answers(hl7("RDE^O11", "m2", "ann", "ZKC|0"), "\rMSA|AE|m2|", "position 0", "ERR|||206^", "\rZKW|0|1|")
-	b.answers(hl7("RDE^O11", "m2", "ann", "ZKC|9"), "\rMSA|AE|m2|", "beyond the end")
-	b.answers(hl7("RDS^O13", "m2", "ann", "ZKC|1"), "\rMSA|AA|m2|", "\rZKR|1|2|")
+	b.answers(hl7Message("RDE^O11", "m1", "ann", "NTE|other"), "\rMSA|AE|m1|", "ERR|||205^")
+	b.answers(hl7Message("RDE^O11", "m2", "ann", "ZKC|0"), "\rMSA|AE|m2|", "position 0", "ERR|||206^", "\rZKW|0|1|")
+	b.answers(hl7Message("RDE^O11", "m2", "ann", "ZKC|9"), "\rMSA|AE|m2|", "beyond the end")
+	b.answers(hl7Message("RDS^O13", "m2", "ann", "ZKC|1"), "\rMSA|AA|m2|", "\rZKR|1|2|")
 	b.answers(strings.Replace(first, "CPOE", "WARD", 1), "\rMSA|AE|m1|", "\rZKW|0|") // another sender's m1
 	for message, why := range map[string]string{
-		"SECRET":                                 "must begin with an MSH",
-		hl7("ADT^A01", "m3", "ann"):              "MSH-9",
-		hl7("ORM^O01", "", "ann"):                "MSH-10",
-		hl7("ORM", "m3", "ann", "ZKC|SECRET"):    "ZKC-1",
-		hl7("ORM", "m3", "ann", "PID|||b^^^NHS"): "more than one patient",
-		strings.ReplaceAll(first, "NHS", "SSA"):  "assigning authority is NHS",
-		first + first:                            "second MSH",
-		first + strings.Repeat("x", 1<<20):       "at most 1048576 bytes",
+		"SECRET":                                        "must begin with an MSH",
+		hl7Message("ADT^A01", "m3", "ann"):              "MSH-9",
+		hl7Message("ORM^O01", "", "ann"):                "MSH-10",
+		hl7Message("ORM", "m3", "ann", "ZKC|SECRET"):    "ZKC-1",
+		hl7Message("ORM", "m3", "ann", "PID|||b^^^NHS"): "more than one patient",
+		strings.ReplaceAll(first, "NHS", "SSA"):         "assigning authority is NHS",
+		first + first:                                   "second MSH",
+		first + strings.Repeat("x", 1<<20):              "at most 1048576 bytes",
 	} {
 		b.answers(message, "\rMSA|AE|", why)
 	}
-	wantAck(t, b.exchange("POST / HTTP/1.1\r\n\r\n\x0b"+hl7("ORM", "m4", "bob")+"\x1c\r"), "\rMSA|AE||", "0x0B")
+	wantAck(t, b.exchange("POST / HTTP/1.1\r\n\r\n\x0b"+hl7Message("ORM", "m4", "bob")+"\x1c\r"), "\rMSA|AE||", "0x0B")
 	c.wantMessages(2)
 	if found := c.run("", "lookup SECRET-ann --fresh").exits(cli.ExitDone).stdout; strings.Count(found, "warfarin") != 2 {
 		t.Errorf("the patient's key has:\n%s", found)
@@ -149,7 +149,7 @@ func TestBridgeAnswers(t *testing.T) {
 	c.run("", "bridge mllp --listen 0.0.0.0:0").exits(cli.ExitUsage, "not a loopback address")
 	c.run("", "bridge mllp --deliver 192.0.2.1:2575 --cursor c").exits(cli.ExitUsage, "not a loopback address")
 
-	impatient, late := c.inbound(c.ProfilePath(), "--timeout", "10s"), hl7("ORM^O01", "m5", "bob")
+	impatient, late := c.inbound(c.ProfilePath(), "--timeout", "10s"), hl7Message("ORM^O01", "m5", "bob")
 	check(t, c.Stop("n2"))
 	check(t, c.Stop("n3"))
 	impatient.answers(late, "\rMSA|AR|m5|send the same message again")
@@ -160,11 +160,11 @@ func TestBridgeAnswers(t *testing.T) {
 
 	// The window is as long as it says, and no longer. A condition looks back beyond it.
 	short := c.inbound(c.ProfilePath(), "--resend-window", "2")
-	short.answers(hl7("ORM", "m6", "cy"), "\rZKR|3|")
+	short.answers(hl7Message("ORM", "m6", "cy"), "\rZKR|3|")
 	short.answers(late, "already", "\rZKR|2|")
-	short.answers(hl7("ORM", "m7", "ann", "ZKC|0"), "\rZKW|0|")
-	short.answers(hl7("ORM", "m8", "cy"), "\rZKR|4|")
-	short.answers(hl7("ORM", "m8", "cy"), "already")
+	short.answers(hl7Message("ORM", "m7", "ann", "ZKC|0"), "\rZKW|0|")
+	short.answers(hl7Message("ORM", "m8", "cy"), "\rZKR|4|")
+	short.answers(hl7Message("ORM", "m8", "cy"), "already")
 	short.answers(late, "|appended", "\rZKR|5|")
 }
 
@@ -185,7 +185,7 @@ func TestBridgeAppliesOnce(t *testing.T) {
 		var senders sync.WaitGroup
 		var acks [atOnce][2]string
 		for i := range atOnce {
-			message := hl7("RDE^O11", "m"+strconv.Itoa(len(messages)), strconv.Itoa(i/2))
+			message := hl7Message("RDE^O11", "m"+strconv.Itoa(len(messages)), strconv.Itoa(i/2))
 			messages = append(messages, message)
 			senders.Go(func() { acks[i][0] = bridges[0].insist(message) })
 			senders.Go(func() { acks[i][1] = second(message) })
@@ -268,9 +268,9 @@ func msh(message string, field int) string {
 	return ""
 }
 
-func (b *bridge) reaches(want mllp.Lag) {
+func (b *bridge) reaches(want hl7.Lag) {
 	b.t.Helper()
-	for lag := (mllp.Lag{}); lag != want; {
+	for lag := (hl7.Lag{}); lag != want; {
 		if err := b.lines.Decode(&lag); err != nil {
 			b.t.Fatalf("the lag is %+v, want %+v: %v", lag, want, err)
 		}
@@ -290,7 +290,7 @@ func TestBridgeDelivers(t *testing.T) {
 	to := []string{"--deliver", listener.Addr().String(), "--cursor", cursor, "--type", "RDE,RDS^O13"}
 
 	in := c.inbound(c.ProfilePath())
-	messages := []string{hl7("RDE^O11", "m0", "ann"), hl7("ORM^O01", "m1", "ann"), hl7("RDS^O13", "m2", "bob"), hl7("RDE", "m3", "ann")}
+	messages := []string{hl7Message("RDE^O11", "m0", "ann"), hl7Message("ORM^O01", "m1", "ann"), hl7Message("RDS^O13", "m2", "bob"), hl7Message("RDE", "m3", "ann")}
 	for _, message := range messages {
 		wantAck(t, in.insist(message), "\rMSA|AA|")
 	}
@@ -300,7 +300,7 @@ func TestBridgeDelivers(t *testing.T) {
 		p.gets(messages[0], answer)
 	}
 	p.gets(messages[2], "")
-	out.reaches(mllp.Lag{Next: 2, Entries: 2, Delivered: 1})
+	out.reaches(hl7.Lag{Next: 2, Entries: 2, Delivered: 1})
 	out.kill()
 
 	out = c.bridge(south, to...)
@@ -311,12 +311,12 @@ func TestBridgeDelivers(t *testing.T) {
 	c.run("", "member replace n1=n4").exits(cli.ExitDone)
 	check(t, c.Kill("n1"))
 	c.run("SECRET, and not HL7\n", "append").exits(cli.ExitDone)
-	fromSouth, last := hl7("RDE", "m5", "bob"), hl7("RDE", "m6", "bob", "ZKR|forged")
+	fromSouth, last := hl7Message("RDE", "m5", "bob"), hl7Message("RDE", "m6", "bob", "ZKR|forged")
 	wantAck(t, c.inbound(south).insist(fromSouth), "\rZKR|5|6|south")
 	p.gets(fromSouth, "AA|m5")
 	wantAck(t, in.insist(last), "\rZKR|6|")
 	p.gets(last, "AA|m6")
-	out.reaches(mllp.Lag{Next: 7, Delivered: 4, NotHL7: 1})
+	out.reaches(hl7.Lag{Next: 7, Delivered: 4, NotHL7: 1})
 	out.kill()
 
 	home := c.hospital()
@@ -324,7 +324,7 @@ func TestBridgeDelivers(t *testing.T) {
 	p.accept()
 	p.gets(messages[2]+"ZKR|2||"+home+"|m2\r", "AA|m2")
 	p.accept()
-	p.gets(hl7("RDE", "m6", "bob", "ZKR|6||"+home+"|m6"), "AA|m6")
+	p.gets(hl7Message("RDE", "m6", "bob", "ZKR|6||"+home+"|m6"), "AA|m6")
 
 	check(t, os.WriteFile(cursor, []byte(`{"log": "another", "next_position": 1}`), 0o600))
 	c.run("", "bridge mllp "+strings.Join(to, " ")).exits(cli.ExitFailed, "of another log")
@@ -356,7 +356,7 @@ func TestBridgeWithPythonHL7(t *testing.T) {
 	check(t, err)
 	delivering := c.bridge(c.ProfilePath(), append(secure, "--deliver", listener, "--cursor", filepath.Join(dir, "cursor"))...)
 	check(t, cmd.Wait())
-	delivering.reaches(mllp.Lag{Next: 2, Delivered: 2})
+	delivering.reaches(hl7.Lag{Next: 2, Delivered: 2})
 }
 
 // npm's node-hl7-client sends at one hospital, and node-hl7-server listens at another, while two acceptors are replaced.

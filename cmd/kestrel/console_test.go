@@ -14,10 +14,10 @@ import (
 	"testing"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/console"
-	"example.com/kestrel/internal/tools/dev"
-	"example.com/kestrel/internal/tools/setup"
 )
 
 // browse returns a page as a real browser has drawn it, once it holds all the given words.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/setup"
 )
 
 func consortiumCommand() *cobra.Command {

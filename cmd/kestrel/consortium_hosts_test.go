@@ -11,8 +11,8 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/setup"
 )
 
 func TestANodeWarnsOfAnAddressThatItsCertificateLacksUntilThatIsCertified(t *testing.T) {

@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/tools/bench"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/console"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/scratch"
 	"example.com/kestrel/ledger"
 )

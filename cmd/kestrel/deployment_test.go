@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/dev"
 )
 
 func TestDeploymentGuide(t *testing.T) { followGuide(t, "../../docs/operate/deployment.md") }

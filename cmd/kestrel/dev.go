@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/dev"
 )
 
 // devFlags are the flags of every dev command.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/node/config"
-	"example.com/kestrel/internal/tools/dev"
-	"example.com/kestrel/internal/tools/setup"
+	"example.com/kestrel/internal/setup"
 )
 
 func (f *devFlags) restoreCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/dev"
 )
 
 var shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/recovery"
 )
 
 // wantSynced requires that work syncs each of the paths.

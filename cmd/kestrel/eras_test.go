@@ -13,8 +13,8 @@ import (
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/ledger"
 )
 

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/setup"
 )
 
 func TestAFlagRefusesASecondName(t *testing.T) {

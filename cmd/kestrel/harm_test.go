@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/faults"
 	"example.com/kestrel/internal/lab/forks"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/scratch"
 )
 

@@ -17,10 +17,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/index"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/dev"
 )
 
 // lookup requires the key's payloads, one a line.

@@ -15,12 +15,12 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/console"
-	"example.com/kestrel/internal/tools/dev"
-	"example.com/kestrel/internal/tools/setup"
 )
 
 // secret is the payload, and the key, of entries that must show up nowhere else.

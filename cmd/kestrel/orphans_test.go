@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/lab/slowtest"
+	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/recovery"
 )
 
 func TestOrphansPassesOverNoSourceInSilence(t *testing.T) {

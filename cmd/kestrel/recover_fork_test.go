@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/kestrel/internal/tools/setup"
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/ledger"
 )
 

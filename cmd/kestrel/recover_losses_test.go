@@ -17,9 +17,9 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/ledger"
 )
 

@@ -15,12 +15,12 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/attack"
 	"example.com/kestrel/internal/lab/forks"
 	"example.com/kestrel/internal/lab/slowtest"
+	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/dev"
-	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/internal/tools/scratch"
 )
 

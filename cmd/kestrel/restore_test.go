@@ -16,14 +16,14 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/recovery"
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/store/givenup"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/dev"
-	"example.com/kestrel/internal/tools/recovery"
-	"example.com/kestrel/internal/tools/setup"
 	"example.com/kestrel/ledger"
 )
 

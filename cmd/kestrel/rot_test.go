@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"testing"
 
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/dev"
 )
 
 func TestAcceptorsThatAllStartWithRotMendThemselves(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/setup"
 )
 
 // replaceRoot brings every stopped node into an era with a new root key. It returns a backup of the registrar's folder from before that.

@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/internal/tools/recovery"
 	"example.com/kestrel/ledger"
 )
 

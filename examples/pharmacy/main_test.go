@@ -7,9 +7,9 @@ import (
 	"sync"
 	"testing"
 
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/cli/noderun"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/scratch"
 )
 

@@ -10,9 +10,9 @@ import (
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/holder"
 	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
-	"example.com/kestrel/internal/server/gateway"
 	"example.com/kestrel/ledger"
 )
 
@@ -32,7 +32,7 @@ func resendFirst(t *testing.T, entries, everySegments int, segmentBlocks ledger.
 	asked := []*api.Resent{{System: first.System, Writer: first.Writer, Sequence: 1, Leaf: leaf[:], Height: uint64(last)}}
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(2 * archive.ReadTimeout)
-		g := gateway.New(gateway.Config{Lineage: log.Lineage, Log: archive.RemoteReader(t, dir, log, segmentBlocks, 80*time.Millisecond)})
+		g := holder.New(holder.Config{Lineage: log.Lineage, Log: archive.RemoteReader(t, dir, log, segmentBlocks, 80*time.Millisecond)})
 		g.Commit(chain.Commit{Blocks: []*state.Block{log.Block(last)}, Certificate: log.Certificate(last)}, nil)
 		for began := time.Now(); time.Since(began) < 45*time.Second; time.Sleep(api.DuplicateLookupFor) {
 			response, err := g.Trace(t.Context(), first.Origin, first.Origin, asked)
@@ -74,7 +74,7 @@ func TestSearchesThatHaveEndedLeaveRoomForTheNext(t *testing.T) {
 	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(2 * archive.ReadTimeout)
-		g := gateway.New(gateway.Config{Lineage: log.Lineage, Log: archive.RemoteReader(t, dir, log, 1, 80*time.Millisecond)})
+		g := holder.New(holder.Config{Lineage: log.Lineage, Log: archive.RemoteReader(t, dir, log, 1, 80*time.Millisecond)})
 		g.Commit(chain.Commit{Blocks: []*state.Block{log.Block(last)}, Certificate: log.Certificate(last)}, nil)
 		for i, back := range []uint64{320, 260, 200, 150} {
 			first := ledgertest.Entry(entries-back, "an order")

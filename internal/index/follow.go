@@ -13,9 +13,9 @@ import (
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/internal/pack"
-	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/ledger"
 )
 
@@ -217,7 +217,7 @@ func (f *feeder) extend(ctx context.Context, c coverage) error {
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
 	span, err := f.config.Log.Outlines(ctx, c.Height+1, spanBytes)
-	if _, gone := errors.AsType[*replicate.GoneError](err); gone || err == nil && span.Blocks[0].Parent != c.Tip {
+	if _, gone := errors.AsType[*history.GoneError](err); gone || err == nil && span.Blocks[0].Parent != c.Tip {
 		f.table.fail(errOtherLog)
 		return errOtherLog
 	} else if err != nil {
@@ -239,7 +239,7 @@ func (f *feeder) backfill(ctx context.Context) {
 	for p := f.progress.Load(); ctx.Err() == nil && p.From > p.lowest; p = f.progress.Load() {
 		began := time.Now()
 		err := f.extendToGap(ctx, p.From-min(p.From-p.lowest, backfillPositions), p.From)
-		if gone, ok := errors.AsType[*replicate.GoneError](err); ok && gone.First > p.lowest {
+		if gone, ok := errors.AsType[*history.GoneError](err); ok && gone.First > p.lowest {
 			err = f.write(nil, func(c *coverage) { f.gone = min(gone.First, c.From) })
 		}
 		if f.note(ctx, err) && f.waiting.Load() == 0 {
@@ -251,7 +251,7 @@ func (f *feeder) backfill(ctx context.Context) {
 // extendToGap is extendDown. If a gap that has lost its headers is in the way, it adds what is above that, or says that it is written off.
 func (f *feeder) extendToGap(ctx context.Context, from, until ledger.Position) error {
 	err := f.extendDown(ctx, from, until)
-	if _, gone := errors.AsType[*replicate.GoneError](err); err == nil || gone {
+	if _, gone := errors.AsType[*history.GoneError](err); err == nil || gone {
 		return err
 	}
 	asking, cancel := context.WithTimeout(ctx, archive.ReadTimeout)

@@ -18,9 +18,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/pack"
-	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/ledger"
 )
 
@@ -100,7 +100,7 @@ func (l *fakeLog) Outlines(_ context.Context, from ledger.Height, _ int) (*ledge
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if from < l.gone {
-		return nil, &replicate.GoneError{First: l.log.Block(l.gone).First}
+		return nil, &history.GoneError{First: l.log.Block(l.gone).First}
 	} else if from < l.held {
 		return nil, errors.New("the archive is down")
 	}
@@ -113,13 +113,13 @@ func (l *fakeLog) Locate(_ context.Context, p ledger.Position) (ledger.Height, e
 	return l.log.Blocks[slices.IndexFunc(l.log.Blocks, func(b *state.Block) bool { return b.End() > p })].Height, nil
 }
 
-func (l *fakeLog) LastGap(context.Context) (ledger.Position, *replicate.GoneError) {
+func (l *fakeLog) LastGap(context.Context) (ledger.Position, *history.GoneError) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.held == 0 || !l.headless {
 		return 0, nil
 	} else if first := l.log.Block(l.held).First; l.writtenOff {
-		return first, &replicate.GoneError{First: first}
+		return first, &history.GoneError{First: first}
 	}
 	return l.log.Block(l.held).First, nil
 }

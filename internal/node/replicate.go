@@ -10,9 +10,9 @@ import (
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/internal/peer"
-	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/ledger"
 )
 
@@ -20,21 +20,6 @@ const (
 	// A replica takes no more from its parents while this much of their outlines waits for its disk.
 	maxRelayBacklogBytes = 64 << 20
 )
-
-func (n *node) openReplicator() error {
-	c := replicate.Config{
-		NodeInfo: n.core.NodeInfo, Lineage: n.lineage, Store: n.store, Packs: n.packs, Link: n.link, Logger: n.log, Node: replicated{n},
-		Retention: replicate.Retention{Bytes: n.config.RetainBytes, Age: n.config.RetainAge, Discard: n.config.Discard},
-	}
-	if n.roster != nil {
-		c.Confirmed = n.roster.Confirmed
-	}
-	if err := n.openArchive(&c); err != nil {
-		return err
-	}
-	n.replicator = replicate.New(c)
-	return nil
-}
 
 // replicated is the node as its replicator sees it.
 type replicated struct{ *node }
@@ -113,7 +98,7 @@ func (n *node) inLoop(ctx context.Context, f func() error) (tip ledger.Tip, err 
 }
 
 // addNews puts in a new status what the core would have had from the leader's heartbeats.
-func addNews(status *paxos.Status, news *replicate.News) {
+func addNews(status *paxos.Status, news *follow.News) {
 	status.Leader = news.Leader
 	status.HealthyThrough = news.HealthyThrough
 	if news.Leader == (ledger.Seat{}) {
@@ -133,12 +118,12 @@ func (n *node) Heard() func(member int) bool { return n.replicator.Relay.Heard()
 func (n *node) Unreachable(node ledger.Key) bool { return n.network.Unreachable(node) }
 
 // Acceptors lists the acceptors, as far as this one knows. It takes no parent's word for them.
-func (n *node) Acceptors() []replicate.Contact {
+func (n *node) Acceptors() []follow.Contact {
 	if n.roster != nil {
 		return n.roster.Contacts()
 	}
 	status := n.Status()
-	return replicate.VotingContacts(status.Membership, status.Charter)
+	return follow.VotingContacts(status.Membership, status.Charter)
 }
 
 // holding says what this node can be counted on for: the history knows of its outlines, and the body fetcher of its bodies.

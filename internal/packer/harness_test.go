@@ -13,16 +13,16 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/holder/holdertest"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/packer"
-	"example.com/kestrel/internal/server/gateway/gatewaytest"
 	"example.com/kestrel/ledger"
 )
 
 // A cluster is real gateways in front of a stand-in leader. The homes fail or lie as a test tells them to.
 type cluster struct {
 	*testing.T
-	leader *gatewaytest.Leader
+	leader *holdertest.Leader
 	signer *ledgertest.Member
 	links  map[turn]ledger.WriterLink // that the writers keep: the one to send with each number
 
@@ -34,14 +34,14 @@ type cluster struct {
 	synced  ledger.Height        // and has then synced
 	unsaved error                // what a sync returns
 
-	holdBack func() bool           // whether a pack is to wait for a later block
-	heldBack []gatewaytest.Sending // those that do
+	holdBack func() bool          // whether a pack is to wait for a later block
+	heldBack []holdertest.Sending // those that do
 }
 
 // A home is preferred by packers if it is the first.
 type home struct {
 	*cluster
-	follower *gatewaytest.Follower
+	follower *holdertest.Follower
 
 	cutOff    bool // it neither reaches the leader nor hears of blocks
 	ignoring  bool // it follows the log, and offers no pack
@@ -58,7 +58,7 @@ type home struct {
 
 func newCluster(t *testing.T, homes int) *cluster {
 	t.Parallel()
-	c := &cluster{T: t, leader: gatewaytest.NewLeader(), signed: map[ledger.Hash]bool{}, links: map[turn]ledger.WriterLink{}}
+	c := &cluster{T: t, leader: holdertest.NewLeader(), signed: map[ledger.Hash]bool{}, links: map[turn]ledger.WriterLink{}}
 	c.signer = c.leader.Nodes[0]
 	for i := range homes {
 		c.homes = append(c.homes, &home{cluster: c, follower: c.leader.Follow(t, i)})
@@ -77,10 +77,10 @@ func newCluster(t *testing.T, homes int) *cluster {
 
 // order commits a block of what the homes have sent. Like a real leader, it takes a packer's packs in number order.
 func (c *cluster) order() {
-	var sent []gatewaytest.Sending
+	var sent []holdertest.Sending
 	for _, h := range c.homes {
 		if !c.stalled && !h.cutOff {
-			sent = append(sent, slices.DeleteFunc(h.follower.Take(), func(s gatewaytest.Sending) bool { return h.ignoring && s.Pack != nil })...)
+			sent = append(sent, slices.DeleteFunc(h.follower.Take(), func(s holdertest.Sending) bool { return h.ignoring && s.Pack != nil })...)
 		}
 	}
 	if c.holdBack != nil {
@@ -94,8 +94,8 @@ func (c *cluster) order() {
 			}
 		}
 	}
-	number := func(s gatewaytest.Sending) uint64 { return cmp.Or(s.Pack, new(ledger.Pack)).Number }
-	if slices.SortStableFunc(sent, func(a, b gatewaytest.Sending) int { return cmp.Compare(number(a), number(b)) }); len(sent) > 0 {
+	number := func(s holdertest.Sending) uint64 { return cmp.Or(s.Pack, new(ledger.Pack)).Number }
+	if slices.SortStableFunc(sent, func(a, b holdertest.Sending) int { return cmp.Compare(number(a), number(b)) }); len(sent) > 0 {
 		c.leader.Order(sent...)
 	}
 	for _, h := range c.homes {

@@ -13,9 +13,9 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/holder/holdertest"
 	"example.com/kestrel/internal/packer"
 	"example.com/kestrel/internal/packer/route"
-	"example.com/kestrel/internal/server/gateway/gatewaytest"
 	"example.com/kestrel/ledger"
 )
 
@@ -162,11 +162,11 @@ func TestEntriesBehindAnExpiredPackAreSignedAgainInOrder(t *testing.T) {
 	m, h := c.newPacker(), c.homes[0]
 	c.do(func() { c.stalled = true })
 	b := c.send(m)
-	var sent []gatewaytest.Sending
+	var sent []holdertest.Sending
 	for i, e := range c.orders("w", 1, 3, 10) {
 		b.add(e)
 		c.waitFor("a pack", func() bool {
-			sent = append(sent, slices.DeleteFunc(h.follower.Take(), func(s gatewaytest.Sending) bool { return s.Pack == nil })...)
+			sent = append(sent, slices.DeleteFunc(h.follower.Take(), func(s holdertest.Sending) bool { return s.Pack == nil })...)
 			return len(sent) > i
 		})
 	}

@@ -20,9 +20,9 @@ import (
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
-	"example.com/kestrel/internal/replicate"
+	"example.com/kestrel/internal/follow"
+	"example.com/kestrel/internal/holder/holdertest"
 	"example.com/kestrel/internal/server"
-	"example.com/kestrel/internal/server/gateway/gatewaytest"
 	"example.com/kestrel/ledger"
 )
 
@@ -36,8 +36,8 @@ type front struct {
 	convicted   atomic.Bool // its one acceptor is
 }
 
-func (f *front) Acceptors() []replicate.Contact {
-	return []replicate.Contact{{Key: f.certified, ClientAddress: strings.TrimPrefix(f.url, "https://")}}
+func (f *front) Acceptors() []follow.Contact {
+	return []follow.Contact{{Key: f.certified, ClientAddress: strings.TrimPrefix(f.url, "https://")}}
 }
 
 func (f *front) Barred(key ledger.Key) bool { return key == f.certified && f.convicted.Load() }
@@ -49,7 +49,7 @@ func (n *node) front(adjust ...func(*server.Config)) *front {
 	n.must(err)
 	f := &front{node: n, address: "https://" + listener.Addr().String(), credentials: credentials}
 	config := server.Config{
-		Credentials: credentials, Lineage: n.leader.Lineage, Gateway: n.gateway.Gateway, Node: f, ForkDetector: f, GatewayOnly: true,
+		Credentials: credentials, Lineage: n.leader.Lineage, Holder: n.holder.Holder, Node: f, ForkDetector: f, GatewayOnly: true,
 		Logger: slog.New(slog.DiscardHandler), Monitor: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
 		Evidence: func(io.Writer) error { return nil },
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
@@ -73,7 +73,7 @@ func (f *front) client(hospital string) (*caller, ledger.Key) {
 
 // revoke has operators of two hospitals revoke a key.
 func (n *node) revoke(key ledger.Key) {
-	n.lead(func(l *gatewaytest.Leader) { l.Revoke(key) })
+	n.lead(func(l *holdertest.Leader) { l.Revoke(key) })
 }
 
 // open returns an append stream that has been let in.

@@ -11,14 +11,14 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/packer"
 	"example.com/kestrel/internal/packer/packstream"
-	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/ledger"
 )
 
-// This file is the way from the node's packer to the acceptors, which may include the node's own gateway.
+// This file is the way from the node's packer to the acceptors, which may include the node's own holder.
 
 func (s *server) newPacker(config *Config) *packer.Packer {
 	c := config.Packer
@@ -28,7 +28,7 @@ func (s *server) newPacker(config *Config) *packer.Packer {
 	c.Acceptors = s.acceptors
 	c.Dial = func(ctx context.Context, to packer.Contact) packer.Conn {
 		if to.Local {
-			return ownAcceptor{s.gateway.Local(s.passBarrier, s.credentials.Hospital), s}
+			return ownAcceptor{s.holder.Local(s.passBarrier, s.credentials.Hospital), s}
 		}
 		return s.dialAcceptor(ctx, config, to)
 	}
@@ -47,7 +47,7 @@ func (s *server) acceptors() (contacts []packer.Contact) {
 			contacts = append(contacts, contact)
 		}
 	}
-	wanted := replicate.Contacts(status.Membership)
+	wanted := follow.Contacts(status.Membership)
 	if s.gatewayOnly {
 		wanted = s.node.Acceptors()
 	}
@@ -88,7 +88,7 @@ func (s *server) dialAcceptor(ctx context.Context, config *Config, to packer.Con
 	return remoteAcceptor{s, client, hospital, transport, address}
 }
 
-// An ownAcceptor is the node's own gateway, whose commits are true but may not be synced yet.
+// An ownAcceptor is the node's own holder, whose commits are true but may not be synced yet.
 type ownAcceptor struct {
 	packer.Conn
 	server *server

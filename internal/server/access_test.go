@@ -21,8 +21,8 @@ import (
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/holder/holdertest"
 	"example.com/kestrel/internal/server"
-	"example.com/kestrel/internal/server/gateway/gatewaytest"
 	"example.com/kestrel/ledger"
 )
 
@@ -262,9 +262,9 @@ func TestARequestThatFindsNothingToDoOvertakesAnEarlierOne(t *testing.T) {
 	} {
 		t.Run(string(r.second), func(t *testing.T) {
 			c := start(t).grpc()
-			c.lead(func(l *gatewaytest.Leader) { l.Command(ledger.Replacing("n3=n4")) })
-			c.lead((*gatewaytest.Leader).Reconcile)
-			c.lead(func(l *gatewaytest.Leader) { l.Release(l.State.Membership.Named("n3").Key()) })
+			c.lead(func(l *holdertest.Leader) { l.Command(ledger.Replacing("n3=n4")) })
+			c.lead((*holdertest.Leader).Reconcile)
+			c.lead(func(l *holdertest.Leader) { l.Release(l.State.Membership.Named("n3").Key()) })
 			late := new(ledger.AdminRequest)
 			c.must(ledger.Unmarshal(c.adminRequest(r.first), late))
 			c.wantStage(c.command(r.second), api.Stage_STAGE_DONE)

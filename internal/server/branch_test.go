@@ -10,8 +10,8 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/lab/ledgertest"
-	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/ledger"
 )
@@ -22,7 +22,7 @@ type movedLog struct {
 	left atomic.Pointer[ledgertest.Log]
 }
 
-func (l *movedLog) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed replicate.Choice) (*ledger.Span, error) {
+func (l *movedLog) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed archive.Choice) (*ledger.Span, error) {
 	if left := l.left.Swap(nil); left != nil {
 		return left.Span(from, left.Head().Height), nil
 	}

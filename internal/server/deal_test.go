@@ -6,13 +6,13 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/kestrel/internal/replicate"
+	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/server"
 )
 
-func contacts(count int) (all []replicate.Contact) {
+func contacts(count int) (all []follow.Contact) {
 	for i := range count {
-		all = append(all, replicate.Contact{ClientAddress: fmt.Sprint("acceptor:", 1+i)})
+		all = append(all, follow.Contact{ClientAddress: fmt.Sprint("acceptor:", 1+i)})
 	}
 	return all
 }
@@ -21,10 +21,10 @@ func TestNodesAreDealtEvenlyAndTryEveryAcceptor(t *testing.T) {
 	const firstRank, nodes = 9, 60
 	for count := 1; count <= 9; count++ {
 		all := contacts(count)
-		for _, dead := range append(contacts(count)[1:], replicate.Contact{}) {
-			served := map[replicate.Contact]int{}
+		for _, dead := range append(contacts(count)[1:], follow.Contact{}) {
+			served := map[follow.Contact]int{}
 			for rank := firstRank; rank < firstRank+nodes; rank++ {
-				var order []replicate.Contact
+				var order []follow.Contact
 				for left := range count {
 					if next := server.Choice(all, rank, left); slices.Contains(order, next) {
 						t.Fatalf("node %d tries %v twice among %d", rank, next, count)

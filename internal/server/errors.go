@@ -9,8 +9,8 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/packer"
-	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/internal/server/barrier"
 )
 
@@ -47,7 +47,7 @@ var codes = map[api.Reason]connect.Code{
 // refusal is an unknown outcome.
 func classify(err error) *api.Failure {
 	f := &api.Failure{Message: err.Error()}
-	gone, isGone := errors.AsType[*replicate.GoneError](err)
+	gone, isGone := errors.AsType[*history.GoneError](err)
 	switch {
 	case errors.Is(err, errInvalid):
 		f.Reason = api.Reason_REASON_INVALID

@@ -6,7 +6,7 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
-	"example.com/kestrel/internal/server/gateway"
+	"example.com/kestrel/internal/holder"
 	"example.com/kestrel/ledger"
 )
 
@@ -31,8 +31,8 @@ func (c *Config) SetStallTimeout(d time.Duration) { c.stallTimeout = d }
 var Choice = dealt
 
 // Reach waits, as a replica's fresh read does, for a block that another node has proved fresh.
-func Reach(ctx context.Context, g *gateway.Gateway, log Log, block *ledger.Header) error {
-	_, err := (&server{gateway: g, blocks: log}).reach(ctx, block)
+func Reach(ctx context.Context, g *holder.Holder, log Log, block *ledger.Header) error {
+	_, err := (&server{holder: g, blocks: log}).reach(ctx, block)
 	return err
 }
 

@@ -10,10 +10,10 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/holder/holdertest"
 	"example.com/kestrel/internal/index"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/server"
-	"example.com/kestrel/internal/server/gateway/gatewaytest"
 	"example.com/kestrel/ledger"
 )
 
@@ -42,7 +42,7 @@ func checkPagesFit(t *testing.T, callerOf func(*node) *caller) {
 	want := []uint64{0, 1, 2, 3, 4}
 	var height ledger.Height
 	n := start(t, func(c *server.Config) { c.Index = oneBlock{&height} })
-	n.lead(func(l *gatewaytest.Leader) {
+	n.lead(func(l *holdertest.Leader) {
 		var entries []ledger.Entry
 		for i := range want {
 			entries = append(entries, ledger.Entry{

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/holder"
 	"example.com/kestrel/internal/server/barrier"
-	"example.com/kestrel/internal/server/gateway"
 	"example.com/kestrel/ledger"
 )
 
@@ -18,7 +18,7 @@ import (
 
 // barrier returns a head that is at or above every append that was acknowledged, by any
 // node, before the call began. It needs a live quorum.
-func (s *server) barrier(ctx context.Context) (*gateway.Head, error) {
+func (s *server) barrier(ctx context.Context) (*holder.Head, error) {
 	if s.gatewayOnly {
 		return nil, errNoLog
 	}
@@ -35,7 +35,7 @@ func (s *server) barrier(ctx context.Context) (*gateway.Head, error) {
 }
 
 // barrierUpstream is barrier by way of another acceptor.
-func (s *server) barrierUpstream(ctx context.Context) (*gateway.Head, error) {
+func (s *server) barrierUpstream(ctx context.Context) (*holder.Head, error) {
 	fresh, err := s.askFresh(ctx)
 	if err != nil {
 		return nil, err
@@ -43,9 +43,9 @@ func (s *server) barrierUpstream(ctx context.Context) (*gateway.Head, error) {
 	return s.reach(ctx, fresh)
 }
 
-func (s *server) awaitHeight(ctx context.Context, height ledger.Height) (*gateway.Head, error) {
+func (s *server) awaitHeight(ctx context.Context, height ledger.Height) (*holder.Head, error) {
 	for {
-		head := s.gateway.Head()
+		head := s.holder.Head()
 		if head.Height >= height {
 			return head, nil
 		}
@@ -58,7 +58,7 @@ func (s *server) awaitHeight(ctx context.Context, height ledger.Height) (*gatewa
 }
 
 // reach returns a head that is the given block or a descendant. A head of another branch may be as high, and is not fresh.
-func (s *server) reach(ctx context.Context, block *ledger.Header) (*gateway.Head, error) {
+func (s *server) reach(ctx context.Context, block *ledger.Header) (*holder.Head, error) {
 	head, err := s.awaitHeight(ctx, block.Height)
 	if err != nil {
 		return nil, err
@@ -126,7 +126,7 @@ func lastOf(commit *ledger.Commit) *ledger.Header {
 // keepInTime is keep for a commit that may have outrun the relay, and so waits for its charter.
 func (s *server) keepInTime(ctx context.Context, commit *ledger.Commit) error {
 	for {
-		head := s.gateway.Head()
+		head := s.holder.Head()
 		if err := s.keep(ctx, commit); !errors.Is(err, ledger.ErrUnknownCharter) || head.Height >= commit.Certificate.Tip.Height {
 			return err
 		}

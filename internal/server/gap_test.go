@@ -7,7 +7,8 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/replicate"
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/ledger"
 )
@@ -18,14 +19,14 @@ type gappedLog struct {
 	forGood *atomic.Bool // or else a peer that has them is back for the next page
 }
 
-func (l gappedLog) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed replicate.Choice) (*ledger.Span, error) {
+func (l gappedLog) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed archive.Choice) (*ledger.Span, error) {
 	span, err := l.Log.ReadSome(ctx, from, maxBytes, needed)
 	switch {
 	case err != nil:
 	case from == 2:
 		span.Blocks[1] = span.Blocks[1].Outline()
 	case from == 3 && l.forGood.Load():
-		return nil, &replicate.GoneError{First: span.Blocks[0].End()}
+		return nil, &history.GoneError{First: span.Blocks[0].End()}
 	}
 	return span, err
 }

@@ -21,19 +21,19 @@ import (
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/forkdetector"
+	"example.com/kestrel/internal/holder/holdertest"
 	"example.com/kestrel/internal/packer/packstream"
-	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/internal/server"
-	"example.com/kestrel/internal/server/gateway/gatewaytest"
 	"example.com/kestrel/ledger"
 )
 
-// A node is a real server and gateway, as n1, in front of a fake cluster.
+// A node is a real server and holder, as n1, in front of a fake cluster.
 type node struct {
 	*testing.T
-	leader    *gatewaytest.Leader
-	gateway   *gatewaytest.Follower
+	leader    *holdertest.Leader
+	holder    *holdertest.Follower
 	authority *enrol.Authority
 	url       string
 	certified ledger.Key // in the server's certificate
@@ -54,15 +54,15 @@ type node struct {
 
 func start(t *testing.T, adjust ...func(*server.Config)) *node {
 	t.Parallel()
-	n := &node{T: t, leader: gatewaytest.NewLeader()}
+	n := &node{T: t, leader: holdertest.NewLeader()}
 	n.authority = enroltest.AuthorityOf(t, n.leader.Root)
-	n.gateway = n.leader.Follow(t, 0)
+	n.holder = n.leader.Follow(t, 0)
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	n.must(err)
 	n.url = "https://" + listener.Addr().String()
 	config := server.Config{
 		Credentials: enroltest.Credentials(t, n.authority, enrol.Identity{Name: "n1", Hospital: "north", Node: true}),
-		Lineage:     n.leader.Lineage, Gateway: n.gateway.Gateway, Log: n.leader, Barriers: n.gateway.Barriers, Node: n, ForkDetector: calm{n}, Logger: slog.New(slog.DiscardHandler),
+		Lineage:     n.leader.Lineage, Holder: n.holder.Holder, Log: n.leader, Barriers: n.holder.Barriers, Node: n, ForkDetector: calm{n}, Logger: slog.New(slog.DiscardHandler),
 		Dial:    func(context.Context, string) (net.Conn, error) { return nil, errors.New("there is no other node") },
 		Monitor: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), OneBranch: neverSkipped,
 	}
@@ -88,10 +88,10 @@ func (n *node) order(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-n.gateway.Sent:
-			if sent := n.gateway.Take(); !n.cutOff.Load() && !n.losing.Load() {
+		case <-n.holder.Sent:
+			if sent := n.holder.Take(); !n.cutOff.Load() && !n.losing.Load() {
 				n.leader.Order(sent...)
-				n.gateway.Hear()
+				n.holder.Hear()
 			}
 		}
 	}
@@ -135,7 +135,7 @@ func (n *node) Request(request *ledger.AdminRequest) {
 }
 
 // lead has the leader add to the log.
-func (n *node) lead(add func(*gatewaytest.Leader)) {
+func (n *node) lead(add func(*holdertest.Leader)) {
 	n.leader.Lock()
 	defer n.leader.Unlock()
 	add(n.leader)
@@ -149,9 +149,9 @@ func (n *node) change(change state.Change) {
 	}
 }
 
-func (n *node) key() ledger.Key                { return n.leader.Seat(0).Node }
-func (n *node) Heard() func(int) bool          { return func(int) bool { return false } }
-func (n *node) Acceptors() []replicate.Contact { return nil }
+func (n *node) key() ledger.Key             { return n.leader.Seat(0).Node }
+func (n *node) Heard() func(int) bool       { return func(int) bool { return false } }
+func (n *node) Acceptors() []follow.Contact { return nil }
 
 func (n *node) Unreachable(ledger.Key) bool { return false }
 

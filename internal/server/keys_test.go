@@ -22,11 +22,11 @@ import (
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/forkdetector"
+	"example.com/kestrel/internal/holder/holdertest"
 	"example.com/kestrel/internal/packer/packstream"
-	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/internal/server"
-	"example.com/kestrel/internal/server/gateway/gatewaytest"
 	"example.com/kestrel/ledger"
 )
 
@@ -102,7 +102,7 @@ func TestAReleasedKeyGetsOnlyTheHeadTheLineageAndTheMembers(t *testing.T) {
 	leaver := n.leader.Nodes[2]
 	c := n.with(n.credentialsOf(leaver.Private, enrol.Identity{Name: "n3", Hospital: "hospital-n3", Node: true}), true)
 	c.post("Log/Trace", `{}`, 200) // and the connection stays open
-	n.lead(func(l *gatewaytest.Leader) {
+	n.lead(func(l *holdertest.Leader) {
 		l.Command(ledger.Replacing("n3=n4"))
 		l.Release(leaver.Enrolment.Key)
 	})
@@ -152,7 +152,7 @@ func TestAReleasedKeyGetsNoEvidenceOrMetricsFromAGatewayOnlyNode(t *testing.T) {
 	if got := c.judged("/metrics"); got != "" {
 		t.Fatalf("a member got %q", got)
 	}
-	f.lead(func(l *gatewaytest.Leader) {
+	f.lead(func(l *holdertest.Leader) {
 		l.Command(ledger.Replacing("n3=n4"))
 		l.Release(leaver.Enrolment.Key)
 	})
@@ -282,10 +282,10 @@ func (d *doubter) Status() *paxos.Status { return cmp.Or(d.own.Load(), d.Node.St
 // twoAcceptors is a gateway-only node's view, with a second acceptor.
 type twoAcceptors struct {
 	frozen
-	second replicate.Contact
+	second follow.Contact
 }
 
-func (a twoAcceptors) Acceptors() []replicate.Contact { return append(a.frozen.Acceptors(), a.second) }
+func (a twoAcceptors) Acceptors() []follow.Contact { return append(a.frozen.Acceptors(), a.second) }
 
 // frontOfTwoHospitals returns a gateway-only node that passes calls on to the test's node, and then to a doubter.
 func (n *node) frontOfTwoHospitals() (*front, *doubter) {
@@ -294,13 +294,13 @@ func (n *node) frontOfTwoHospitals() (*front, *doubter) {
 	d := &doubter{Node: n}
 	config := server.Config{
 		Credentials: enroltest.Credentials(n, n.authority, enrol.Identity{Name: "n2", Hospital: "south", Node: true}),
-		Lineage:     n.leader.Lineage, Gateway: n.gateway.Gateway, Log: n.leader, Barriers: n.gateway.Barriers, Node: d, ForkDetector: calm{n},
+		Lineage:     n.leader.Lineage, Holder: n.holder.Holder, Log: n.leader, Barriers: n.holder.Barriers, Node: d, ForkDetector: calm{n},
 		Logger: slog.New(slog.DiscardHandler), Monitor: http.NotFoundHandler(), OneBranch: neverSkipped,
 	}
 	var running sync.WaitGroup
 	n.Cleanup(running.Wait)
 	running.Go(func() { _ = server.Serve(n.Context(), listener, config) }) // any failure shows in the calls
-	second := replicate.Contact{Key: config.Credentials.Key, ClientAddress: listener.Addr().String()}
+	second := follow.Contact{Key: config.Credentials.Key, ClientAddress: listener.Addr().String()}
 	return n.front(func(c *server.Config) { c.Node = twoAcceptors{frozen{c.Node, c.Node.Status()}, second} }), d
 }
 

@@ -13,9 +13,9 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/holder"
 	"example.com/kestrel/internal/packer"
 	"example.com/kestrel/internal/packer/packstream"
-	"example.com/kestrel/internal/server/gateway"
 	"example.com/kestrel/ledger"
 )
 
@@ -28,7 +28,7 @@ func (s *server) takesPacks() bool {
 	return !s.gatewayOnly && (seated || hasRole)
 }
 
-// passBarrier is the node's gateway.Barrier.
+// passBarrier is the node's holder.Barrier.
 func (s *server) passBarrier(ctx context.Context) error {
 	_, err := s.barrier(ctx)
 	return err
@@ -65,7 +65,7 @@ func (s *server) servePacks(w http.ResponseWriter, r *http.Request) error {
 				return s.passPacks(ctx, client, func() bool { return false })
 			}
 		}
-		return s.gateway.Serve(ctx, client, s.passBarrier, s.senderOf(callOf(ctx)), func(signer *ledger.Enrolment) error {
+		return s.holder.Serve(ctx, client, s.passBarrier, s.senderOf(callOf(ctx)), func(signer *ledger.Enrolment) error {
 			if signer.Key != caller(ctx).Key {
 				return invalid("the pack is not signed by %s", caller(ctx).Name)
 			}
@@ -102,20 +102,20 @@ func (s *server) watchLead(ctx context.Context, cutOff bool, end context.CancelC
 	}
 }
 
-func (s *server) senderOf(c *call) gateway.Sender {
+func (s *server) senderOf(c *call) holder.Sender {
 	switch {
 	case !c.passedOn():
-		return gateway.Sender{Key: c.sender.Key, Hospital: c.sender.Hospital, OverLimit: func(limit string) { noteNoise(s.noisy, c.sender, limit) }}
+		return holder.Sender{Key: c.sender.Key, Hospital: c.sender.Hospital, OverLimit: func(limit string) { noteNoise(s.noisy, c.sender, limit) }}
 	case c.caller.Hospital == c.sender.Hospital:
-		return gateway.Sender{Key: c.sender.Key, Via: gateway.ForOwnClient, Hospital: c.sender.Hospital}
+		return holder.Sender{Key: c.sender.Key, Via: holder.ForOwnClient, Hospital: c.sender.Hospital}
 	}
-	return gateway.Sender{Key: c.sender.Key, Via: gateway.ForOtherClient}
+	return holder.Sender{Key: c.sender.Key, Via: holder.ForOtherClient}
 }
 
 // passPacks joins a client's stream to one at the upstream. The client's packer has no other acceptor to go to, so it falls to this
 // node to leave an acceptor that is silent, has no seat or gets no pack listed. That ends the stream, as does this
 // node's coming to take packs itself. The packer then opens another.
-func (s *server) passPacks(ctx context.Context, client gateway.PackStream, takesOver func() bool) error {
+func (s *server) passPacks(ctx context.Context, client holder.PackStream, takesOver func() bool) error {
 	if callOf(ctx).sender.Node {
 		return errors.New("this node is no acceptor, as far as it knows")
 	}
@@ -176,7 +176,7 @@ func (s *server) passPacks(ctx context.Context, client gateway.PackStream, takes
 }
 
 // passRequests counts the offers that it passes on. If the upstream fails, it leaves that for the responses to tell.
-func passRequests(client gateway.PackStream, upstream packer.PackStream, packs *atomic.Int64) error {
+func passRequests(client holder.PackStream, upstream packer.PackStream, packs *atomic.Int64) error {
 	for {
 		req, err := client.Receive()
 		if err != nil {
@@ -214,7 +214,7 @@ func (s *server) Trace(ctx context.Context, req *api.TraceRequest) (res *api.Tra
 	}
 	err = s.useChain(ctx, func(ctx context.Context) error {
 		return s.allowance(ctx, duplicateLookups).during(ctx, func() (err error) {
-			res, err = s.gateway.Trace(ctx, callOf(ctx).sender.Hospital, id.Hospital, req.Entries)
+			res, err = s.holder.Trace(ctx, callOf(ctx).sender.Hospital, id.Hospital, req.Entries)
 			return err
 		})
 	})

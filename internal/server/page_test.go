@@ -15,18 +15,18 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
-	"example.com/kestrel/internal/replicate"
+	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/server"
 )
 
 // laggard returns a second acceptor, which has the log as it is now, and hears no more of it until catchUp is called.
-func (n *node) laggard() (_ replicate.Contact, direct *caller, catchUp func()) {
+func (n *node) laggard() (_ follow.Contact, direct *caller, catchUp func()) {
 	listener, err := new(net.ListenConfig).Listen(n.Context(), "tcp", "127.0.0.1:0")
 	n.must(err)
 	follower := n.leader.Follow(n, 1)
 	config := server.Config{
 		Credentials: enroltest.Credentials(n, n.authority, enrol.Identity{Name: "n2", Hospital: "south", Node: true}),
-		Lineage:     n.leader.Lineage, Gateway: follower.Gateway, Log: n.leader, Barriers: follower.Barriers, Node: n, ForkDetector: calm{n},
+		Lineage:     n.leader.Lineage, Holder: follower.Holder, Log: n.leader, Barriers: follower.Barriers, Node: n, ForkDetector: calm{n},
 		Logger: slog.New(slog.DiscardHandler), Monitor: http.NotFoundHandler(), OneBranch: neverSkipped,
 	}
 	var serving, hearing sync.WaitGroup
@@ -49,7 +49,7 @@ func (n *node) laggard() (_ replicate.Contact, direct *caller, catchUp func()) {
 	direct = (&node{T: n.T, url: "https://" + listener.Addr().String(), authority: n.authority}).grpc()
 	pageFrom(direct, &api.ReadRequest{}) // a node's first read is fresh
 	catchUp = sync.OnceFunc(func() { serving.Go(func() { hear(n.Context()) }) })
-	return replicate.Contact{Key: config.Credentials.Key, ClientAddress: listener.Addr().String()}, direct, catchUp
+	return follow.Contact{Key: config.Credentials.Key, ClientAddress: listener.Addr().String()}, direct, catchUp
 }
 
 // pageFrom asks until there is an answer.

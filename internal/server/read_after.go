@@ -10,7 +10,7 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/replicate"
+	"example.com/kestrel/internal/history"
 	"example.com/kestrel/ledger"
 )
 
@@ -56,7 +56,7 @@ func (s *server) checkAfter(ctx context.Context, req *api.ReadRequest) error {
 		return err
 	}
 	// The reader may have come from a node that had more. Only a fresh head can show that the log ends below the block.
-	head, err := s.head(ctx, after.height > s.gateway.Head().Height)
+	head, err := s.head(ctx, after.height > s.holder.Head().Height)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (s *server) blockAt(ctx context.Context, height ledger.Height, from ledger.
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
 	header, err := s.blocks.Header(ctx, height)
-	if gone, ok := errors.AsType[*replicate.GoneError](err); ok && gone.First <= from { // what the reader wants is not gone
+	if gone, ok := errors.AsType[*history.GoneError](err); ok && gone.First <= from { // what the reader wants is not gone
 		return nil, fmt.Errorf("this node has no header of block %d to check after_block by: ask another node", height)
 	}
 	return header, err
@@ -96,7 +96,7 @@ func lastBlock(page *api.ReadResponse, blocks []ledger.Proposal, before string) 
 // startBlock returns the last_block of a read that has covered nothing yet. A reader that
 // begins at the end of the log gets the head, or it would miss the entries of an era that begins below that.
 func (s *server) startBlock(req *api.ReadRequest, at ledger.Position) string {
-	if head := s.gateway.Head(); req.AfterBlock == "" && at > 0 && at == head.End() {
+	if head := s.holder.Head(); req.AfterBlock == "" && at > 0 && at == head.End() {
 		return nameOf(&head.Header).String()
 	}
 	return req.AfterBlock

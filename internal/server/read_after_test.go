@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/holder/holdertest"
 	"example.com/kestrel/internal/server"
-	"example.com/kestrel/internal/server/gateway/gatewaytest"
 	"example.com/kestrel/ledger"
 )
 
@@ -142,7 +142,7 @@ func TestOneAcceptorCannotLeadAGatewaysReaderPastARecovery(t *testing.T) {
 	c, _ := f.client("east")
 	n.fill("admit")
 	shared := pageFrom(c, &api.ReadRequest{Limit: 1, Fresh: true})
-	n.lead(func(l *gatewaytest.Leader) {
+	n.lead(func(l *holdertest.Leader) {
 		abandoned := l.Fork()
 		abandoned.Append("warfarin 50 mg")
 		liar.rival.Store(new(abandoned.Head().Header))

@@ -11,10 +11,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/replicate"
+	"example.com/kestrel/internal/holder/holdertest"
 	"example.com/kestrel/internal/server"
-	"example.com/kestrel/internal/server/gateway/gatewaytest"
 	"example.com/kestrel/ledger"
 )
 
@@ -46,7 +46,7 @@ type countingLog struct {
 	bodies *atomic.Int64
 }
 
-func (l countingLog) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed replicate.Choice) (*ledger.Span, error) {
+func (l countingLog) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed archive.Choice) (*ledger.Span, error) {
 	return l.Log.ReadSome(ctx, from, maxBytes, func(listing *ledger.Listing, first ledger.Position) bool {
 		if !needed(listing, first) {
 			return false
@@ -172,6 +172,6 @@ func TestAnAcceptorsReadersWaitForWhatAppendsLeaveAndAreThenRefused(t *testing.T
 func TestALeaverTellsItsReaders(t *testing.T) {
 	c := start(t).curl()
 	c.post("Log/ReadPage", `{}`, 200, `"leaving":false`)
-	c.lead(func(l *gatewaytest.Leader) { l.Command(ledger.Replacing("n1=n4")) })
+	c.lead(func(l *holdertest.Leader) { l.Command(ledger.Replacing("n1=n4")) })
 	c.post("Log/ReadPage", `{}`, 200, `"leaving":true`)
 }

@@ -101,7 +101,7 @@ func (s *server) pay(ctx context.Context, span *ledger.Span) error {
 	if !s.votes() || q.spare == nil {
 		return nil
 	}
-	end := s.gateway.Head().End()
+	end := s.holder.Head().End()
 	defer q.waiting.Add(-1)
 	if q.waiting.Add(1) > 2*maxWaitingPages {
 		return errReadsWait
@@ -122,7 +122,7 @@ func (s *server) pay(ctx context.Context, span *ledger.Span) error {
 	if cost > mostPrepaidBytes {
 		q.spare(cost - mostPrepaidBytes)
 	}
-	if growing := s.gateway.Head().End() > end; q.waiting.Load() > crowdPages && growing {
+	if growing := s.holder.Head().End() > end; q.waiting.Load() > crowdPages && growing {
 		wait = max(wait, pace.TimeFor(float64(cost)*readTurns, crowdBytesPerSecond))
 	}
 	if !await.Sleep(ctx, wait) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/replicate"
+	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/disk/vfs"
@@ -24,7 +24,7 @@ func (s *rosterScene) save(on vfs.FS) {
 }
 
 func (s *rosterScene) restart(on vfs.FS) {
-	s.roster = server.NewRoster(s.Lineage, func() []replicate.Contact { return nil })
+	s.roster = server.NewRoster(s.Lineage, func() []follow.Contact { return nil })
 	s.roster.Load(s.folder(on), slog.New(slog.DiscardHandler))
 }
 

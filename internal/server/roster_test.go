@@ -17,8 +17,8 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/lab/ledgertest"
-	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/ledger"
 )
@@ -32,7 +32,7 @@ type rosterScene struct {
 
 func newRosterScene(t *testing.T) *rosterScene {
 	l := ledgertest.New(1, 3, 1)
-	return &rosterScene{t, l, server.NewRoster(l.Lineage, func() []replicate.Contact { return nil })}
+	return &rosterScene{t, l, server.NewRoster(l.Lineage, func() []follow.Contact { return nil })}
 }
 
 // hear gives the roster one node's list of every founder, of which some are barred.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"example.com/kestrel/internal/replicate"
+	"example.com/kestrel/internal/history"
 	"example.com/kestrel/ledger"
 )
 
@@ -32,10 +32,10 @@ func (c *cursor) seek(ctx context.Context, top ledger.Height) error {
 // Blocks' times never fall, so this is a binary search. A declared gap matters only if no later block is earlier than the time.
 func lastBefore(ctx context.Context, log Log, unixMs uint64, top ledger.Height) (*ledger.Header, error) {
 	earlier := new(ledger.Header)
-	var gap *replicate.GoneError // that which ends at low
+	var gap *history.GoneError // that which ends at low
 	for low, high := ledger.Height(0), top+1; low+1 < high; {
 		middle, header, err := headerBetween(ctx, log, low, high)
-		gone, isGone := errors.AsType[*replicate.GoneError](err)
+		gone, isGone := errors.AsType[*history.GoneError](err)
 		switch {
 		case isGone:
 			low, gap = max(middle, gone.Blocks.High), gone
@@ -66,7 +66,7 @@ func headerBetween(ctx context.Context, log Log, low, high ledger.Height) (ledge
 	for step := (high - low) / 2; step > 0; step /= 2 {
 		for _, height := range slices.Compact([]ledger.Height{high - step, low + step}) {
 			header, err := log.Header(ctx, height)
-			if _, gone := errors.AsType[*replicate.GoneError](err); err == nil || gone || ctx.Err() != nil {
+			if _, gone := errors.AsType[*history.GoneError](err); err == nil || gone || ctx.Err() != nil {
 				return height, header, err
 			}
 			unread = err

@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/replicate"
+	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
@@ -67,7 +67,7 @@ func (l discardingLog) Header(ctx context.Context, h ledger.Height) (*ledger.Hea
 	for l.lost(gap.High + 1) {
 		gap.High++
 	}
-	return nil, &replicate.GoneError{First: ledger.Position(gap.High - 1), Blocks: gap}
+	return nil, &history.GoneError{First: ledger.Position(gap.High - 1), Blocks: gap}
 }
 
 func (l discardingLog) Outlines(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {

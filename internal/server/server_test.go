@@ -21,9 +21,9 @@ import (
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/holder/holdertest"
 	"example.com/kestrel/internal/packer"
 	"example.com/kestrel/internal/server"
-	"example.com/kestrel/internal/server/gateway/gatewaytest"
 	"example.com/kestrel/ledger"
 )
 
@@ -36,7 +36,7 @@ func after(answer reply, request string) string {
 	return fmt.Sprintf(`{"link":%q,%s`, answer.fields["link"], request[1:])
 }
 
-// fill commits a block for each payload, which the gateway has not heard of yet.
+// fill commits a block for each payload, which the holder has not heard of yet.
 func (n *node) fill(payloads ...string) {
 	n.leader.Lock()
 	defer n.leader.Unlock()
@@ -198,7 +198,7 @@ func TestStatusWaitsForAnAcceptorThatIsOnlyLate(t *testing.T) {
 		at := committed.Load()
 		return at == nil || time.Since(*at) < server.VerdictTimeout+100*time.Millisecond
 	})
-	head := c.gateway.Head()
+	head := c.holder.Head()
 	go func() {
 		select {
 		case <-head.Moved():
@@ -270,7 +270,7 @@ func TestFollowSendsLinkedSpans(t *testing.T) {
 		}
 		if height += ledger.Height(len(span.Blocks)); next == res.GetEnd() {
 			c.fill("more")
-			c.gateway.Hear()
+			c.holder.Hear()
 		}
 	}
 	if c.must(stream.Err()); next != 5 {
@@ -356,9 +356,9 @@ func TestReplacedNodeFinishesItsReplacementAndSendsClientsAway(t *testing.T) {
 	c.wantRefusal(c.replace("n1", "n5"))
 	c.wantRefusal(c.replace("n2", "n4"))
 
-	c.lead((*gatewaytest.Leader).Reconcile)
+	c.lead((*holdertest.Leader).Reconcile)
 	c.wantStage(first, api.Stage_STAGE_SWITCHED)
-	c.lead(func(l *gatewaytest.Leader) { l.Release(c.key()) })
+	c.lead(func(l *holdertest.Leader) { l.Release(c.key()) })
 	c.wantStage(first, api.Stage_STAGE_DONE)
 	c.wantStage(repeated, api.Stage_STAGE_DONE)
 
@@ -370,8 +370,8 @@ func TestReplacedNodeFinishesItsReplacementAndSendsClientsAway(t *testing.T) {
 		t.Error(lineage.text)
 	}
 
-	c.lead(func(l *gatewaytest.Leader) { l.Command(ledger.Replacing("n2=n1")) })
-	c.lead((*gatewaytest.Leader).Reconcile)
+	c.lead(func(l *holdertest.Leader) { l.Command(ledger.Replacing("n2=n1")) })
+	c.lead((*holdertest.Leader).Reconcile)
 	c.post("Log/Append", order(1, "one"), 200)
 }
 
@@ -397,7 +397,7 @@ func TestReplaceWaitsForANewcomer(t *testing.T) {
 	c := start(t).grpc()
 	stream := c.replace("n2", "n6")
 	c.wantStage(stream, api.Stage_STAGE_UNADMITTED)
-	c.lead(func(l *gatewaytest.Leader) {
+	c.lead(func(l *holdertest.Leader) {
 		newcomer := l.Enrol(ledger.RoleNode, "n6")
 		l.Change(l.Admission(state.NodeInfo{Enrolment: newcomer.Enrolment}, newcomer.Private))
 	})
@@ -470,7 +470,7 @@ func TestAReleasedNodeStopsReportingAnotherReplacement(t *testing.T) {
 	c.wantStage(c.replace("n1", "n4"), api.Stage_STAGE_COMMITTED)
 	other := c.replace("n2", "n5")
 	c.wantStage(other, api.Stage_STAGE_COMMITTED)
-	c.lead(func(l *gatewaytest.Leader) { l.Release(c.key()) })
+	c.lead(func(l *holdertest.Leader) { l.Release(c.key()) })
 	for beats := 0; other.Receive(); beats++ {
 		if beats == 3 {
 			t.Fatal("it reports on, though it will never hear how that replacement ends")
@@ -482,7 +482,7 @@ func TestAReleasedNodeStopsReportingAnotherReplacement(t *testing.T) {
 // No voter checks the time in a change.
 func TestALeadersFalseTimeNeitherSpoilsNorReordersTheActions(t *testing.T) {
 	n := start(t)
-	n.lead(func(l *gatewaytest.Leader) {
+	n.lead(func(l *holdertest.Leader) {
 		for i, millis := range []uint64{1 << 60, 0} {
 			change := l.Request(l.Operator, ledger.Cancelling(fmt.Sprint("node", i)))
 			change.Time = millis
@@ -506,7 +506,7 @@ func TestALeadersFalseTimeNeitherSpoilsNorReordersTheActions(t *testing.T) {
 func TestAVouchIsDatedAfterTheOutageThatItEnded(t *testing.T) {
 	n := start(t)
 	var opened uint64
-	n.lead(func(l *gatewaytest.Leader) {
+	n.lead(func(l *holdertest.Leader) {
 		c := l.ByPromises(l.Seat(1), l.Group(0, 1, 2))
 		c.Vouches = []ledger.Vouch{l.Vouch(l.Seat(0), c.Round)}
 		opened = l.Open(l.Complete(c)).Time
@@ -528,7 +528,7 @@ func TestANodeThatBeganAtAnAnchorSaysThatItLeavesVouchesOut(t *testing.T) {
 				c.Lineage = lineage
 			})
 			var want uint64
-			n.lead(func(l *gatewaytest.Leader) {
+			n.lead(func(l *holdertest.Leader) {
 				c := l.ByPromises(l.Seat(1), l.Group(0, 1, 2))
 				c.Vouches = []ledger.Vouch{l.Vouch(l.Seat(0), c.Round)}
 				l.Open(l.Complete(c))

@@ -8,7 +8,7 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/server/gateway"
+	"example.com/kestrel/internal/holder"
 	"example.com/kestrel/ledger"
 )
 
@@ -122,9 +122,9 @@ func (s *server) outlast(call func() error) error {
 
 // head returns the head to read up to. A node that has just started or woken
 // may be far behind, or on an old disk, so its first read is a fresh one.
-func (s *server) head(ctx context.Context, fresh bool) (*gateway.Head, error) {
+func (s *server) head(ctx context.Context, fresh bool) (*holder.Head, error) {
 	if !fresh && s.caughtUp.Load() {
-		return s.gateway.Head(), nil
+		return s.holder.Head(), nil
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, quorumTimeout, errNoQuorum)
 	defer cancel()

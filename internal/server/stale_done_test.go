@@ -5,7 +5,7 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/paxos"
-	"example.com/kestrel/internal/server/gateway/gatewaytest"
+	"example.com/kestrel/internal/holder/holdertest"
 	"example.com/kestrel/ledger"
 )
 
@@ -13,13 +13,13 @@ import (
 // An operator asks anew for n2 to be replaced, and the node, catching up, comes to the old release.
 func TestANodeThatCatchesUpTakesNoOldReleaseForANewOne(t *testing.T) {
 	c := start(t).grpc()
-	c.lead(func(l *gatewaytest.Leader) { l.Command(ledger.Replacing("n2=n4")) })
+	c.lead(func(l *holdertest.Leader) { l.Command(ledger.Replacing("n2=n4")) })
 	leaving := c.Status()
-	c.lead((*gatewaytest.Leader).Reconcile)
-	c.lead(func(l *gatewaytest.Leader) { l.Release(l.State.Membership.Named("n2").Key()) })
+	c.lead((*holdertest.Leader).Reconcile)
+	c.lead(func(l *holdertest.Leader) { l.Release(l.State.Membership.Named("n2").Key()) })
 	released := c.Status()
-	c.lead(func(l *gatewaytest.Leader) { l.Command(ledger.Replacing("n4=n2")) })
-	c.lead((*gatewaytest.Leader).Reconcile)
+	c.lead(func(l *holdertest.Leader) { l.Command(ledger.Replacing("n4=n2")) })
+	c.lead((*holdertest.Leader).Reconcile)
 	standAt := func(old *paxos.Status) { c.onStatus.Store(new(func(s *paxos.Status) { *s = *old })) }
 
 	standAt(leaving)
@@ -43,14 +43,14 @@ func TestANodeThatCatchesUpTakesNoOldReleaseForANewOne(t *testing.T) {
 // The node last saw n2 released. Since then n2 has been given its roles again, and is leaving once more.
 func TestANodeThatIsBehindTakesNoOldReleaseForAWaiver(t *testing.T) {
 	c := start(t).grpc()
-	c.lead(func(l *gatewaytest.Leader) { l.Command(ledger.Replacing("n2=n4")) })
-	c.lead((*gatewaytest.Leader).Reconcile)
-	c.lead(func(l *gatewaytest.Leader) { l.Release(l.State.Membership.Named("n2").Key()) })
+	c.lead(func(l *holdertest.Leader) { l.Command(ledger.Replacing("n2=n4")) })
+	c.lead((*holdertest.Leader).Reconcile)
+	c.lead(func(l *holdertest.Leader) { l.Release(l.State.Membership.Named("n2").Key()) })
 	released := c.Status()
-	c.lead(func(l *gatewaytest.Leader) { l.Command(ledger.Replacing("n4=n2")) })
-	c.lead((*gatewaytest.Leader).Reconcile)
-	c.lead(func(l *gatewaytest.Leader) { l.Release(l.State.Membership.Named("n4").Key()) })
-	c.lead(func(l *gatewaytest.Leader) { l.Command(ledger.Replacing("n2=n4")) })
+	c.lead(func(l *holdertest.Leader) { l.Command(ledger.Replacing("n4=n2")) })
+	c.lead((*holdertest.Leader).Reconcile)
+	c.lead(func(l *holdertest.Leader) { l.Release(l.State.Membership.Named("n4").Key()) })
+	c.lead(func(l *holdertest.Leader) { l.Command(ledger.Replacing("n2=n4")) })
 
 	c.onStatus.Store(new(func(s *paxos.Status) { *s = *released }))
 	stream := c.command(ledger.Waiving("n2"))

@@ -113,7 +113,7 @@ func awaited(status *paxos.Status, height ledger.Height) (problems []string) {
 func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 	membership := status.Membership
 	charter := status.Charter
-	head := s.gateway.Head()
+	head := s.holder.Head()
 	usable := func(m *state.Member) bool { return m.Spare() && !membership.LacksArchive(m) && !membership.Outdated(m) }
 	res := &api.StatusResponse{
 		Node: s.credentials.Name, Problems: slices.Clone(status.Problems), Routine: status.Routine, Leader: s.leaderName(status),

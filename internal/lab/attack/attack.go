@@ -27,11 +27,11 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/faults/plant"
 	"example.com/kestrel/internal/lab/forks"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/tools/bench"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/ledger"
 )
 

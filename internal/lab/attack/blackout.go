@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/faults/plant"
-	"example.com/kestrel/internal/tools/dev"
 )
 
 func init() {

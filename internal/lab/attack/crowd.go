@@ -11,11 +11,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/lab/faults/plant"
 	"example.com/kestrel/internal/peer"
 	"example.com/kestrel/internal/tools/bench"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/ledger"
 )
 

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/forks"
 	"example.com/kestrel/internal/tools/bench"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/scratch"
 	"example.com/kestrel/ledger"
 )

@@ -10,10 +10,10 @@ import (
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/forkdetector"
 	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/lab/faults/plant"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/ledger"
 )
 

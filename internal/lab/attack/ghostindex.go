@@ -7,9 +7,9 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/faults/plant"
 	"example.com/kestrel/internal/lab/liar"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/ledger"
 )
 
@@ -22,7 +22,7 @@ func init() {
 		Rate:     noLoad,
 		Play:     playGhostIndex,
 		WithoutFix: []plant.Edit{
-			{File: "internal/replicate/history_descent.go", Old: "*own != last.Header", New: "own == nil"},
+			{File: "internal/history/descent.go", Old: "*own != last.Header", New: "own == nil"},
 		},
 	})
 }

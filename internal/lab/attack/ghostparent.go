@@ -8,11 +8,11 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/lab/faults/plant"
 	"example.com/kestrel/internal/lab/liar"
 	"example.com/kestrel/internal/peer"
-	"example.com/kestrel/internal/replicate"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/ledger"
 )
 
@@ -93,7 +93,7 @@ func playGhostParent(ctx context.Context, s *Scene) error {
 
 // A falseParent feeds one replica. Once it has a ghost, it says that the log ends there.
 type falseParent struct {
-	relay   *replicate.Relay
+	relay   *follow.Relay
 	child   ledger.Key
 	primary atomic.Bool // the child has taken it for its primary parent
 	ghost   atomic.Pointer[ledger.Span]
@@ -101,7 +101,7 @@ type falseParent struct {
 
 func newFalseParent(ctx context.Context, rogue *liar.Rogue, child ledger.Key) *falseParent {
 	p := &falseParent{child: child}
-	config := replicate.RelayConfig{
+	config := follow.RelayConfig{
 		Read: func(from ledger.Height, maxBytes int) (*ledger.Span, error) {
 			if ghost := p.ghost.Load(); ghost != nil && from == ghost.Certificate.Tip.Height {
 				return ghost, nil
@@ -114,7 +114,7 @@ func newFalseParent(ctx context.Context, rogue *liar.Rogue, child ledger.Key) *f
 		Admit:   func([]state.NodeInfo) {},
 	}
 	rogue.Do(func(core *paxos.Core) { config.Lineage = core.Lineage })
-	p.relay = replicate.NewRelay(config, rogue.Status())
+	p.relay = follow.NewRelay(config, rogue.Status())
 	go func() {
 		for pause(ctx, lieEvery) {
 			status := *rogue.Status()

@@ -7,9 +7,9 @@ import (
 
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/lab/liar"
 	"example.com/kestrel/internal/peer"
-	"example.com/kestrel/internal/replicate"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
@@ -62,7 +62,7 @@ func historian(rogue *liar.Rogue, answer func(*historyRequest) ledger.Coder) fun
 // goodParent returns a trick that feeds replicas the true log, until ctx ends. A replica asks a parent
 // that has failed it only after all others, so a liar that wants to be asked for history must not fail it.
 func goodParent(ctx context.Context, rogue *liar.Rogue) func(ledger.Key, []byte) {
-	config := replicate.RelayConfig{
+	config := follow.RelayConfig{
 		Read:    rogue.Read,
 		Send:    func(to ledger.Key, frame []byte) { rogue.Network.Send(to, peer.Relay, frame) },
 		Differs: func(ledger.Height, ledger.Hash) bool { return false },
@@ -70,7 +70,7 @@ func goodParent(ctx context.Context, rogue *liar.Rogue) func(ledger.Key, []byte)
 		Admit:   func([]state.NodeInfo) {},
 	}
 	rogue.Do(func(core *paxos.Core) { config.Lineage = core.Lineage })
-	relay := replicate.NewRelay(config, rogue.Status())
+	relay := follow.NewRelay(config, rogue.Status())
 	go func() {
 		for pause(ctx, lieEvery) {
 			relay.Publish(rogue.Status())

@@ -13,8 +13,8 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/tools/bench"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/scratch"
 )
 

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/lab/faults/plant"
 	"example.com/kestrel/internal/pack"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/ledger"
 )
 
@@ -37,7 +37,7 @@ func init() {
 		Story: "a writer has every acceptor offer the leader packs that nobody holds, whose summaries take forty times their size to decode",
 		Play:  floodWith(hollow),
 		WithoutFix: []plant.Edit{
-			{File: "internal/server/gateway/account.go", Old: "offerOverheadBytes + decodedEntryBytes*int(p.Count)", New: "packOverheadBytes"},
+			{File: "internal/holder/account.go", Old: "offerOverheadBytes + decodedEntryBytes*int(p.Count)", New: "packOverheadBytes"},
 			withoutDecodedOffers,
 		},
 	})
@@ -47,7 +47,7 @@ func init() {
 		Cluster: dev.Options{Replicas: 1},
 		Play:    playBlockade,
 		WithoutFix: []plant.Edit{
-			{File: "internal/server/gateway/account.go", Old: "accountID{from.Key, from.Via}", New: "accountID{}"},
+			{File: "internal/holder/account.go", Old: "accountID{from.Key, from.Via}", New: "accountID{}"},
 		},
 	})
 }
@@ -55,7 +55,7 @@ func init() {
 // withoutNames takes out the rates, and the other limits that would name a key.
 var withoutNames = append([]plant.Edit{
 	withoutFrameQuota,
-	{File: "internal/server/gateway/stream.go", Old: "if s.overLimit == nil {", New: "if true {"},
+	{File: "internal/holder/stream.go", Old: "if s.overLimit == nil {", New: "if true {"},
 }, withoutRates...)
 
 // keyStreams is all that one key may have open at a node.

@@ -7,9 +7,9 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/faults/plant"
 	"example.com/kestrel/internal/lab/liar"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/ledger"
 )
 

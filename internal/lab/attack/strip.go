@@ -8,10 +8,10 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/faults/plant"
 	"example.com/kestrel/internal/lab/liar"
 	"example.com/kestrel/internal/store/blockstore"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/ledger"
 )
 
@@ -23,8 +23,8 @@ func init() {
 		Rate:    noLoad,
 		Play:    playStrip,
 		WithoutFix: []plant.Edit{
-			{File: "internal/replicate/history_spacing.go", Old: "!b.store.BareChain(chain)", New: "true"},
-			{File: "internal/replicate/history_backfill.go", Old: "!settled && b.store.BareChain(chain)", New: "settled && false"},
+			{File: "internal/history/spacing.go", Old: "!b.store.BareChain(chain)", New: "true"},
+			{File: "internal/history/backfill.go", Old: "!settled && b.store.BareChain(chain)", New: "settled && false"},
 		},
 	})
 }

@@ -14,9 +14,9 @@ import (
 	"sync/atomic"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/bucket"
 	"example.com/kestrel/internal/lab/faults/plant"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/scratch"
 	"example.com/kestrel/ledger"
 )

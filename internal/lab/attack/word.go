@@ -18,11 +18,11 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/lab/faults/plant"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/bench"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/ledger"
 )
 

@@ -18,9 +18,9 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/bucket"
 	"example.com/kestrel/internal/lab/slowtest"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/ledger"
 )
 

@@ -15,12 +15,12 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/lab/liar"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/peer"
-	"example.com/kestrel/internal/replicate"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/ledger"
 )
 
@@ -32,7 +32,7 @@ func (s *story) claimToBeAlone(c *config.Node, place int) *atomic.Int64 {
 	seat := ledger.Seat{Node: c.Credentials.Key}
 	var network atomic.Pointer[peer.Network]
 	answers := new(atomic.Int64)
-	parent := replicate.NewRelay(replicate.RelayConfig{
+	parent := follow.NewRelay(follow.RelayConfig{
 		NodeInfo: alone.Members[0].NodeInfo, Lineage: lineage, Wake: func() {}, Admit: func([]state.NodeInfo) {}, Logger: slog.New(slog.DiscardHandler),
 		Send: func(to ledger.Key, frame []byte) {
 			network.Load().Send(to, peer.Relay, frame)

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/slowtest"
-	"example.com/kestrel/internal/tools/dev"
 )
 
 // Off, since it takes long: turn it on for a thorough run. Its gain was not measured. Mentioned in journal/design/steady-tests.md.

@@ -11,10 +11,10 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/lab/slowtest"
-	"example.com/kestrel/internal/tools/dev"
 )
 
 // plainCaller returns a system of a node's own hospital that calls that node, and verifies nothing.

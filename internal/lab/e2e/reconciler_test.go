@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/slowtest"
-	"example.com/kestrel/internal/tools/dev"
 )
 
 // A dead newcomer holds the replacement up, so there is sure to be something to cancel.

@@ -14,11 +14,11 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/peer"
-	"example.com/kestrel/internal/replicate"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/scratch"
 	"example.com/kestrel/ledger"
 )
@@ -120,7 +120,7 @@ func (s *story) lie(name string) (lied <-chan struct{}) {
 	c, err := config.Load(s.node(name).Config)
 	s.must(err)
 	lineage, lies, ready := ledger.NewLineage(c.Genesis), make(chan struct{}, 1), make(chan struct{})
-	var liar *replicate.Relay
+	var liar *follow.Relay
 	network, err := peer.Listen(peer.Config{
 		Listen: c.PeerListen, Credentials: c.Credentials, Log: lineage.ID(), Logger: slog.New(slog.DiscardHandler),
 		Receive: func(from ledger.Key, topic peer.Topic, frame []byte) error {
@@ -145,8 +145,8 @@ func (s *story) lie(name string) (lied <-chan struct{}) {
 		b, err := forgeBlock(from)
 		return &ledger.Span{Blocks: []*ledger.Block{b}, Certificate: ledger.Certificate{Tip: b.Tip()}}, err
 	}
-	liar = replicate.NewRelay(
-		replicate.RelayConfig{
+	liar = follow.NewRelay(
+		follow.RelayConfig{
 			Lineage: lineage, Read: forge,
 			Wake: func() {}, Send: func(to ledger.Key, frame []byte) { network.Send(to, peer.Relay, frame) },
 		},

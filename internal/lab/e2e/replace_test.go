@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/slowtest"
-	"example.com/kestrel/internal/tools/dev"
 )
 
 func TestReplaceWithADeadLeaverAndRepeatTheRequest(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/ledger"
 )
 

@@ -6,10 +6,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/age"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/peer"
-	"example.com/kestrel/internal/tools/dev"
 )
 
 // Eleven years of a few new writers a day in each hospital make a state that is larger than any frame.

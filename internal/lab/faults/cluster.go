@@ -21,12 +21,12 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/faults/machine"
 	"example.com/kestrel/internal/lab/faults/plant"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/tools/cli/noderun"
-	"example.com/kestrel/internal/tools/dev"
-	"example.com/kestrel/internal/tools/setup"
 )
 
 const startTimeout = time.Minute

@@ -19,7 +19,7 @@ import (
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/packer/packstream"
 	"example.com/kestrel/internal/peer"
-	"example.com/kestrel/internal/tools/setup"
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/ledger"
 )
 

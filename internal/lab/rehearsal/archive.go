@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/bucket"
-	"example.com/kestrel/internal/tools/dev"
 	"example.com/kestrel/internal/tools/scratch"
 )
 

@@ -14,8 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/tools/scratch"
-	"example.com/kestrel/internal/tools/setup"
 )
 
 const (

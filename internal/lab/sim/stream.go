@@ -12,7 +12,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// This file stands in for packages packstream and gateway.
+// This file stands in for packages packstream and holder.
 
 const (
 	// silentAfter is how long a writer takes to give up a stream that has broken without a word.

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/kestrel/internal/tools/dev"
+	"example.com/kestrel/internal/dev"
 )
 
 // Metrics returns a node's metrics, by name.

@@ -12,7 +12,7 @@ import (
 
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/peer"
-	"example.com/kestrel/internal/tools/setup"
+	"example.com/kestrel/internal/setup"
 )
 
 // connectTimeout is how long a dial waits for a cut link.

@@ -34,10 +34,10 @@ func edit(file, old, with string) []plant.Edit {
 }
 
 var (
-	noLinks   = edit("internal/consensus/state/listing.go", "run.Before != 0 &&", "false &&")
-	noSkew    = edit("internal/consensus/paxos/clock.go", "case max(millis, other)-min(millis, other) <=", "case true || max(millis, other) <=")
-	bridge    = "internal/tools/mllp/"
-	replicate = "internal/replicate/"
+	noLinks = edit("internal/consensus/state/listing.go", "run.Before != 0 &&", "false &&")
+	noSkew  = edit("internal/consensus/paxos/clock.go", "case max(millis, other)-min(millis, other) <=", "case true || max(millis, other) <=")
+	bridge  = "internal/hl7/"
+	history = "internal/history/"
 )
 
 var fixes = []fix{
@@ -45,7 +45,7 @@ var fixes = []fix{
 	{"links-in-append", commands, "TestNoLineLandsWithoutTheLineBeforeIt", "exit code 0, want 2", noLinks},
 	{
 		"restocking", commands, "TestReplacementsNeverLeaveTheArchiveAsTheOnlyCopy", "0 of 50 orders can be read",
-		edit(replicate+"history_restock.go", "High: status.Membership.KeepFrom - 1}", "High: 0}"),
+		edit(history+"restock.go", "High: status.Membership.KeepFrom - 1}", "High: 0}"),
 	},
 	{
 		"kept-leaver", commands, "TestALeaverIsKeptWhileTheArchiveFailsUntilItsCopiesAreMade", "of 400 orders can be read",
@@ -61,7 +61,7 @@ var fixes = []fix{
 	},
 	{
 		"archived-is-not-discarded", commands, "TestAnAcceptorThatLosesTheArchivesAddressCallsNothingDiscarded", "have been discarded",
-		edit(replicate+"history_gone.go", "case h.archive == nil && membership.HasArchive():", "case false:"),
+		edit(history+"gone.go", "case h.archive == nil && membership.HasArchive():", "case false:"),
 	},
 	{
 		"whole-frames", commands, "TestBridgeNeverTakesPartOfAnOrder", "MSA|AA|m1",
@@ -108,13 +108,13 @@ var fixes = []fix{
 	},
 	{
 		"older-bodies-are-gone-too", e2e, "TestAResendWhoseBodyIsDiscardedIsAnswered", "is not over",
-		edit("internal/server/gateway/duplicates.go", "if t.gone != nil &&", "if false &&"),
+		edit("internal/holder/duplicates.go", "if t.gone != nil &&", "if false &&"),
 	},
 	{
 		"lookup-keeps-its-place", e2e, "TestAResendFromFarBackInARemoteArchiveIsAnswered", "is not over",
 		slices.Concat(
-			edit("internal/server/gateway/duplicates.go", "t.kept.resume(asked, t.reached)", ""),
-			edit("internal/server/gateway/waypoints.go", "len(k.reads) >= maxSlowReads", "true"),
+			edit("internal/holder/duplicates.go", "t.kept.resume(asked, t.reached)", ""),
+			edit("internal/holder/waypoints.go", "len(k.reads) >= maxSlowReads", "true"),
 		),
 	},
 	{

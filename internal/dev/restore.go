@@ -1,0 +1,148 @@
+package dev
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/recovery"
+	"example.com/kestrel/internal/setup"
+	"example.com/kestrel/internal/store/blockstore"
+)
+
+// DefaultGiveUp is how much of a throwaway cluster's log a restore gives up unasked. It is more than an archive usually lags.
+const DefaultGiveUp = 10 * time.Minute
+
+// Consortium returns the cluster's registrar.
+func (c *Cluster) Consortium() *setup.Consortium { return c.consortium }
+
+// Restore begins a new era from whatever disks and archive a stopped cluster has left, and brings every node into it.
+// Spares, and then new nodes, take the places of acceptors whose keys are gone.
+func (c *Cluster) Restore(ctx context.Context) (*setup.Restored, error) {
+	return c.RestoreWith(ctx, setup.Restoration{GiveUp: DefaultGiveUp})
+}
+
+// RestoreWith is Restore with the caller's evidence, and its choice of what may be lost. It fills in the rest.
+func (c *Cluster) RestoreWith(ctx context.Context, r setup.Restoration) (*setup.Restored, error) {
+	genesis, err := config.ReadGenesis(c.GenesisPath())
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := c.Nodes()
+	if err != nil {
+		return nil, err
+	}
+	var seated []string
+	r.Archive = c.settings.Archive
+	r.GiveUpPending = true // they are saved, and the caller is told where
+	r.Choose = func(membership *state.Membership, holder string) (_ []string, err error) {
+		seated, err = c.chooseSeats(nodes, membership, holder)
+		if err != nil {
+			return nil, err
+		}
+		return c.drawSeats(seated...)
+	}
+	for _, n := range nodes {
+		if n.PID != 0 {
+			return nil, fmt.Errorf("%s is running, and the log may still be able to commit: run `kestrel dev down` first", n.Name)
+		}
+		found := errors.New("found")
+		switch err := blockstore.ReadEvidence(n.DataDir, genesis.ID(), func(*blockstore.Evidence) error { return found }); {
+		case errors.Is(err, found):
+			r.Folders = append(r.Folders, n.DataDir)
+		case !errors.Is(err, blockstore.ErrNoData): // a disk that cannot be read must not pass for an empty one
+			return nil, err
+		}
+	}
+	restored, err := c.consortium.Recover(ctx, r)
+	if errors.Is(err, recovery.ErrNoBase) && !r.DeclareLost {
+		r.DeclareLost = true
+		restored, err = c.consortium.Recover(ctx, r)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return restored, c.beginEra(restored, seated)
+}
+
+// drawSeats has each node draw a seat for the next recovery.
+func (c *Cluster) drawSeats(names ...string) (drawn []string, _ error) {
+	for _, name := range names {
+		seat, err := recovery.DrawSeat(name, filepath.Dir(c.configPath(name)))
+		if err != nil {
+			return nil, err
+		}
+		drawn = append(drawn, seat)
+	}
+	return drawn, nil
+}
+
+// chooseSeats keeps as many of the acceptors as it can, and the node that has the history.
+func (c *Cluster) chooseSeats(nodes []Node, membership *state.Membership, holder string) (seated []string, _ error) {
+	size := len(membership.Acceptors())
+	for _, wanted := range []func(Node, *state.Member) bool{
+		func(n Node, m *state.Member) bool { return n.DataDir == holder && (m.HasRole() || m.Spare()) },
+		func(_ Node, m *state.Member) bool { return m.Acceptor },
+		func(_ Node, m *state.Member) bool { return m.Spare() },
+	} {
+		for _, n := range nodes {
+			m := membership.Named(n.Name)
+			suits := m != nil && wanted(n, m) && !membership.IsRevoked(m.Key())
+			if suits && len(seated) < size && !slices.Contains(seated, n.Name) {
+				seated = append(seated, n.Name)
+			}
+		}
+	}
+	for len(seated) < size {
+		name, err := c.addNode(spare)
+		if err != nil {
+			return nil, err
+		}
+		seated = append(seated, name)
+	}
+	return seated, nil
+}
+
+// beginEra applies a plan to every node. A node that is seated first copies any history that it lacks.
+func (c *Cluster) beginEra(restored *setup.Restored, seated []string) error {
+	var mu sync.Mutex // guards restored.Saved
+	apply := func(name string, history ...string) error {
+		n, err := config.Load(c.configPath(name))
+		if err != nil {
+			return err
+		}
+		outcome, err := restored.Plan.Apply(n.Genesis, n.Credentials.Key, n.DataDir, filepath.Dir(c.configPath(name)), history...)
+		mu.Lock()
+		defer mu.Unlock()
+		for _, dir := range []string{outcome.SetAside, outcome.Pending} {
+			if dir != "" && !slices.Contains(restored.Saved, dir) {
+				restored.Saved = append(restored.Saved, dir)
+			}
+		}
+		slices.Sort(restored.Saved)
+		return err
+	}
+	first, err := c.Node(seated[0])
+	history := restored.Plan.History(restored.Damage)
+	if err == nil && (len(restored.Damage.OnlyIn) > 0 || len(history) > 0 && history[0] != first.DataDir) {
+		err = apply(first.Name, history...)
+	}
+	if err != nil {
+		return err
+	}
+	names, err := c.names()
+	var group errgroup.Group
+	group.SetLimit(maxSetUps)
+	for _, name := range names {
+		group.Go(func() error { return apply(name) })
+	}
+	return errors.Join(err, group.Wait())
+}

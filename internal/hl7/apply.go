@@ -1,0 +1,312 @@
+package hl7
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/ledger"
+)
+
+var inboundTypes = []string{"RDE", "RDS", "ORM", "OMP"}
+
+// errUnread names both causes, since a lookup that is not answered does not show which it is.
+var errUnread = errors.New("the patient's earlier entries could not be looked up in time, which needs a quorum, and the archive if any of them is only there: see kestrel status")
+
+// An order is a message that is fit for the log.
+type order struct {
+	message
+	payload []byte
+	key     string
+	since   *condition // the sender's, if any
+}
+
+// A slot is shared by the patients whose keys hash to it. No message would be applied twice without it.
+type slot struct {
+	lock chan struct{} // keeps one patient's messages from failing each other's appends
+	last *chart        // as of this bridge's last append, if that was the slot's last attempt
+}
+
+// A chart stands in for a lookup: it has a hash of the id of each of a patient's messages in the window, up to a mark.
+// If it is stale, the append that is conditional on its mark fails.
+type chart struct {
+	key       string
+	ids       []uint64
+	cancelled bool // one of the messages is a cancellation, so only a lookup can judge a new order
+	mark      ledger.Mark
+}
+
+func (c *chart) add(id uint64, m message) {
+	c.ids = append(c.ids, id)
+	c.cancelled = c.cancelled || m.cancels()
+}
+
+// check returns the order in a message, or why it is not fit for the log.
+func (s *server) check(payload []byte) (order, *answer) {
+	m, malformed := parse(payload)
+	o := order{message: m, payload: payload}
+	unfit := func(code, format string, args ...any) (order, *answer) {
+		refusal := refuse(code, format, args...)
+		return o, &refusal
+	}
+	switch {
+	case malformed != nil:
+		return unfit(codeSegment, "%v", malformed)
+	case hidesHeader(payload):
+		return unfit(codeSegment, "%v", errHiddenHeader)
+	case s.RequireFinalCR && !terminated(payload):
+		return unfit(codeSegment, "the last segment must end with a carriage return, or the message may have been cut short: "+
+			"if the sender cannot add one, start the bridge with --require-final-cr=false")
+	case shiftsOut(payload):
+		return unfit(codeDataType, "ISO 2022's Korean and Chinese forms are not taken: send UTF-8, with UNICODE UTF-8 in MSH-18")
+	case !ValidType(m.code()) && !isASCII(m[0]):
+		return unfit(codeDataType, "MSH-9 holds no type, so the header may have been cut inside a character: MSH-18 must name its character set")
+	case len(m.segments("MRG")) > 0:
+		s.Metrics.merges.Inc()
+		return unfit(codeType, "merges (MRG) are not taken, because an entry has one patient for good: "+
+			"if the shared identifier changes, cancel the open orders under the old one, and order them again under the survivor")
+	case !slices.Contains(inboundTypes, m.code()):
+		return unfit(codeType, "MSH-9 must be one of %s", strings.Join(inboundTypes, ", "))
+	case m.header(mshControlID) == "":
+		return unfit(codeMissing, "MSH-10 has no control id")
+	case m.training() && !s.AllowTraining:
+		return unfit(codeProcessing, "MSH-11 marks a training or test message, and this bridge was not started with --allow-training")
+	case !m.training() && m.processing() != "P":
+		return unfit(codeProcessing, "MSH-11 must be P, for production")
+	case m.fragment():
+		return unfit(codeSegment, "a message in fragments (MSH-14, DSC) is not taken: send it whole")
+	case placeInDoubt(payload):
+		return unfit(codeSegment, "a line begins with ZKR, and may be part of a field that holds a line feed: escape the line feed, or leave the line out")
+	case mixesLineEnds(payload):
+		return unfit(codeSegment, "a line after a line feed may be a segment or part of a field: end every segment with a carriage return, and escape the line feeds in fields")
+	}
+	var err error
+	o.key, err = m.patient(s.Authority, s.IdentifierType)
+	if err != nil {
+		return unfit(codeMissing, "%v", err)
+	}
+	o.since, err = m.condition()
+	if err != nil {
+		return unfit(codeDataType, "%v", err)
+	}
+	return o, nil
+}
+
+// take appends an order, unless it is a resend or its condition fails. After an error, it may or may not be in the log.
+func (s *server) take(ctx context.Context, o order) (answer, error) {
+	ctx, cancel := s.timed(ctx)
+	defer cancel()
+	slot, err := s.lockSlot(ctx, o)
+	if err != nil {
+		return answer{}, err
+	}
+	defer slot.unlock()
+	for {
+		a, err := s.attempt(ctx, o, slot)
+		if !errors.Is(err, client.ErrConditionFailed) && !errors.Is(err, client.ErrExpired) {
+			return a, err
+		}
+	}
+}
+
+// timed gives one message its time.
+func (s *server) timed(ctx context.Context) (context.Context, context.CancelFunc) {
+	if s.Timeout > 0 {
+		return context.WithTimeout(ctx, s.Timeout)
+	}
+	return ctx, func() {}
+}
+
+func (s *server) lockSlot(ctx context.Context, o order) (*slot, error) {
+	slot := &s.slots[maphash.String(s.seed, o.key)%patientSlots]
+	select {
+	case slot.lock <- struct{}{}:
+		return slot, nil
+	case <-ctx.Done():
+		return nil, client.ErrUnavailable
+	}
+}
+
+func (s *slot) unlock() { <-s.lock }
+
+// attempt looks for the order among its patient's entries, and appends it only if those are still all that there are.
+// Every copy of a message is appended in this way. So the first copy to take a position fails the condition of each
+// copy whose lookup missed it, even one that a dead bridge left in flight.
+func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, error) {
+	id := maphash.Comparable(s.seed, o.id())
+	known := slot.last
+	slot.last = nil
+	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id) && (!known.cancelled || !o.places())
+	if !usable || o.since != nil && *o.since != (condition{Mark: known.mark}) {
+		history, err := s.lookup(ctx, s.index, o)
+		if errors.Is(err, client.ErrIncomplete) { // its text is the answer
+			return answer{}, err
+		} else if err != nil {
+			return answer{}, fmt.Errorf("%w: %w", errUnread, err)
+		}
+		a, decided, err := s.decide(o, history, s.index.Hospital())
+		if decided || err != nil {
+			return a, err
+		}
+		known = &chart{key: strings.Clone(o.key), mark: history.AsOf}
+		for _, e := range history.Entries {
+			earlier, _ := parse(e.Payload)
+			known.add(maphash.Comparable(s.seed, earlier.id()), earlier)
+		}
+	}
+	position, err := s.appendIf(ctx, o, known.mark)
+	if err != nil {
+		return answer{}, err
+	}
+	known.add(id, o.message)
+	known.mark.Position = position + 1
+	if len(known.ids) <= maxChartIDs {
+		slot.last = known
+	}
+	return accept("appended", known.mark.Era, position, s.index.Hospital()), nil
+}
+
+// decide is judge, if the history reaches back far enough. Otherwise the order may be in the log out of sight,
+// where it would be the very entry that fails its condition.
+func (s *server) decide(o order, history *client.History, hospital string) (_ answer, decided bool, _ error) {
+	a, decided := o.judge(history, hospital, ledger.Position(s.ResendWindow))
+	seen := uint64(history.AsOf.Position - min(history.CompleteFrom, history.AsOf.Position))
+	found := decided && a.code != codeLocked
+	if !found && history.CompleteFrom > 0 && seen < s.ResendWindow {
+		return answer{}, false, fmt.Errorf("%w: a resend can be recognised only in the last %d entries, which is less than the bridge's resend window",
+			client.ErrIncomplete, seen)
+	}
+	return a, decided, nil
+}
+
+// A keyIndex finds a patient's entries, as [client.Client] does.
+type keyIndex interface {
+	Lookup(ctx context.Context, key string, options client.LookupOptions) (*client.History, error)
+	End(ctx context.Context, fresh bool) (ledger.Position, error)
+	Hospital() string
+}
+
+// lookup returns the first entry that fails the order's condition, if any does, and then the hospital's own entries for the patient
+// in the resend window or under the condition. It reads no more, or another hospital could bury the patient in entries.
+// It takes the word of the hospital's own node, which could anyway write a message twice or pass its condition.
+func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*client.History, error) {
+	end := s.end.Load()
+	if end == 0 {
+		position, err := index.End(ctx, false)
+		if err != nil {
+			return nil, err
+		}
+		end = uint64(position)
+	}
+	own := client.LookupOptions{Fresh: true, From: ledger.Position(end - min(end, s.ResendWindow)), Origin: index.Hospital(), OwnWord: true}
+	var covered *client.History
+	if o.since != nil {
+		// This lookup comes first. So if the winner is a copy of the order, the second lookup finds that too.
+		var err error
+		covered, err = s.resume(ctx, index, o.key, client.LookupOptions{Fresh: true, From: o.since.from(), Until: o.since.failedBy, OwnWord: true})
+		if err != nil {
+			return nil, err
+		}
+		own.Fresh = false
+		own.From = min(own.From, o.since.from())
+	}
+	history, err := s.resume(ctx, index, o.key, own)
+	if err != nil {
+		return nil, err
+	}
+	s.end.Store(uint64(history.AsOf.Position))
+	if covered == nil {
+		return history, nil
+	}
+	if covered.CompleteFrom > o.since.from() {
+		history.CompleteFrom = max(history.CompleteFrom, covered.CompleteFrom)
+	}
+	winner := slices.IndexFunc(covered.Entries, o.since.failedBy)
+	if winner < 0 {
+		history.AsOf = covered.AsOf // the condition is known to hold no further
+	} else {
+		history.Entries = slices.Insert(history.Entries, 0, covered.Entries[winner])
+	}
+	return history, nil
+}
+
+func (s *server) appendByWriter(ctx context.Context, o order, mark ledger.Mark) (_ ledger.Position, err error) {
+	var writer *client.Writer
+	select {
+	case writer = <-s.writers:
+	default:
+		if writer, err = s.Client.NewWriter(ctx); err != nil {
+			return 0, err
+		}
+	}
+	receipt, err := writer.AppendIf(ctx, o.key, mark, o.payload)
+	if err == nil || errors.Is(err, client.ErrConditionFailed) { // any other error stops the writer
+		s.writers <- writer
+	}
+	if err != nil {
+		return 0, err
+	}
+	return receipt.Position, nil
+}
+
+// judge answers an order that is in the history already, that the history has cancelled, or whose condition the history fails.
+//
+// AE must hold of every earlier copy, though that may be on its way from another bridge. So each refusal rests on an entry, by a rule that looks
+// no further back as the log grows. An earlier try then either saw that entry and refused too, or is conditional on a mark that the entry fails.
+func (o order) judge(history *client.History, hospital string, window ledger.Position) (_ answer, decided bool) {
+	era := history.AsOf.Era
+	end := history.AsOf.Position
+	var clash *client.Entry
+	for i, e := range history.Entries {
+		switch earlier, err := parse(e.Payload); {
+		case e.Origin != hospital: // another hospital must not be able to use up this one's control ids, even with a true copy
+		case err != nil || earlier.id() != o.id():
+		case earlier.same(o.message):
+			return accept("already appended", era, e.Position, e.Origin), true
+		case end-min(end, e.Position) <= window:
+			clash = &history.Entries[i]
+		}
+	}
+	cancellation := o.overtakenBy(history.Entries, hospital, end, window/2)
+	switch {
+	case clash != nil:
+		return refuse(codeDuplicate, "the sender used this control id for a different message, at position %d", clash.Position), true
+	case cancellation != nil:
+		a := refuse(codeLocked, "an order's cancellation came first, at position %d: if it is still wanted, give it a new order number. "+
+			"Send the message's other orders and cancellations again without it", cancellation.Position)
+		a.segment = placeSegment("ZKW", era, cancellation.Position, hospital)
+		return a, true
+	case o.since == nil:
+		return answer{}, false
+	case o.since.Era != era && o.since.Position > 0: // "no entry at all" means the same in every era
+		return refuse(codeLocked, "the condition failed: ZKC-1 is of another era, and the log is in era %d: look the patient up again", era), true
+	case o.since.Position > history.AsOf.Position:
+		return refuse(codeLocked, "the condition failed: ZKC-1 is beyond the end of the log"), true
+	}
+	for _, e := range history.Entries {
+		if !o.since.failedBy(e) {
+			continue
+		}
+		why := "came first"
+		if e.Position < o.since.Position {
+			why = "was never delivered with that mark: look the patient up"
+		}
+		a := refuse(codeLocked, "the condition failed: the entry at position %d, from %s, %s", e.Position, e.Origin, why)
+		a.segment = placeSegment("ZKW", era, e.Position, e.Origin)
+		return a, true
+	}
+	if o.since.from() < history.CompleteFrom { // a bridge whose index went further back may have found that it holds
+		text := fmt.Sprintf("the condition cannot be judged, since the patient may have entries before position %d: "+
+			"look the patient up, and send the message with the new mark under the same control id", history.CompleteFrom)
+		return answer{status: "AR", code: codeLocked, text: text}, true
+	}
+	return answer{}, false
+}
+
+func accept(how string, era uint64, position ledger.Position, origin string) answer {
+	return answer{status: "AA", text: fmt.Sprintf("%s at position %d", how, position), segment: placeSegment("ZKR", era, position, origin)}
+}

@@ -1,0 +1,138 @@
+package hl7
+
+import (
+	"cmp"
+	"encoding/hex"
+	"regexp"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/ledger"
+)
+
+// An order that got AR may be sent again after its own cancellation: on another connection, or to another bridge.
+// Only the log is common to those. So an order is refused once the log has cancelled it.
+// A cancellation is never refused for naming no order, since that would leave its order live.
+
+// Order control codes (ORC-1), from HL7's table 0119.
+var (
+	placingCodes    = []string{"NW", "RO", "CH"}
+	cancellingCodes = []string{"CA", "CR", "OC", "DC", "DR", "OD", "RP", "RQ", "RU"}
+)
+
+// Fields of both ORC and OBR.
+const placerNumber, fillerNumber = 2, 3
+
+// An orderNumber names an order among one hospital's for one patient. Senders do not always repeat its namespace.
+type orderNumber struct{ id, namespace string }
+
+// or returns the number in a field, unless there is one already.
+func (n orderNumber) or(field string) orderNumber {
+	if n.id != "" {
+		return n
+	}
+	return orderNumber{component(field, 0), component(field, 1)}
+}
+
+// component returns one component of a field's first repetition, in its plain spelling. A null is empty.
+func component(field string, i int) string {
+	if value := plain(piece(piece(field, "~", 0), "^", i)); value != `""` {
+		return value
+	}
+	return ""
+}
+
+// respelling matches the escapes that only spell a value in another way: bytes in hexadecimal, delimiters, and highlighting.
+var respelling = regexp.MustCompile(`\\(X([[:xdigit:]]{2})+|[FSTREHN])\\`)
+
+// plain returns a value without those, and without padding. A cancellation cannot be refused for its spelling, as a patient's identifier is.
+func plain(value string) string {
+	value = respelling.ReplaceAllStringFunc(strings.TrimRight(value, "& "), func(escape string) string {
+		if i := strings.IndexByte("FSRET", escape[1]); i >= 0 {
+			return delimiters[i : i+1]
+		}
+		decoded, _ := hex.DecodeString(escape[2 : len(escape)-1]) // the pattern has checked the digits
+		return string(decoded)
+	})
+	return strings.TrimSpace(value)
+}
+
+func (n orderNumber) contradicts(other orderNumber) bool {
+	differ := func(a, b string) bool { return a != "" && b != "" && a != b }
+	return differ(n.id, other.id) || differ(n.namespace, other.namespace)
+}
+
+// A control is what one ORC segment does, and to which order.
+type control struct {
+	places, cancels bool
+	placer, filler  orderNumber
+}
+
+// sameOrder needs one number in common, and none at odds: the children of an order may share the placer's.
+func (c control) sameOrder(other control) bool {
+	shared := c.placer.id != "" && other.placer.id != "" || c.filler.id != "" && other.filler.id != ""
+	return shared && !c.placer.contradicts(other.placer) && !c.filler.contradicts(other.filler)
+}
+
+// controls returns one for each ORC segment. The standard lets the OBR that follows give the numbers.
+func (m message) controls() (controls []control) {
+	for _, segment := range m {
+		name := piece(segment, "|", 0)
+		if name == "ORC" {
+			code := component(piece(segment, "|", 1), 0)
+			places := slices.Contains(placingCodes, code) && m.code() != "RDS" // a dispense is a fact, whatever its code
+			controls = append(controls, control{places: places, cancels: slices.Contains(cancellingCodes, code)})
+		} else if name != "OBR" || len(controls) == 0 {
+			continue
+		}
+		c := &controls[len(controls)-1]
+		c.placer = c.placer.or(piece(segment, "|", placerNumber))
+		c.filler = c.filler.or(piece(segment, "|", fillerNumber))
+	}
+	return controls
+}
+
+func (m message) places() bool {
+	return slices.ContainsFunc(m.controls(), func(c control) bool { return c.places })
+}
+
+func (m message) cancels() bool {
+	return slices.ContainsFunc(m.controls(), func(c control) bool { return c.cancels })
+}
+
+// overtakenBy returns the hospital's entry that has cancelled an order which m places, if any has.
+// A cancellation that found the order open is spent, since some senders change an order by cancelling it and placing its number again.
+// Only a message of m's type opens it: the pharmacy's RDE follows the prescriber's ORM, and is not the order placed again.
+// Only an order within reach before it does, and it counts only within reach of the log's end. So every lookup that it counts in judges it alike.
+// No later entry lifts it, or a copy that got AE and still lies in a paused bridge would land.
+func (m message) overtakenBy(entries []client.Entry, hospital string, end, reach ledger.Position) *client.Entry {
+	placed := slices.DeleteFunc(m.controls(), func(c control) bool { return !c.places })
+	open := make([]*client.Entry, len(placed))
+	early := make([]*client.Entry, len(placed))
+	for i, e := range entries {
+		earlier, err := parse(e.Payload)
+		if err != nil || e.Origin != hospital {
+			continue
+		}
+		sameType := earlier.code() == m.code()
+		before := slices.Clone(early)
+		for _, c := range earlier.controls() {
+			for j := range placed {
+				switch {
+				case !c.sameOrder(placed[j]):
+				case c.places:
+					if sameType {
+						open[j] = &entries[i]
+					}
+					early[j] = before[j] // it undoes only a cancellation in the same message
+				case c.cancels && open[j] != nil && e.Position <= open[j].Position+reach:
+					open[j] = nil
+				case c.cancels && end <= e.Position+reach:
+					early[j] = &entries[i]
+				}
+			}
+		}
+	}
+	return cmp.Or(early...)
+}

@@ -1,0 +1,83 @@
+package hl7
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/ledger"
+)
+
+// A condition is what the sender of an order has seen of its patient.
+type condition struct {
+	ledger.Mark
+	// delivered says that the mark came with a delivered message. So of the entries
+	// before it, the sender has seen only the HL7 messages, and those only from shownFrom on.
+	delivered bool
+	shownFrom ledger.Position
+}
+
+// String returns MARK, or if it is delivered HMARK or HMARK-FROM.
+func (c condition) String() string {
+	switch {
+	case !c.delivered:
+		return c.Mark.String()
+	case c.shownFrom == 0:
+		return fmt.Sprintf("H%v", c.Mark)
+	}
+	return fmt.Sprintf("H%v-%d", c.Mark, c.shownFrom)
+}
+
+// parseCondition reads exactly what String writes.
+func parseCondition(text string) (_ condition, ok bool) {
+	rest, delivered := strings.CutPrefix(text, "H")
+	// A part that does not parse fails the comparison below.
+	mark, _ := ledger.ParseMark(piece(rest, "-", 0))
+	shownFrom, _ := strconv.ParseUint(piece(rest, "-", 1), 10, 64)
+	c := condition{Mark: mark, delivered: delivered, shownFrom: ledger.Position(shownFrom)}
+	return c, c.String() == text
+}
+
+// from returns the first position that may hold an entry which fails the condition.
+func (c condition) from() ledger.Position {
+	if c.delivered {
+		return 0
+	}
+	return c.Position
+}
+
+// failedBy reports whether the sender has not seen an entry of the patient.
+func (c condition) failedBy(e client.Entry) bool {
+	if e.Position >= c.Position || e.Position < c.shownFrom {
+		return true
+	}
+	if !c.delivered {
+		return false
+	}
+	_, notHL7 := parse(e.Payload)
+	return notHL7 != nil
+}
+
+// condition returns the mark in ZKC-1, or nil if there is no ZKC segment.
+func (m message) condition() (*condition, error) {
+	segments := slices.DeleteFunc(slices.Clone(m), func(segment string) bool { return !meantAsCondition(segment) })
+	if len(segments) == 0 {
+		return nil, nil
+	}
+	c, ok := parseCondition(piece(segments[0], "|", 1))
+	if !ok || len(segments) > 1 || piece(segments[0], "|", 0) != "ZKC" {
+		return nil, errors.New("there must be one ZKC segment, and ZKC-1 must be a mark: POSITION, ERA:POSITION, or the whole of a delivered one")
+	}
+	return &c, nil
+}
+
+// meantAsCondition also finds a ZKC segment that is misspelt, which would otherwise leave its order with no condition.
+func meantAsCondition(segment string) bool {
+	const name = "ZKC"
+	text := strings.TrimLeftFunc(segment, func(r rune) bool { return !unicode.IsLetter(r) })
+	return len(text) >= len(name) && strings.EqualFold(text[:len(name)], name)
+}

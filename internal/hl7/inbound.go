@@ -1,0 +1,234 @@
+package hl7
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"hash/maphash"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/peer/handshake"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// DefaultResendWindow is 23 hours of 120,000 appends a second, and half of what a node's index covers by default.
+	DefaultResendWindow = 10_000_000_000
+
+	maxConnections = 1024
+	patientSlots   = 1 << 16
+	maxChartIDs    = 256 // of 8 bytes each
+	acceptBackoff  = 100 * time.Millisecond
+)
+
+// Inbound appends the messages that senders give it, as its client's hospital.
+type Inbound struct {
+	Client         *client.Client // a writer and a reader
+	Authority      string         // the assigning authority of the PID-3 identifier that is the key; empty takes the first identifier
+	IdentifierType string         // its identifier type code, such as NI; empty takes any
+	ResendWindow   uint64         // a resend is recognised until the log has grown by this many entries
+	Timeout        time.Duration  // for one message, after which the sender is asked to send it again; 0 is never
+	AllowTraining  bool           // take training and test messages too
+	RequireFinalCR bool           // refuse a message whose last segment is not terminated
+	Metrics        *Metrics
+	Logger         *slog.Logger
+}
+
+type server struct {
+	Inbound
+	index    keyIndex
+	appendIf func(context.Context, order, ledger.Mark) (ledger.Position, error)
+
+	stop    context.CancelCauseFunc
+	end     atomic.Uint64       // a length that the log has had
+	writers chan *client.Writer // idle ones; there is at most one for each order in flight
+	seed    maphash.Seed
+	slots   [patientSlots]slot
+	kept    keptLookups
+}
+
+// Serve takes messages until ctx ends, or the client meets an error that no resend can cure. It closes the listener.
+func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
+	serving, stop := context.WithCancelCause(ctx)
+	s := &server{Inbound: in, stop: stop, writers: make(chan *client.Writer, maxConnections*batchPatientsAtOnce), seed: maphash.MakeSeed()}
+	s.index = in.Client
+	s.appendIf = s.appendByWriter
+	for i := range s.slots {
+		s.slots[i].lock = make(chan struct{}, 1)
+	}
+	context.AfterFunc(serving, func() { _ = listener.Close() })
+	var connections sync.WaitGroup
+	open := make(chan struct{}, maxConnections)
+	strangers := handshake.New(maxConnections, func(conn net.Conn) { _ = conn.Close() })
+	for serving.Err() == nil {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			stop(err)
+			break
+		} else if err != nil {
+			s.Logger.Warn("cannot accept a connection", "error", err)
+			time.Sleep(acceptBackoff)
+			continue
+		}
+		secure, isTLS := conn.(*tls.Conn)
+		if isTLS {
+			strangers.Enter(secure.NetConn())
+		}
+		connections.Go(func() {
+			defer func() { _ = conn.Close() }()
+			if isTLS && !s.admit(serving, secure, strangers) {
+				return
+			}
+			select {
+			case open <- struct{}{}:
+				s.converse(serving, conn)
+				<-open
+			default:
+			}
+		})
+	}
+	connections.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(serving)
+}
+
+// admit reports whether a stranger has shown a sender's certificate. Until then it takes none of the senders' room.
+func (s *server) admit(ctx context.Context, conn *tls.Conn, strangers *handshake.Pending) bool {
+	_ = conn.SetDeadline(time.Now().Add(frameTimeout))
+	err := conn.HandshakeContext(ctx)
+	stayed := strangers.Leave(conn.NetConn())
+	if err != nil && stayed { // a flood of those that are turned out would fill the log
+		s.Logger.Warn("the TLS handshake failed", "sender", conn.RemoteAddr().String(), "error", err)
+	}
+	return err == nil && stayed
+}
+
+// converse answers one connection's frames, one at a time and in order. A connection may be idle between frames for ever.
+func (s *server) converse(ctx context.Context, conn net.Conn) {
+	defer func() { _ = conn.Close() }()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	logger := s.Logger.With("sender", conn.RemoteAddr().String())
+	reply := func(text string) bool {
+		_ = conn.SetDeadline(time.Now().Add(frameTimeout))
+		return writeFrame(conn, text) == nil
+	}
+	var unsettled message // the segments of the last frame, if any of it got AR
+	for r, first := bufio.NewReader(conn), true; ; first = false {
+		_ = conn.SetDeadline(time.Time{})
+		var payload []byte
+		broken := awaitFrame(r)
+		if broken == nil {
+			payload, broken = readMessage(conn, r)
+		}
+		payload = bytes.TrimPrefix(payload, []byte(byteOrderMark))
+		switch {
+		case errors.Is(broken, errTooLarge):
+			if !reply(s.ackBroken(logger, payload, broken, first)) || skipMessage(conn, r) != nil {
+				return
+			}
+			continue
+		case errors.Is(broken, errFraming):
+			if reply(s.ackBroken(logger, payload, broken, first)) {
+				hangUpGently(conn)
+			}
+			return
+		case broken != nil:
+			return
+		case string(payload) == commitAck || string(payload) == commitNak: // of the last answer
+			continue
+		}
+		if unsettled != nil && !unsettled.same(split(string(payload))) {
+			// It may have been sent before the AR was read. Taken now, a cancellation would overtake its order.
+			logger.Warn("hanging up, because the sender went on past a message that got AR")
+			return
+		}
+		text, settled := s.answerFrame(ctx, logger, payload)
+		if !reply(text) {
+			return
+		}
+		unsettled = nil
+		if !settled {
+			unsettled = split(string(payload))
+		}
+	}
+}
+
+// ackBroken answers a frame that could not be read whole. It may be a resend, so only a fault that every copy has gets AE.
+func (s *server) ackBroken(logger *slog.Logger, head []byte, broken error, firstFrame bool) string {
+	m, malformed := parse(head)
+	switch {
+	case errors.Is(malformed, errWide):
+		return s.ack(logger, m, refuse(codeSegment, "%v", malformed))
+	case errors.Is(broken, os.ErrDeadlineExceeded): // the network may be at fault
+		return s.ack(logger, m, sendAgain(broken.Error()))
+	case errors.Is(broken, errNoStart) && !firstFrame: // the text may be left over from the frame before
+		return s.ack(logger, m, sendAgain(broken.Error()))
+	}
+	return s.ack(logger, m, refuse(codeSegment, "%v", broken))
+}
+
+// hangUpGently tells the sender that no more answers will come, and reads what it still sends, until the connection's deadline.
+// Closing with bytes unread would reset the connection, and could lose the last answer.
+func hangUpGently(conn net.Conn) {
+	if half, ok := conn.(interface{ CloseWrite() error }); ok {
+		_ = half.CloseWrite()
+	}
+	_, _ = io.Copy(io.Discard, conn)
+}
+
+// answerFrame also reports whether every message of the frame has a final answer.
+func (s *server) answerFrame(ctx context.Context, logger *slog.Logger, payload []byte) (_ string, settled bool) {
+	if len(payload) > maxMessageBytes {
+		return s.ackBroken(logger, payload, errTooLarge, false), true
+	}
+	if isBatch(payload) {
+		return s.answerBatch(ctx, logger, payload)
+	}
+	o, refusal := s.check(payload)
+	if refusal != nil {
+		return s.ack(logger, o.message, *refusal), true
+	}
+	a := s.settle(ctx, o)
+	return s.ack(logger, o.message, a), !a.unsettled()
+}
+
+// ack counts an answer, and returns its acknowledgement.
+func (s *server) ack(logger *slog.Logger, m message, a answer) string {
+	s.Metrics.answers.WithLabelValues(a.status).Inc()
+	if a.status != "AA" {
+		logger.Warn("a message was not accepted", "status", a.status, "why", a.text)
+	}
+	return m.ack(a)
+}
+
+// settle answers an order, with AR if its outcome is unknown.
+func (s *server) settle(ctx context.Context, o order) answer {
+	a, err := s.take(ctx, o)
+	if err == nil {
+		return a
+	}
+	why := "the log did not answer in time, and may have lost its quorum"
+	switch {
+	case errors.Is(err, client.ErrIncomplete):
+		why = err.Error()
+	case errors.Is(err, client.ErrForked), errors.Is(err, client.ErrNewEra), errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrClosed):
+		s.stop(err)
+		why = "the bridge has stopped"
+	case errors.Is(err, errPartlyRead):
+		why = errPartlyRead.Error()
+	case errors.Is(err, errUnread):
+		why = errUnread.Error()
+	}
+	return sendAgain(why)
+}

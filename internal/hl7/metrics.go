@@ -1,0 +1,63 @@
+package hl7
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// Metrics are one bridge's Prometheus metrics. They say nothing of any patient.
+type Metrics struct {
+	registry *prometheus.Registry
+	answers  *prometheus.CounterVec
+	merges   prometheus.Counter
+}
+
+// NewMetrics returns the metrics for one [Inbound], one [Outbound] or both.
+func NewMetrics() *Metrics {
+	m := &Metrics{registry: prometheus.NewRegistry()}
+	m.answers = promauto.With(m.registry).NewCounterVec(
+		prometheus.CounterOpts{Name: "kestrel_hl7_answers_total", Help: "Acknowledgements to senders, by MSA-1."}, []string{"status"})
+	for _, status := range []string{"AA", "AE", "AR"} {
+		m.answers.WithLabelValues(status) // so that a rate sees the first one
+	}
+	m.merges = promauto.With(m.registry).NewCounter(
+		prometheus.CounterOpts{Name: "kestrel_hl7_merges_refused_total", Help: "Merges of patients that were refused, and need a person."})
+	return m
+}
+
+// watch adds the metrics of a delivery.
+func (m *Metrics) watch(lag func() Lag) {
+	with := promauto.With(m.registry)
+	counter := func(name, help string, value func() uint64) {
+		with.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge := func(name, help string, value func() uint64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	counter("kestrel_hl7_delivered_total", "Messages that the listener has accepted.", func() uint64 { return lag().Delivered })
+	counter("kestrel_hl7_not_hl7_total", "Entries passed over because they are not HL7 messages.", func() uint64 { return lag().NotHL7 })
+	counter("kestrel_hl7_training_total", "Training and test messages passed over.", func() uint64 { return lag().Training })
+	gauge("kestrel_hl7_next_position", "The cursor.", func() uint64 { return lag().Next })
+	gauge("kestrel_hl7_lag_entries", "Entries from the cursor to the last known end of the log.", func() uint64 { return lag().Entries })
+	gauge("kestrel_hl7_waiting", "Undelivered messages that will be tried again.", func() uint64 { return lag().Waiting })
+	gauge("kestrel_hl7_given_up", "Undelivered messages that need a person.", func() uint64 { return lag().GivenUp })
+}
+
+// Serve answers GET /metrics until ctx ends. It closes the listener.
+func (m *Metrics) Serve(ctx context.Context, listener net.Listener) error {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}))
+	server := &http.Server{Handler: mux, ReadTimeout: frameTimeout, WriteTimeout: frameTimeout}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	err := server.Serve(listener)
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,301 @@
+package setup
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/recovery"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/disk/vfs"
+	"example.com/kestrel/ledger"
+)
+
+// recoveryFile names an era's plan. It may be deleted once every node has it, since erasDir remembers the era.
+const recoveryFile = "recovery-%d"
+
+// A Restoration is a request for a new era.
+type Restoration struct {
+	KeyFile  string            // of the recovery key; empty means where Found left it
+	Folders  []string          // of stopped nodes on the branch to keep
+	Archive  string            // a URL, or empty
+	Evidence recovery.Evidence // from receipts, clients' kept folders and the like
+
+	// Nodes names the next acceptors and matchmakers, as [recovery.DrawSeat] does. If it is empty, Choose is asked, given the membership
+	// at the base and the folder that has the history.
+	Nodes  []string
+	Choose func(membership *state.Membership, holder string) ([]string, error)
+
+	Verdict     ledger.Verdict // after a fork
+	Revoke      []string       // names
+	NewRoot     bool
+	DeclareLost bool   // see [recovery.Survivors.Draft]
+	Unused      []uint // eras that were signed, and never given to any node or client
+	BackTo      uint64 // an era of which nothing is left, and beyond whose base the survivors go; or 0
+
+	Profile       *client.Profile // with which to ask the old log's nodes; nil means that the root key enrols one
+	Despite       []string        // nodes that are not asked
+	GiveUp        time.Duration   // the most of the log, by its own clock, that may be shown to be lost; with 0, none may
+	GiveUpPending bool            // go on even if the draft is Startable
+	DryRun        bool
+}
+
+// Restored says what a Restoration came to.
+type Restored struct {
+	Restoration
+	Base, Top ledger.Header  // the last block kept, and the highest known to have been committed
+	Rival     *ledger.Header // the archive's last block, if it is on another branch than the folders
+	Forked    bool           // a proof or the survivors show a second branch, which may part anywhere below the base
+	Startable bool           // see [recovery.Draft]
+	Lost      disk.Range     // the blocks among which entries are declared lost, or zero
+	Unlinked  uint64         // an earlier era that may have kept another branch than the base's, or 0
+	Damage    recovery.Damage
+	Answered  []string       // the nodes of the old log that are still running
+	Plan      *recovery.Plan // nil after a dry run
+	File      string
+
+	// GivenUp is a folder with the entries that are given up and that the archive could still give, or is empty if there are none.
+	GivenUp        string
+	GivenUpEntries uint64
+
+	ArchiveLeftOut bool // the log has an archive, which was not looked at
+
+	// Saved is the folders in which nodes have set aside or saved what the era gives up. Only a caller that applies the plan can fill it.
+	Saved []string
+}
+
+// Recover finds how much of the log survives, does its best to show that the old log is over, and signs a new era.
+func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, error) {
+	genesis, err := c.requireGenesis()
+	switch {
+	case err != nil:
+		return nil, err
+	case len(r.Folders) == 0 && r.Archive == "":
+		return nil, inputf("there is nothing to go on from: give a data folder, or the archive")
+	case c.authority.PrivateKey == nil && !r.NewRoot:
+		return nil, inputf("%s cannot be read: restore it, or ask for a new root key", filepath.Join(c.dir, rootKeyFile))
+	}
+	eras, err := c.signedEras(genesis)
+	if err != nil {
+		return nil, err
+	}
+	survivors, err := recovery.Open(ctx, genesis, r.Folders, r.Archive, eras.inForce(r.Unused).recoveries()...)
+	if err != nil {
+		return nil, inputError{err}
+	}
+	survivors.Given = r.Evidence
+	if r.BackTo > 0 {
+		if err := eras.inForce(r.Unused).goBack(survivors, r.BackTo); err != nil {
+			return nil, errors.Join(err, survivors.Close())
+		}
+	}
+	draft, err := survivors.Draft(ctx, r.DeclareLost)
+	var members []state.Member
+	var ancestors []ledger.Hash
+	if err == nil {
+		ancestors = survivors.Ancestors(draft)
+		members, err = survivors.Members(ctx, draft)
+	}
+	latest := survivors.Latest()
+	if err = errors.Join(err, survivors.Close()); err != nil {
+		return nil, err
+	}
+	if err := c.checkEarlierEras(genesis, eras, draft, r); err != nil {
+		return nil, err
+	}
+	for _, recorded := range eras.inForce(r.Unused) {
+		if latest == nil || recorded.Signed.Era() > latest.Era() {
+			latest = &recorded.Signed
+		}
+	}
+	if err := c.checkRoot(genesis, latest, r); err != nil {
+		return nil, err
+	}
+	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost, Damage: draft.Damage}
+	restored.Forked = draft.Forked || len(r.Verdict) > 0
+	restored.weigh(draft)
+	restored.ArchiveLeftOut = r.Archive == "" && draft.Membership.HasArchive()
+	eras.inForce(r.Unused).addLosses(restored)
+	if restored.Answered, err = c.probe(ctx, r, members, survivors.Top.Height); err != nil || r.DryRun {
+		return restored, err
+	}
+	if err := restored.checkLosses(draft); err != nil {
+		return nil, err
+	}
+	if len(r.Nodes) == 0 {
+		if r.Nodes, err = r.Choose(draft.Membership, draft.Holder); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.saveGivenUp(ctx, genesis, eras, restored); err != nil {
+		return nil, fmt.Errorf("nothing is signed, since the entries that would be given up could not be saved: %w", err)
+	}
+	if restored.Plan, err = c.signEra(genesis, eras, draft, ancestors, r); err != nil {
+		if restored.Plan == nil && restored.GivenUp != "" {
+			_ = os.RemoveAll(restored.GivenUp) // the next attempt saves them again
+		}
+		return nil, err
+	}
+	restored.File = filepath.Join(c.dir, fmt.Sprintf(recoveryFile, restored.Plan.Era()))
+	return restored, nil
+}
+
+// saveGivenUp saves what the archive has and the era will not keep. A folder needs no such care, since it is set aside.
+func (c *Consortium) saveGivenUp(ctx context.Context, genesis *ledger.Genesis, eras signedEras, r *Restored) error {
+	if r.Archive == "" || r.Top.End() <= r.Base.End() && r.Rival == nil {
+		return nil
+	}
+	survivors, err := recovery.Open(ctx, genesis, r.Folders, r.Archive, eras.inForce(r.Unused).recoveries()...)
+	if err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp(c.dir, fmt.Sprintf("given-up-after-block-%d-", r.Base.Height))
+	if err == nil {
+		r.GivenUpEntries, err = survivors.SaveGivenUp(ctx, r.Base.Height, dir, r.DeclareLost)
+	}
+	if err = errors.Join(err, survivors.Close()); err != nil || r.GivenUpEntries == 0 {
+		return errors.Join(err, os.RemoveAll(dir))
+	}
+	r.GivenUp = dir
+	return vfs.OS{}.SyncDir(c.dir)
+}
+
+func (c *Consortium) requireGenesis() (*ledger.Genesis, error) {
+	genesis, err := c.Genesis()
+	if genesis == nil && err == nil {
+		err = inputf("this consortium has no log yet")
+	}
+	return genesis, err
+}
+
+// probe asks every node, both where it was enrolled and where the log has known it to be.
+func (c *Consortium) probe(ctx context.Context, r Restoration, members []state.Member, top ledger.Height) ([]string, error) {
+	if r.Profile == nil && c.authority.PrivateKey == nil {
+		return nil, inputf("without the root key, the old log's nodes can be asked only as a client: give a profile")
+	}
+	holders, err := c.holders()
+	if err == nil && r.Profile == nil {
+		r.Profile, err = c.Reader()
+	}
+	if err != nil {
+		return nil, err
+	}
+	profile := *r.Profile
+	var nodes []string
+	for _, h := range holders {
+		if h.Node && !slices.Contains(r.Despite, h.Name) {
+			nodes = append(nodes, h.Name)
+			profile.Addresses = append(profile.Addresses, h.request.Node.ClientAddress)
+		}
+	}
+	for _, m := range members {
+		if !slices.Contains(r.Despite, m.Name()) {
+			nodes = append(nodes, m.Name())
+			profile.Addresses = append(profile.Addresses, m.ClientAddress)
+		}
+	}
+	profile.Addresses = slices.Compact(slices.Sorted(slices.Values(profile.Addresses)))
+	return recovery.Probe(ctx, &profile, slices.Compact(slices.Sorted(slices.Values(nodes))), top)
+}
+
+// signEra signs the draft and writes it down, with any new root key.
+func (c *Consortium) signEra(genesis *ledger.Genesis, eras signedEras, draft *recovery.Draft, ancestors []ledger.Hash, r Restoration) (*recovery.Plan, error) {
+	key, err := enrol.ReadKey(cmp.Or(r.KeyFile, filepath.Join(c.dir, RecoveryKeyFile)))
+	if err != nil {
+		return nil, inputf("the recovery key: %w", err)
+	} else if ledger.KeyOf(key) != genesis.Recovery {
+		return nil, inputf("that is not the recovery key that genesis names")
+	}
+	root := c.authority.PrivateKey
+	if r.NewRoot {
+		root = enrol.NewKey()
+	}
+	choice, err := c.choice(r, root)
+	if err != nil {
+		return nil, err
+	}
+	if err := eras.inForce(r.Unused).checkSeatsAreNew(choice); err != nil {
+		return nil, err
+	}
+	for _, earlier := range eras {
+		choice.LeastEra = max(choice.LeastEra, earlier.Signed.Era()+1)
+	}
+	choice.Revoke = append(choice.Revoke, eras.inForce(r.Unused).revokedSince(draft.Base())...)
+	plan, err := draft.Sign(key, choice)
+	if err != nil {
+		return nil, inputError{err}
+	}
+	if err := c.recordEra(&signedEra{plan.Recovery, *plan.Base(), ancestors, plan.Certificate()}); err != nil { // first, so that no plan is ever without its record
+		return nil, err
+	}
+	if err := writeFiles(c.dir, file{fmt.Sprintf(recoveryFile, plan.Era()), ledger.Marshal(plan), secret}); err != nil || !r.NewRoot {
+		return plan, err
+	}
+	return plan, c.replaceRoot(root, &plan.Recovery.Signed, func(h holder) bool {
+		revoked := slices.ContainsFunc(plan.Recovery.Changes, func(change state.Change) bool { return change.Kind == state.Revoke && change.Node == h.Key })
+		return !revoked && (!draft.Membership.Revokes(h.Key, h.Hospital) || h.Operator && !draft.Membership.Deposed(h.Key))
+	})
+}
+
+func (c *Consortium) choice(r Restoration, root ed25519.PrivateKey) (recovery.Choice, error) {
+	choice := recovery.Choice{Root: ledger.KeyOf(root), Verdict: r.Verdict, Drawn: map[ledger.Key]ledger.Incarnation{}}
+	for _, drawn := range r.Nodes {
+		name, incarnation, err := recovery.ParseSeat(drawn)
+		if err != nil {
+			return choice, inputError{err}
+		}
+		f, err := c.founder(name)
+		if err != nil {
+			return choice, err
+		}
+		choice.Drawn[f.Enrolment.Key] = incarnation
+		choice.Nodes = append(choice.Nodes, state.NodeInfo{Enrolment: f.Enrolment.Sign(root), PeerAddress: f.PeerAddress, ClientAddress: f.ClientAddress})
+	}
+	for _, name := range r.Revoke {
+		h, err := c.holder(name)
+		if err != nil {
+			return choice, inputf("no key named %q is enrolled: %w", name, err)
+		}
+		choice.Revoke = append(choice.Revoke, h.Key)
+	}
+	earlier, _ := filepath.Glob(filepath.Join(c.dir, "recovery-*")) // the pattern is sound
+	for _, path := range earlier {
+		var era uint64
+		if _, err := fmt.Sscanf(filepath.Base(path), recoveryFile, &era); err == nil {
+			choice.LeastEra = max(choice.LeastEra, era+1)
+		}
+	}
+	return choice, nil
+}
+
+// replaceRoot makes the key that a recovery names the consortium's, and enrols again the holders that stay.
+func (c *Consortium) replaceRoot(key ed25519.PrivateKey, r *ledger.Recovery, stays func(holder) bool) error {
+	holders, err := c.holders()
+	if err != nil {
+		return err
+	}
+	if c.authority, err = enrol.NewEraAuthority(c.authority.Root.Subject.CommonName, key, r); err != nil {
+		return err
+	}
+	old := filepath.Join(c.dir, rootKeyFile)
+	if err := os.Rename(old, fmt.Sprintf("%s.before-era-%d", old, r.Era())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	err = writeFiles(c.dir, file{rootFile, enrol.EncodeCertificate(c.authority.Root), public}, file{rootKeyFile, enrol.EncodeKey(key), secret})
+	for _, h := range holders {
+		if err == nil && stays(h) {
+			err = c.Enrol(h.request, h.Hospital, h.Rights())
+		}
+	}
+	return err
+}
