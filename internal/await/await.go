@@ -1,4 +1,4 @@
-// Package await has the two ways in which a goroutine rests: for a time (Sleep), and until there is work (Signal).
+// Package await has the ways in which a goroutine rests: for a time (Sleep), until there is work (Signal), and until it has its turn (Mutex).
 package await
 
 import (

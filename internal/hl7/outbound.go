@@ -92,7 +92,7 @@ type delivery struct {
 
 	next, end, delivered, notHL7, training atomic.Uint64
 
-	mu          sync.Mutex     // held for one group of new messages, or for one round of retries
+	mu          await.Mutex    // held for one group of new messages, or for one round of retries
 	listeners   []listenerConn // retries use the first
 	groupMu     sync.Mutex     // guards the next two among the connections of one group
 	undelivered undelivered
