@@ -56,6 +56,8 @@ const (
 	LogReadPageProcedure = "/kestrel.v1.Log/ReadPage"
 	// LogLookupProcedure is the fully-qualified name of the Log's Lookup RPC.
 	LogLookupProcedure = "/kestrel.v1.Log/Lookup"
+	// LogCopyIndexProcedure is the fully-qualified name of the Log's CopyIndex RPC.
+	LogCopyIndexProcedure = "/kestrel.v1.Log/CopyIndex"
 	// LogReceiptProcedure is the fully-qualified name of the Log's Receipt RPC.
 	LogReceiptProcedure = "/kestrel.v1.Log/Receipt"
 	// LogHeadProcedure is the fully-qualified name of the Log's Head RPC.
@@ -112,6 +114,9 @@ type LogClient interface {
 	// Lookup returns one key's entries from the node's index, and the mark to append with. It fails,
 	// and may be tried again, while the index is behind or is being built. Reader.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
+	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
+	// cover the position before `until`. A node of the same hospital.
+	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
 	// Receipt proves which entry holds a position. Reader.
 	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
 	// Head returns the latest commit that this node knows. Any right.
@@ -192,6 +197,12 @@ func NewLogClient(httpClient connect.HTTPClient, baseURL string, opts ...connect
 			connect.WithSchema(logMethods.ByName("Lookup")),
 			connect.WithClientOptions(opts...),
 		),
+		copyIndex: connect.NewClient[CopyIndexRequest, CopyIndexResponse](
+			httpClient,
+			baseURL+LogCopyIndexProcedure,
+			connect.WithSchema(logMethods.ByName("CopyIndex")),
+			connect.WithClientOptions(opts...),
+		),
 		receipt: connect.NewClient[ReceiptRequest, ReceiptResponse](
 			httpClient,
 			baseURL+LogReceiptProcedure,
@@ -247,6 +258,7 @@ type logClient struct {
 	read         *connect.Client[ReadRequest, ReadResponse]
 	readPage     *connect.Client[ReadRequest, ReadResponse]
 	lookup       *connect.Client[LookupRequest, LookupResponse]
+	copyIndex    *connect.Client[CopyIndexRequest, CopyIndexResponse]
 	receipt      *connect.Client[ReceiptRequest, ReceiptResponse]
 	head         *connect.Client[HeadRequest, HeadResponse]
 	report       *connect.Client[ReportRequest, ReportResponse]
@@ -314,6 +326,15 @@ func (c *logClient) ReadPage(ctx context.Context, req *ReadRequest) (*ReadRespon
 // Lookup calls kestrel.v1.Log.Lookup.
 func (c *logClient) Lookup(ctx context.Context, req *LookupRequest) (*LookupResponse, error) {
 	response, err := c.lookup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CopyIndex calls kestrel.v1.Log.CopyIndex.
+func (c *logClient) CopyIndex(ctx context.Context, req *CopyIndexRequest) (*CopyIndexResponse, error) {
+	response, err := c.copyIndex.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -411,6 +432,9 @@ type LogHandler interface {
 	// Lookup returns one key's entries from the node's index, and the mark to append with. It fails,
 	// and may be tried again, while the index is behind or is being built. Reader.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
+	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
+	// cover the position before `until`. A node of the same hospital.
+	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
 	// Receipt proves which entry holds a position. Reader.
 	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
 	// Head returns the latest commit that this node knows. Any right.
@@ -487,6 +511,12 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 		connect.WithSchema(logMethods.ByName("Lookup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	logCopyIndexHandler := connect.NewUnaryHandlerSimple(
+		LogCopyIndexProcedure,
+		svc.CopyIndex,
+		connect.WithSchema(logMethods.ByName("CopyIndex")),
+		connect.WithHandlerOptions(opts...),
+	)
 	logReceiptHandler := connect.NewUnaryHandlerSimple(
 		LogReceiptProcedure,
 		svc.Receipt,
@@ -547,6 +577,8 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 			logReadPageHandler.ServeHTTP(w, r)
 		case LogLookupProcedure:
 			logLookupHandler.ServeHTTP(w, r)
+		case LogCopyIndexProcedure:
+			logCopyIndexHandler.ServeHTTP(w, r)
 		case LogReceiptProcedure:
 			logReceiptHandler.ServeHTTP(w, r)
 		case LogHeadProcedure:
@@ -600,6 +632,10 @@ func (UnimplementedLogHandler) ReadPage(context.Context, *ReadRequest) (*ReadRes
 
 func (UnimplementedLogHandler) Lookup(context.Context, *LookupRequest) (*LookupResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Lookup is not implemented"))
+}
+
+func (UnimplementedLogHandler) CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.CopyIndex is not implemented"))
 }
 
 func (UnimplementedLogHandler) Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error) {

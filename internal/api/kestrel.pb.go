@@ -135,6 +135,59 @@ func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{0}
 }
 
+// Briefs says what a brief must have, to stand in for an entry.
+type Briefs int32
+
+const (
+	// Send none.
+	Briefs_BRIEFS_UNSPECIFIED Briefs = 0
+	// The position and the origin.
+	Briefs_BRIEFS_ORIGINS Briefs = 1
+	// Those, and the digest.
+	Briefs_BRIEFS_DIGESTS Briefs = 2
+)
+
+// Enum value maps for Briefs.
+var (
+	Briefs_name = map[int32]string{
+		0: "BRIEFS_UNSPECIFIED",
+		1: "BRIEFS_ORIGINS",
+		2: "BRIEFS_DIGESTS",
+	}
+	Briefs_value = map[string]int32{
+		"BRIEFS_UNSPECIFIED": 0,
+		"BRIEFS_ORIGINS":     1,
+		"BRIEFS_DIGESTS":     2,
+	}
+)
+
+func (x Briefs) Enum() *Briefs {
+	p := new(Briefs)
+	*p = x
+	return p
+}
+
+func (x Briefs) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Briefs) Descriptor() protoreflect.EnumDescriptor {
+	return file_kestrel_v1_kestrel_proto_enumTypes[1].Descriptor()
+}
+
+func (Briefs) Type() protoreflect.EnumType {
+	return &file_kestrel_v1_kestrel_proto_enumTypes[1]
+}
+
+func (x Briefs) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Briefs.Descriptor instead.
+func (Briefs) EnumDescriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{1}
+}
+
 // Confirm asks for two hospitals' signed heads, with their descent to every header seen.
 type Confirm int32
 
@@ -172,11 +225,11 @@ func (x Confirm) String() string {
 }
 
 func (Confirm) Descriptor() protoreflect.EnumDescriptor {
-	return file_kestrel_v1_kestrel_proto_enumTypes[1].Descriptor()
+	return file_kestrel_v1_kestrel_proto_enumTypes[2].Descriptor()
 }
 
 func (Confirm) Type() protoreflect.EnumType {
-	return &file_kestrel_v1_kestrel_proto_enumTypes[1]
+	return &file_kestrel_v1_kestrel_proto_enumTypes[2]
 }
 
 func (x Confirm) Number() protoreflect.EnumNumber {
@@ -185,7 +238,7 @@ func (x Confirm) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Confirm.Descriptor instead.
 func (Confirm) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{1}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{2}
 }
 
 // A Standing is where a member is in its service.
@@ -231,11 +284,11 @@ func (x Standing) String() string {
 }
 
 func (Standing) Descriptor() protoreflect.EnumDescriptor {
-	return file_kestrel_v1_kestrel_proto_enumTypes[2].Descriptor()
+	return file_kestrel_v1_kestrel_proto_enumTypes[3].Descriptor()
 }
 
 func (Standing) Type() protoreflect.EnumType {
-	return &file_kestrel_v1_kestrel_proto_enumTypes[2]
+	return &file_kestrel_v1_kestrel_proto_enumTypes[3]
 }
 
 func (x Standing) Number() protoreflect.EnumNumber {
@@ -244,7 +297,7 @@ func (x Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Standing.Descriptor instead.
 func (Standing) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{2}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{3}
 }
 
 type Stage int32
@@ -294,11 +347,11 @@ func (x Stage) String() string {
 }
 
 func (Stage) Descriptor() protoreflect.EnumDescriptor {
-	return file_kestrel_v1_kestrel_proto_enumTypes[3].Descriptor()
+	return file_kestrel_v1_kestrel_proto_enumTypes[4].Descriptor()
 }
 
 func (Stage) Type() protoreflect.EnumType {
-	return &file_kestrel_v1_kestrel_proto_enumTypes[3]
+	return &file_kestrel_v1_kestrel_proto_enumTypes[4]
 }
 
 func (x Stage) Number() protoreflect.EnumNumber {
@@ -307,7 +360,7 @@ func (x Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Stage.Descriptor instead.
 func (Stage) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{3}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{4}
 }
 
 // A Failure says why an entry has no receipt, or why a call failed. A failed
@@ -2235,7 +2288,12 @@ type LookupRequest struct {
 	WithReceipts bool `protobuf:"varint,6,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
 	// If set, give only this hospital's entries. Such a lookup gives no mark, which would cover entries that it leaves
 	// out. So it needs as_of, and its last page is the one whose next reaches that.
-	Origin        string `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin string `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	// With selections: let a node of the caller's own hospital send a brief in place of any entry.
+	Briefs Briefs `protobuf:"varint,8,opt,name=briefs,proto3,enum=kestrel.v1.Briefs" json:"briefs,omitempty"`
+	// With selections: take the answer of an index that has been growing for half a minute, and does not reach
+	// `from` yet. Check complete_from. A caller that asks for no selections always gets such an answer.
+	Partial       bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2319,6 +2377,82 @@ func (x *LookupRequest) GetOrigin() string {
 	return ""
 }
 
+func (x *LookupRequest) GetBriefs() Briefs {
+	if x != nil {
+		return x.Briefs
+	}
+	return Briefs_BRIEFS_UNSPECIFIED
+}
+
+func (x *LookupRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+// A Brief is the word of a node's index on an entry, which may be only in the archive. It has no proof.
+type Brief struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Origin   string                 `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	// What the HL7 bridge needs of the payload, in its own encoding. Empty if that is no HL7 message.
+	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Brief) Reset() {
+	*x = Brief{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Brief) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Brief) ProtoMessage() {}
+
+func (x *Brief) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Brief.ProtoReflect.Descriptor instead.
+func (*Brief) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Brief) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Brief) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *Brief) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 // A LookupResponse has every entry of the key from complete_from up to, but not, next.
 // That none is left out is the node's word.
 type LookupResponse struct {
@@ -2335,14 +2469,16 @@ type LookupResponse struct {
 	// One for each block that has any of the entries.
 	Selections []*Selection `protobuf:"bytes,6,rep,name=selections,proto3" json:"selections,omitempty"`
 	// For each entry, the JSON document that `kestrel verify` reads, without the lineage.
-	Receipts      []string `protobuf:"bytes,7,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Receipts []string `protobuf:"bytes,7,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// In order, for the entries that are in no selection.
+	Briefs        []*Brief `protobuf:"bytes,8,rep,name=briefs,proto3" json:"briefs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2490,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2503,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LookupResponse) GetEntries() []*Entry {
@@ -2419,6 +2555,180 @@ func (x *LookupResponse) GetReceipts() []string {
 	return nil
 }
 
+func (x *LookupResponse) GetBriefs() []*Brief {
+	if x != nil {
+		return x.Briefs
+	}
+	return nil
+}
+
+type CopyIndexRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Copy the table of digests, and not that of keys.
+	Digests bool `protobuf:"varint,1,opt,name=digests,proto3" json:"digests,omitempty"`
+	// The era, the height and the hash of a block at or after `until`. The node must have that block too.
+	Era    uint64 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	Tip    []byte `protobuf:"bytes,4,opt,name=tip,proto3" json:"tip,omitempty"`
+	// The positions that are wanted: from one up to, but not, the other.
+	From  uint64 `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
+	Until uint64 `protobuf:"varint,6,opt,name=until,proto3" json:"until,omitempty"`
+	// From the page before, if there was one.
+	Next          []byte `protobuf:"bytes,7,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyIndexRequest) Reset() {
+	*x = CopyIndexRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyIndexRequest) ProtoMessage() {}
+
+func (x *CopyIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyIndexRequest.ProtoReflect.Descriptor instead.
+func (*CopyIndexRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *CopyIndexRequest) GetDigests() bool {
+	if x != nil {
+		return x.Digests
+	}
+	return false
+}
+
+func (x *CopyIndexRequest) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *CopyIndexRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *CopyIndexRequest) GetTip() []byte {
+	if x != nil {
+		return x.Tip
+	}
+	return nil
+}
+
+func (x *CopyIndexRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *CopyIndexRequest) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *CopyIndexRequest) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+type CopyIndexResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All the pages together cover the positions from here to the request's `until`.
+	From uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	// The records, in order.
+	Keys   [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values [][]byte `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
+	// Empty on the last page.
+	Next          []byte `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyIndexResponse) Reset() {
+	*x = CopyIndexResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyIndexResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyIndexResponse) ProtoMessage() {}
+
+func (x *CopyIndexResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyIndexResponse.ProtoReflect.Descriptor instead.
+func (*CopyIndexResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *CopyIndexResponse) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *CopyIndexResponse) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *CopyIndexResponse) GetValues() [][]byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *CopyIndexResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 type ReceiptRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -2431,7 +2741,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2753,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2766,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReceiptRequest) GetPosition() uint64 {
@@ -2483,7 +2793,7 @@ type ReceiptResponse struct {
 
 func (x *ReceiptResponse) Reset() {
 	*x = ReceiptResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2805,7 @@ func (x *ReceiptResponse) String() string {
 func (*ReceiptResponse) ProtoMessage() {}
 
 func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2818,7 @@ func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReceiptResponse) GetReceipt() string {
@@ -2533,7 +2843,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2855,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2868,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -2611,7 +2921,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2933,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2946,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -2695,7 +3005,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +3017,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +3030,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -2752,7 +3062,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +3074,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +3087,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
 }
 
 type LineageRequest struct {
@@ -2800,7 +3110,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +3122,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +3135,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -2877,7 +3187,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +3199,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +3212,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -2934,7 +3244,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3256,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3269,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
 }
 
 type EvidenceResponse struct {
@@ -2972,7 +3282,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3294,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3307,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -3020,7 +3330,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3342,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3355,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -3081,7 +3391,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3403,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3416,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -3184,7 +3494,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3506,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3519,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Member) GetName() string {
@@ -3332,7 +3642,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3654,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3667,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 type StatusResponse struct {
@@ -3414,7 +3724,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3736,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3749,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -3626,7 +3936,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3638,7 +3948,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3651,7 +3961,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -3702,7 +4012,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3714,7 +4024,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3727,7 +4037,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Peer) GetName() string {
@@ -3799,7 +4109,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3811,7 +4121,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3824,7 +4134,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -3852,7 +4162,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3864,7 +4174,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3877,7 +4187,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Seat) GetName() string {
@@ -3906,7 +4216,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3918,7 +4228,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3931,7 +4241,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -3957,7 +4267,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4279,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +4292,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -4016,7 +4326,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4028,7 +4338,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4041,7 +4351,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -4059,7 +4369,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4381,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4394,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 type ShutOutRequest struct {
@@ -4099,7 +4409,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4421,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4124,7 +4434,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -4151,7 +4461,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4163,7 +4473,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4176,7 +4486,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -4197,7 +4507,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4209,7 +4519,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4222,7 +4532,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -4250,7 +4560,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4262,7 +4572,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4275,7 +4585,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -4324,7 +4634,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4336,7 +4646,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4349,7 +4659,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -4545,7 +4855,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12\x16\n" +
 	"\x06system\x18\a \x01(\tR\x06system\x12'\n" +
 	"\x0funchanged_since\x18\b \x01(\tR\x0eunchangedSince\x12\x17\n" +
-	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\xbd\x01\n" +
+	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\x83\x02\n" +
 	"\rLookupRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x12\n" +
@@ -4555,7 +4865,13 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"selections\x18\x05 \x01(\bR\n" +
 	"selections\x12#\n" +
 	"\rwith_receipts\x18\x06 \x01(\bR\fwithReceipts\x12\x16\n" +
-	"\x06origin\x18\a \x01(\tR\x06origin\"\xf2\x01\n" +
+	"\x06origin\x18\a \x01(\tR\x06origin\x12*\n" +
+	"\x06briefs\x18\b \x01(\x0e2\x12.kestrel.v1.BriefsR\x06briefs\x12\x18\n" +
+	"\apartial\x18\t \x01(\bR\apartial\"S\n" +
+	"\x05Brief\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\x9d\x02\n" +
 	"\x0eLookupResponse\x12+\n" +
 	"\aentries\x18\x01 \x03(\v2\x11.kestrel.v1.EntryR\aentries\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\tR\x04asOf\x12#\n" +
@@ -4565,7 +4881,21 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"selections\x18\x06 \x03(\v2\x15.kestrel.v1.SelectionR\n" +
 	"selections\x12\x1a\n" +
-	"\breceipts\x18\a \x03(\tR\breceipts\"O\n" +
+	"\breceipts\x18\a \x03(\tR\breceipts\x12)\n" +
+	"\x06briefs\x18\b \x03(\v2\x11.kestrel.v1.BriefR\x06briefs\"\xa6\x01\n" +
+	"\x10CopyIndexRequest\x12\x18\n" +
+	"\adigests\x18\x01 \x01(\bR\adigests\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x10\n" +
+	"\x03tip\x18\x04 \x01(\fR\x03tip\x12\x12\n" +
+	"\x04from\x18\x05 \x01(\x04R\x04from\x12\x14\n" +
+	"\x05until\x18\x06 \x01(\x04R\x05until\x12\x12\n" +
+	"\x04next\x18\a \x01(\fR\x04next\"g\n" +
+	"\x11CopyIndexResponse\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
+	"\x06values\x18\x03 \x03(\fR\x06values\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\fR\x04next\"O\n" +
 	"\x0eReceiptRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fwith_lineage\x18\x02 \x01(\bR\vwithLineage\"+\n" +
@@ -4727,7 +5057,11 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fREASON_RELEASED\x10\t\x12\x19\n" +
 	"\x15REASON_OTHER_HOSPITAL\x10\v\x12\x11\n" +
 	"\rREASON_FORKED\x10\n" +
-	"*J\n" +
+	"*H\n" +
+	"\x06Briefs\x12\x16\n" +
+	"\x12BRIEFS_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eBRIEFS_ORIGINS\x10\x01\x12\x12\n" +
+	"\x0eBRIEFS_DIGESTS\x10\x02*J\n" +
 	"\aConfirm\x12\x17\n" +
 	"\x13CONFIRM_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CONFIRM_AS_KNOWN\x10\x01\x12\x10\n" +
@@ -4745,7 +5079,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fSTAGE_COMMITTED\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_SWITCHED\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STAGE_DONE\x10\x052\x8d\b\n" +
+	"STAGE_DONE\x10\x052\xd7\b\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12N\n" +
 	"\vAppendBatch\x12\x1e.kestrel.v1.AppendBatchRequest\x1a\x1f.kestrel.v1.AppendBatchResponse\x12U\n" +
@@ -4754,7 +5088,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x05Trace\x12\x18.kestrel.v1.TraceRequest\x1a\x19.kestrel.v1.TraceResponse\x12;\n" +
 	"\x04Read\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse0\x01\x12=\n" +
 	"\bReadPage\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse\x12?\n" +
-	"\x06Lookup\x12\x19.kestrel.v1.LookupRequest\x1a\x1a.kestrel.v1.LookupResponse\x12B\n" +
+	"\x06Lookup\x12\x19.kestrel.v1.LookupRequest\x1a\x1a.kestrel.v1.LookupResponse\x12H\n" +
+	"\tCopyIndex\x12\x1c.kestrel.v1.CopyIndexRequest\x1a\x1d.kestrel.v1.CopyIndexResponse\x12B\n" +
 	"\aReceipt\x12\x1a.kestrel.v1.ReceiptRequest\x1a\x1b.kestrel.v1.ReceiptResponse\x129\n" +
 	"\x04Head\x12\x17.kestrel.v1.HeadRequest\x1a\x18.kestrel.v1.HeadResponse\x12?\n" +
 	"\x06Report\x12\x19.kestrel.v1.ReportRequest\x1a\x1a.kestrel.v1.ReportResponse\x12B\n" +
@@ -4780,141 +5115,149 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 	return file_kestrel_v1_kestrel_proto_rawDescData
 }
 
-var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
-	(Confirm)(0),                 // 1: kestrel.v1.Confirm
-	(Standing)(0),                // 2: kestrel.v1.Standing
-	(Stage)(0),                   // 3: kestrel.v1.Stage
-	(*Failure)(nil),              // 4: kestrel.v1.Failure
-	(*AppendRequest)(nil),        // 5: kestrel.v1.AppendRequest
-	(*AppendResponse)(nil),       // 6: kestrel.v1.AppendResponse
-	(*AppendBatchRequest)(nil),   // 7: kestrel.v1.AppendBatchRequest
-	(*AppendBatchResponse)(nil),  // 8: kestrel.v1.AppendBatchResponse
-	(*Outcome)(nil),              // 9: kestrel.v1.Outcome
-	(*AppendStreamRequest)(nil),  // 10: kestrel.v1.AppendStreamRequest
-	(*AppendStreamResponse)(nil), // 11: kestrel.v1.AppendStreamResponse
-	(*Acknowledgement)(nil),      // 12: kestrel.v1.Acknowledgement
-	(*Refusal)(nil),              // 13: kestrel.v1.Refusal
-	(*LastSequenceRequest)(nil),  // 14: kestrel.v1.LastSequenceRequest
-	(*LastSequenceResponse)(nil), // 15: kestrel.v1.LastSequenceResponse
-	(*PackStreamRequest)(nil),    // 16: kestrel.v1.PackStreamRequest
-	(*PackStreamResponse)(nil),   // 17: kestrel.v1.PackStreamResponse
-	(*Late)(nil),                 // 18: kestrel.v1.Late
-	(*Listed)(nil),               // 19: kestrel.v1.Listed
-	(*TraceRequest)(nil),         // 20: kestrel.v1.TraceRequest
-	(*Resent)(nil),               // 21: kestrel.v1.Resent
-	(*TraceResponse)(nil),        // 22: kestrel.v1.TraceResponse
-	(*ReadRequest)(nil),          // 23: kestrel.v1.ReadRequest
-	(*ReadResponse)(nil),         // 24: kestrel.v1.ReadResponse
-	(*Selection)(nil),            // 25: kestrel.v1.Selection
-	(*SelectedPack)(nil),         // 26: kestrel.v1.SelectedPack
-	(*Entry)(nil),                // 27: kestrel.v1.Entry
-	(*LookupRequest)(nil),        // 28: kestrel.v1.LookupRequest
-	(*LookupResponse)(nil),       // 29: kestrel.v1.LookupResponse
-	(*ReceiptRequest)(nil),       // 30: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 31: kestrel.v1.ReceiptResponse
-	(*HeadRequest)(nil),          // 32: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 33: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 34: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 35: kestrel.v1.ReportResponse
-	(*LineageRequest)(nil),       // 36: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 37: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 38: kestrel.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),     // 39: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 40: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 41: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 42: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 43: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 44: kestrel.v1.StatusResponse
-	(*ArchiveStatus)(nil),        // 45: kestrel.v1.ArchiveStatus
-	(*Peer)(nil),                 // 46: kestrel.v1.Peer
-	(*Campaign)(nil),             // 47: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 48: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 49: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 50: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 51: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 52: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 53: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 54: kestrel.v1.ShutOutResponse
-	(*ActionsRequest)(nil),       // 55: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 56: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 57: kestrel.v1.Action
-	nil,                          // 58: kestrel.v1.TraceResponse.OthersEntry
+	(Briefs)(0),                  // 1: kestrel.v1.Briefs
+	(Confirm)(0),                 // 2: kestrel.v1.Confirm
+	(Standing)(0),                // 3: kestrel.v1.Standing
+	(Stage)(0),                   // 4: kestrel.v1.Stage
+	(*Failure)(nil),              // 5: kestrel.v1.Failure
+	(*AppendRequest)(nil),        // 6: kestrel.v1.AppendRequest
+	(*AppendResponse)(nil),       // 7: kestrel.v1.AppendResponse
+	(*AppendBatchRequest)(nil),   // 8: kestrel.v1.AppendBatchRequest
+	(*AppendBatchResponse)(nil),  // 9: kestrel.v1.AppendBatchResponse
+	(*Outcome)(nil),              // 10: kestrel.v1.Outcome
+	(*AppendStreamRequest)(nil),  // 11: kestrel.v1.AppendStreamRequest
+	(*AppendStreamResponse)(nil), // 12: kestrel.v1.AppendStreamResponse
+	(*Acknowledgement)(nil),      // 13: kestrel.v1.Acknowledgement
+	(*Refusal)(nil),              // 14: kestrel.v1.Refusal
+	(*LastSequenceRequest)(nil),  // 15: kestrel.v1.LastSequenceRequest
+	(*LastSequenceResponse)(nil), // 16: kestrel.v1.LastSequenceResponse
+	(*PackStreamRequest)(nil),    // 17: kestrel.v1.PackStreamRequest
+	(*PackStreamResponse)(nil),   // 18: kestrel.v1.PackStreamResponse
+	(*Late)(nil),                 // 19: kestrel.v1.Late
+	(*Listed)(nil),               // 20: kestrel.v1.Listed
+	(*TraceRequest)(nil),         // 21: kestrel.v1.TraceRequest
+	(*Resent)(nil),               // 22: kestrel.v1.Resent
+	(*TraceResponse)(nil),        // 23: kestrel.v1.TraceResponse
+	(*ReadRequest)(nil),          // 24: kestrel.v1.ReadRequest
+	(*ReadResponse)(nil),         // 25: kestrel.v1.ReadResponse
+	(*Selection)(nil),            // 26: kestrel.v1.Selection
+	(*SelectedPack)(nil),         // 27: kestrel.v1.SelectedPack
+	(*Entry)(nil),                // 28: kestrel.v1.Entry
+	(*LookupRequest)(nil),        // 29: kestrel.v1.LookupRequest
+	(*Brief)(nil),                // 30: kestrel.v1.Brief
+	(*LookupResponse)(nil),       // 31: kestrel.v1.LookupResponse
+	(*CopyIndexRequest)(nil),     // 32: kestrel.v1.CopyIndexRequest
+	(*CopyIndexResponse)(nil),    // 33: kestrel.v1.CopyIndexResponse
+	(*ReceiptRequest)(nil),       // 34: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),      // 35: kestrel.v1.ReceiptResponse
+	(*HeadRequest)(nil),          // 36: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 37: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 38: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 39: kestrel.v1.ReportResponse
+	(*LineageRequest)(nil),       // 40: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 41: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 42: kestrel.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),     // 43: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 44: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 45: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 46: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 47: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 48: kestrel.v1.StatusResponse
+	(*ArchiveStatus)(nil),        // 49: kestrel.v1.ArchiveStatus
+	(*Peer)(nil),                 // 50: kestrel.v1.Peer
+	(*Campaign)(nil),             // 51: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 52: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 53: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 54: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 55: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 56: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 57: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 58: kestrel.v1.ShutOutResponse
+	(*ActionsRequest)(nil),       // 59: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 60: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 61: kestrel.v1.Action
+	nil,                          // 62: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
-	5,  // 1: kestrel.v1.AppendBatchRequest.entries:type_name -> kestrel.v1.AppendRequest
-	9,  // 2: kestrel.v1.AppendBatchResponse.outcomes:type_name -> kestrel.v1.Outcome
-	4,  // 3: kestrel.v1.Outcome.failure:type_name -> kestrel.v1.Failure
-	12, // 4: kestrel.v1.AppendStreamResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	13, // 5: kestrel.v1.AppendStreamResponse.refusals:type_name -> kestrel.v1.Refusal
-	4,  // 6: kestrel.v1.Refusal.failure:type_name -> kestrel.v1.Failure
-	19, // 7: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
-	18, // 8: kestrel.v1.PackStreamResponse.late:type_name -> kestrel.v1.Late
-	4,  // 9: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
-	21, // 10: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
-	12, // 11: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	58, // 12: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
-	27, // 13: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
-	25, // 14: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
-	26, // 15: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
-	27, // 16: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
-	25, // 17: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
-	1,  // 18: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	42, // 19: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	2,  // 20: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	42, // 21: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	46, // 22: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	47, // 23: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	45, // 24: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	48, // 25: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	3,  // 26: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	57, // 27: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	5,  // 28: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	7,  // 29: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	10, // 30: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	14, // 31: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	20, // 32: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	23, // 33: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	23, // 34: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	28, // 35: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	30, // 36: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	32, // 37: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	34, // 38: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	36, // 39: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	38, // 40: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	40, // 41: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	43, // 42: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	49, // 43: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	51, // 44: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	53, // 45: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	55, // 46: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	6,  // 47: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	8,  // 48: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	11, // 49: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	15, // 50: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	22, // 51: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	24, // 52: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	24, // 53: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	29, // 54: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	31, // 55: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	33, // 56: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	35, // 57: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	37, // 58: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	39, // 59: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	41, // 60: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	44, // 61: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	50, // 62: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	52, // 63: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	54, // 64: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	56, // 65: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	47, // [47:66] is the sub-list for method output_type
-	28, // [28:47] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	6,  // 1: kestrel.v1.AppendBatchRequest.entries:type_name -> kestrel.v1.AppendRequest
+	10, // 2: kestrel.v1.AppendBatchResponse.outcomes:type_name -> kestrel.v1.Outcome
+	5,  // 3: kestrel.v1.Outcome.failure:type_name -> kestrel.v1.Failure
+	13, // 4: kestrel.v1.AppendStreamResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
+	14, // 5: kestrel.v1.AppendStreamResponse.refusals:type_name -> kestrel.v1.Refusal
+	5,  // 6: kestrel.v1.Refusal.failure:type_name -> kestrel.v1.Failure
+	20, // 7: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
+	19, // 8: kestrel.v1.PackStreamResponse.late:type_name -> kestrel.v1.Late
+	5,  // 9: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
+	22, // 10: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
+	13, // 11: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
+	62, // 12: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	28, // 13: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
+	26, // 14: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
+	27, // 15: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
+	1,  // 16: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
+	28, // 17: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
+	26, // 18: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
+	30, // 19: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
+	2,  // 20: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	46, // 21: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 22: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	46, // 23: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	50, // 24: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	51, // 25: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	49, // 26: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	52, // 27: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 28: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	61, // 29: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	6,  // 30: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	8,  // 31: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	11, // 32: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	15, // 33: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	21, // 34: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	24, // 35: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	24, // 36: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	29, // 37: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	32, // 38: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	34, // 39: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	36, // 40: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	38, // 41: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	40, // 42: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	42, // 43: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	44, // 44: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	47, // 45: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	53, // 46: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	55, // 47: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	57, // 48: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	59, // 49: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	7,  // 50: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	9,  // 51: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	12, // 52: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	16, // 53: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	23, // 54: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	25, // 55: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	25, // 56: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	31, // 57: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	33, // 58: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	35, // 59: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	37, // 60: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	39, // 61: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	41, // 62: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	43, // 63: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	45, // 64: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	48, // 65: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	54, // 66: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	56, // 67: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	58, // 68: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	60, // 69: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	50, // [50:70] is the sub-list for method output_type
+	30, // [30:50] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -4925,15 +5268,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[0].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[1].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[5].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[40].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[41].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[43].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   55,
+			NumEnums:      5,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

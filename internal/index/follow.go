@@ -3,7 +3,6 @@ package index
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"syscall"
@@ -26,6 +25,13 @@ const (
 
 	spanBytes         = 2 << 20 // of outlines, read at once
 	backfillPositions = 1 << 19 // in one write, which is one run
+	// The backfill's steps begin at firstStep positions, and double while they take less than stepTime.
+	// A failure shortens them, so that the index gets near to whatever cannot be read.
+	firstStep, leastStep = 1 << 14, 1 << 8
+	stepTime             = 5 * time.Second
+	youngLogTime         = 2 * time.Second
+	// buildPatience is how long every lookup waits for the backfill, before it may be told how far that has got.
+	buildPatience = 30 * time.Second
 	// While no lookup waits, the backfill rests this many times as long as it works.
 	backfillRest = 4
 )
@@ -41,7 +47,13 @@ func (x *Index) Run(ctx context.Context) {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
+		var tables sync.WaitGroup
+		if x.digests != nil {
+			tables.Go(func() { x.digests.run(ctx) })
+			tables.Go(func() { x.watchForMessages(ctx) })
+		}
 		x.run(ctx)
+		tables.Wait()
 	}()
 	<-ctx.Done()
 	select {
@@ -54,6 +66,7 @@ func (x *Index) Run(ctx context.Context) {
 func (x *Index) run(ctx context.Context) {
 	fs := x.config.fs
 	dir := x.config.Dir
+	_ = fs.RemoveAll(dir + stagingSuffix) // it only takes room
 	if _, err := fs.Stat(dir + askedFile); err == nil {
 		x.asked.Store(true)
 	}
@@ -75,7 +88,21 @@ func (x *Index) run(ctx context.Context) {
 	}
 }
 
-func (x *Index) needed() bool { return x.asked.Load() || x.config.Wanted() }
+func (x *Index) needed() bool {
+	if x.keys != nil {
+		return x.asked.Load() && x.keys.needed()
+	}
+	return x.asked.Load() || x.config.Wanted()
+}
+
+// additions are what some blocks add to a table.
+type additions struct {
+	rows    []row
+	records []digestRecord
+}
+
+// A reader reads one or more blocks from a height, and appends what its table keeps of them.
+type reader func(ctx context.Context, from ledger.Height, into *additions) ([]*ledger.Block, error)
 
 // rest ends early for a lookup.
 func (x *Index) rest(ctx context.Context, d time.Duration) {
@@ -114,6 +141,8 @@ func (x *Index) keep(ctx context.Context) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer context.AfterFunc(t.failed, cancel)()
+	x.overdue.Store(false)
+	defer time.AfterFunc(buildPatience, func() { x.overdue.Store(true) }).Stop()
 	var backfill sync.WaitGroup
 	backfill.Go(func() { f.backfill(ctx) })
 	f.follow(ctx)
@@ -152,8 +181,8 @@ func (f *feeder) lowest(c coverage) ledger.Position {
 	return f.gone
 }
 
-// write adds rows, and makes a change to the coverage that they justify.
-func (f *feeder) write(rows []row, change func(*coverage)) error {
+// write makes some additions, and the change to the coverage that they justify.
+func (f *feeder) write(more additions, change func(*coverage)) error {
 	f.writing.Lock()
 	defer f.writing.Unlock()
 	c := f.coverage
@@ -162,8 +191,8 @@ func (f *feeder) write(rows []row, change func(*coverage)) error {
 		// From stays exactly where the rows begin, so that a longer retention adds none of them twice.
 		c.From = max(c.From, startOf(stretchOf(c.End-retain)))
 	}
-	rows = slices.DeleteFunc(rows, func(r row) bool { return r.Position < c.From })
-	if err := f.table.write(rows, f.coverage, c); err != nil {
+	rows := slices.DeleteFunc(more.rows, func(r row) bool { return r.Position < c.From })
+	if err := f.table.write(rows, f.coverage, c, more.records...); err != nil {
 		return err
 	}
 	f.coverage = c
@@ -216,31 +245,51 @@ func (f *feeder) note(ctx context.Context, err error) (ok bool) {
 func (f *feeder) extend(ctx context.Context, c coverage) error {
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
-	span, err := f.config.Log.Outlines(ctx, c.Height+1, spanBytes)
-	if _, gone := errors.AsType[*history.GoneError](err); gone || err == nil && span.Blocks[0].Parent != c.Tip {
+	var more additions
+	blocks, err := f.read(ctx, c.Height+1, &more)
+	if _, gone := errors.AsType[*history.GoneError](err); gone || err == nil && blocks[0].Parent != c.Tip {
 		f.table.fail(errOtherLog)
 		return errOtherLog
 	} else if err != nil {
 		return err
 	}
-	rows, err := appendRows(nil, span)
-	if err != nil {
-		return err
-	}
-	last := span.Blocks[len(span.Blocks)-1]
-	return f.write(rows, func(c *coverage) {
+	last := blocks[len(blocks)-1]
+	return f.write(more, func(c *coverage) {
 		c.End = last.End()
 		c.Height = last.Height
 		c.Tip = last.Hash()
 	})
 }
 
+// backfill reads a young log for itself. If there is more, or that is slow, it prefers to copy another node's table.
 func (f *feeder) backfill(ctx context.Context) {
+	if p := f.progress.Load(); p.lowest < p.From && p.From <= p.lowest+firstStep {
+		young, cancel := context.WithTimeout(ctx, youngLogTime)
+		_ = f.extendDown(young, p.lowest, p.From) // the loop meets any failure again
+		cancel()
+	}
+	step := ledger.Position(firstStep)
+	var copyFailed time.Time
 	for p := f.progress.Load(); ctx.Err() == nil && p.From > p.lowest; p = f.progress.Load() {
+		if time.Since(copyFailed) > copyAgainAfter {
+			err := f.copyDown(ctx, p)
+			if err == nil {
+				f.config.Logger.Info("copied part of the index", "folder", f.config.Dir, "from", f.progress.Load().From, "until", p.From)
+				continue
+			} else if !errors.Is(err, errNoSource) && ctx.Err() == nil {
+				f.config.Logger.Warn("cannot copy the index", "why", err)
+			}
+			copyFailed = time.Now()
+		}
 		began := time.Now()
-		err := f.extendToGap(ctx, p.From-min(p.From-p.lowest, backfillPositions), p.From)
+		err := f.extendToGap(ctx, p.From-min(p.From-p.lowest, step), p.From)
 		if gone, ok := errors.AsType[*history.GoneError](err); ok && gone.First > p.lowest {
-			err = f.write(nil, func(c *coverage) { f.gone = min(gone.First, c.From) })
+			err = f.write(additions{}, func(c *coverage) { f.gone = min(gone.First, c.From) })
+		}
+		if err == nil && time.Since(began) < stepTime {
+			step = min(2*step, backfillPositions)
+		} else {
+			step = max(step/2, leastStep)
 		}
 		if f.note(ctx, err) && f.waiting.Load() == 0 {
 			await.Sleep(ctx, min(backfillRest*time.Since(began), pace.SlowestRetry))
@@ -273,50 +322,20 @@ func (f *feeder) extendDown(ctx context.Context, from, until ledger.Position) er
 	if err != nil {
 		return err
 	}
-	var rows []row
+	var more additions
 	for end := from; end < until; {
-		span, err := f.config.Log.Outlines(ctx, height, spanBytes)
-		if err == nil {
-			rows, err = appendRows(rows, span)
-		}
+		blocks, err := f.read(ctx, height, &more)
 		if err != nil {
 			return err
 		}
-		last := span.Blocks[len(span.Blocks)-1]
+		last := blocks[len(blocks)-1]
 		end = last.End()
 		height = last.Height + 1
 	}
-	rows = slices.DeleteFunc(rows, func(r row) bool { return r.Position < from || r.Position >= until })
-	return f.write(rows, func(c *coverage) {
+	more.rows = slices.DeleteFunc(more.rows, func(r row) bool { return r.Position < from || r.Position >= until })
+	return f.write(more, func(c *coverage) {
 		if c.From == until { // or else retention has passed these meanwhile
 			c.From = from
 		}
 	})
-}
-
-// appendRows adds a row for each entry that has a key and a position.
-func appendRows(rows []row, span *ledger.Span) ([]row, error) {
-	rows = slices.Grow(rows, int(span.Blocks[len(span.Blocks)-1].End()-span.Blocks[0].First))
-	for _, b := range span.Blocks {
-		next := b.First
-		for i := range b.Packs {
-			summary, err := pack.ParseSummary(&b.Packs[i].Pack)
-			if err != nil {
-				return nil, fmt.Errorf("block %d: %w", b.Height, err)
-			}
-			for index, skips := uint64(0), b.Packs[i].Skips; index < uint64(len(summary.Keys)); {
-				if len(skips) > 0 && skips[0].Index == index {
-					index += skips[0].Count
-					skips = skips[1:]
-					continue
-				}
-				if k := &summary.Keys[index]; k.Kind != pack.NoKey {
-					rows = append(rows, row{k.Hash, Hit{next, b.Height}})
-				}
-				index++
-				next++
-			}
-		}
-	}
-	return rows, nil
 }

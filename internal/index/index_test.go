@@ -145,6 +145,9 @@ func start(t *testing.T, l *fakeLog, config Config) running {
 	if config.Wanted == nil {
 		config.Wanted = func() bool { return true }
 	}
+	if config.Sources == nil {
+		config.Sources = func() []Source { return nil }
+	}
 	x := New(config)
 	ctx, cancel := context.WithCancel(t.Context())
 	var tasks sync.WaitGroup

@@ -26,10 +26,11 @@ import (
 //	key:   stretch (5 bytes), bucket (2), 1, the rest of the hash (14), the last row's offset (4)
 //	value: for each row, the two steps
 const (
-	bucketBytes = 2
-	buckets     = 1 << (8 * bucketBytes)
-	recordRows  = 64 // at the peak, a bucket has 18 rows in a run on average
-	offsetBytes = 4
+	stretchBytes = 5
+	bucketBytes  = 2
+	buckets      = 1 << (8 * bucketBytes)
+	recordRows   = 64 // at the peak, a bucket has 18 rows in a run on average
+	offsetBytes  = 4
 )
 
 // A layout is one of the two kinds of record.
@@ -88,18 +89,11 @@ func (l layout) find(records *pebble.Iterator, key pack.KeyHash, from, until led
 	for ok := records.SeekGE(first); ok && bytes.HasPrefix(records.Key(), prefix); ok = records.Next() {
 		at := Hit{Position: startOf(stretchOf(from))}
 		for value := records.Value(); len(value) > 0; {
-			matches := true
-			if l == byBucket {
-				matches = bytes.HasPrefix(value, rest)
-				value = value[min(len(rest), len(value)):]
+			matches := l == byKey || bytes.HasPrefix(value, rest)
+			var err error
+			if value, err = l.step(value, &at); err != nil {
+				return nil, err
 			}
-			positions, n := binary.Uvarint(value)
-			heights, m := binary.Uvarint(value[max(n, 0):])
-			if n <= 0 || m <= 0 {
-				return nil, errMalformed
-			}
-			value = value[n+m:]
-			at = Hit{at.Position + ledger.Position(positions), at.Height + ledger.Height(heights)}
 			if at.Position >= until || len(hits) == limit {
 				return hits, nil
 			}
@@ -109,6 +103,49 @@ func (l layout) find(records *pebble.Iterator, key pack.KeyHash, from, until led
 		}
 	}
 	return hits, records.Error()
+}
+
+// step moves a hit on to that of a value's first row, and returns the other rows.
+func (l layout) step(value []byte, at *Hit) ([]byte, error) {
+	if l == byBucket {
+		value = value[min(len(pack.KeyHash{})-bucketBytes, len(value)):]
+	}
+	positions, n := binary.Uvarint(value)
+	heights, m := binary.Uvarint(value[max(n, 0):])
+	if n <= 0 || m <= 0 {
+		return nil, errMalformed
+	}
+	at.Position += ledger.Position(positions)
+	at.Height += ledger.Height(heights)
+	return value[n+m:], nil
+}
+
+// clipRecord returns a record of the stretch of from with only its rows in a range, or nil if it has none.
+func clipRecord(key, value []byte, from, until ledger.Position) (_, _ []byte, err error) {
+	const layoutAt = stretchBytes + bucketBytes
+	if len(key) <= layoutAt+offsetBytes {
+		return nil, nil, errMalformed
+	}
+	l := layout(key[layoutAt])
+	r := row{Hit: Hit{Position: startOf(stretchOf(from))}}
+	copy(r.key[:], key[stretchBytes:layoutAt])
+	copy(r.key[bucketBytes:], key[layoutAt+1:])
+	rows := make([]row, 0, recordRows)
+	for len(value) > 0 {
+		if l == byBucket {
+			copy(r.key[bucketBytes:], value)
+		}
+		if value, err = l.step(value, &r.Hit); err != nil {
+			return nil, nil, err
+		} else if from <= r.Position && r.Position < until {
+			rows = append(rows, r)
+		}
+	}
+	if len(rows) == 0 {
+		return nil, nil, nil
+	}
+	last := &rows[len(rows)-1]
+	return l.appendKey(nil, &last.key, last.Position), l.appendValue(nil, rows), nil
 }
 
 // A recordWriter adds records to a batch, and keeps the first error.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/kestrel/internal/pack"
@@ -64,9 +65,11 @@ func (v *coverage) Code(c *ledger.Codec) {
 // A table is the index's Pebble database, and a buffer of its latest rows. It has no write-ahead log: the Kestrel log is one.
 // A power loss takes it back to its last flush, which ends between two writes.
 type table struct {
-	db     *pebble.DB
-	failed context.Context // ends, with its cause, at the first error
-	fail   context.CancelCauseFunc
+	db          *pebble.DB
+	fs          vfs.FS
+	fileOptions sstable.WriterOptions // for files that the database is to take in
+	failed      context.Context       // ends, with its cause, at the first error
+	fail        context.CancelCauseFunc
 
 	writing sync.Mutex // held for any change, so its holder may read what follows without mu
 	saved   coverage   // of the database alone
@@ -83,7 +86,7 @@ func (t *table) Errorf(string, ...any)             {}
 func (t *table) Infof(string, ...any)              {}
 
 func openTable(fs vfs.FS, dir string) (_ *table, err error) {
-	t := new(table)
+	t := &table{fs: fs}
 	t.failed, t.fail = context.WithCancelCause(context.Background())
 	options := &pebble.Options{
 		FS: shield{fs, t}, Logger: t, DisableWAL: true, FormatMajorVersion: pebble.FormatFlushableIngestExcises,
@@ -105,6 +108,8 @@ func openTable(fs vfs.FS, dir string) (_ *table, err error) {
 		_ = t.db.Close()
 		return nil, cmp.Or(context.Cause(t.failed), err)
 	}
+	options.EnsureDefaults()
+	t.fileOptions = options.MakeWriterOptions(0, t.db.TableFormat())
 	return t, nil
 }
 
@@ -140,7 +145,7 @@ func (t *table) flush() (<-chan struct{}, error) {
 	t.writing.Lock()
 	defer t.writing.Unlock()
 	if t.coverage != t.saved {
-		if err := t.save(nil, t.coverage); err != nil {
+		if err := t.save(additions{}, t.coverage); err != nil {
 			return nil, err
 		}
 	}
@@ -150,38 +155,42 @@ func (t *table) flush() (<-chan struct{}, error) {
 	return t.db.AsyncFlush()
 }
 
-// write adds rows, and replaces one coverage with another, all at once. It drops the stretches that From has left.
+// write adds rows or digests, and replaces one coverage with another, all at once. It drops the stretches that From has left.
 // The rows are in order of position, and are all below the old coverage or all above it. No row may be written twice.
-func (t *table) write(rows []row, old, c coverage) error {
+func (t *table) write(rows []row, old, c coverage, records ...digestRecord) error {
 	t.writing.Lock()
 	defer t.writing.Unlock()
 	if t.failed.Err() != nil {
 		return context.Cause(t.failed)
 	}
-	if c.From < old.From {
-		return t.save(rows, c)
+	if c.From < old.From || len(records) > 0 {
+		return t.save(additions{rows, records}, c)
 	}
 	t.mu.Lock()
 	t.buffer.add(rows)
 	t.coverage = c // before any stretch is dropped
 	t.mu.Unlock()
 	if c.From != t.saved.From || t.buffer.full() {
-		return t.save(nil, c)
+		return t.save(additions{}, c)
 	}
 	return nil
 }
 
-// save moves the buffer into the database, in one batch with some earlier rows and the coverage.
-func (t *table) save(earlier []row, c coverage) error {
+// save moves the buffer into the database, in one batch with some earlier rows, or digests, and the coverage.
+func (t *table) save(more additions, c coverage) error {
 	if t.failed.Err() != nil { // a write might now wait for ever for a flush
 		return context.Cause(t.failed)
 	}
-	batch := t.db.NewBatchWithSize(rowBytes * (len(earlier) + len(t.buffer.rows)))
+	batch := t.db.NewBatchWithSize(rowBytes * (len(more.rows) + len(t.buffer.rows)))
 	defer batch.Close()
 	w := recordWriter{batch: batch, err: batch.Set(coverageKey, ledger.Marshal(&c), nil)}
-	w.addRun(earlier)
+	w.addRun(more.rows)
 	w.addRun(t.buffer.rows)
 	err := w.err
+	for i := range more.records {
+		r := &more.records[i]
+		err = cmp.Or(err, batch.Set(digestKey(r.First+r.Count-1), ledger.Marshal(r), nil))
+	}
 	if stretchOf(c.From) > stretchOf(t.saved.From) {
 		err = cmp.Or(err, batch.DeleteRange(appendStretch(nil, 0), appendStretch(nil, stretchOf(c.From)), nil))
 	}

@@ -18,7 +18,12 @@ import (
 )
 
 // oneBlock is the index of a log whose entries all have one key, and are in one block.
-type oneBlock struct{ height *ledger.Height }
+type oneBlock struct {
+	server.Index
+	height *ledger.Height
+}
+
+func (oneBlock) SoFar() ledger.Position { return 0 }
 
 func (x oneBlock) Find(_ context.Context, _ pack.KeyHash, from ledger.Position, until ledger.Mark, _ int) (hits []index.Hit, _ ledger.Position, _ error) {
 	for ; from < until.Position; from++ {
@@ -41,7 +46,7 @@ func TestPagesOfPlainEntriesFitAtAGatewayOnlyNode(t *testing.T) {
 func checkPagesFit(t *testing.T, callerOf func(*node) *caller) {
 	want := []uint64{0, 1, 2, 3, 4}
 	var height ledger.Height
-	n := start(t, func(c *server.Config) { c.Index = oneBlock{&height} })
+	n := start(t, func(c *server.Config) { c.Index = oneBlock{height: &height} })
 	n.lead(func(l *holdertest.Leader) {
 		var entries []ledger.Entry
 		for i := range want {

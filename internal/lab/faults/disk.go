@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/kestrel/internal/index"
@@ -151,7 +152,7 @@ func damageFiles(seed uint64, dir string, count int, harm func(file *os.File, at
 	for i := range count + 1 {
 		sizes := filesUnder(dir)
 		maps.DeleteFunc(sizes, func(path string, size int64) bool {
-			return size == 0 || (filepath.Base(filepath.Dir(path)) == index.Folder) != (i == count)
+			return size == 0 || strings.HasPrefix(filepath.Base(filepath.Dir(path)), index.Folder) != (i == count)
 		})
 		if len(sizes) == 0 {
 			break

@@ -1,0 +1,49 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/index"
+)
+
+// answerHits adds a brief for each hit that the caller and the index allow, and reads the other entries from the log.
+func (s *server) answerHits(ctx context.Context, req *api.LookupRequest, era uint64, hits []index.Hit, res *api.LookupResponse) error {
+	var known []index.Brief
+	if c := callOf(ctx); req.Briefs != api.Briefs_BRIEFS_UNSPECIFIED && !c.passedOn() && c.caller.Hospital == s.credentials.Hospital {
+		known = s.index.Briefs(era, hits)
+	}
+	var unread []index.Hit
+	var briefs []*api.Brief
+	size := 0
+	for _, hit := range hits {
+		if size > pageBytes {
+			res.Next = uint64(hit.Position)
+			break
+		} else if len(known) == 0 || known[0].Position != hit.Position {
+			unread = append(unread, hit)
+			continue
+		}
+		switch b := known[0]; {
+		case req.Origin != "" && b.Origin != req.Origin:
+		case req.Briefs == api.Briefs_BRIEFS_DIGESTS && !b.Digested:
+			unread = append(unread, hit)
+		default:
+			brief := &api.Brief{Position: uint64(b.Position), Origin: b.Origin}
+			if req.Briefs == api.Briefs_BRIEFS_DIGESTS {
+				brief.Digest = b.Digest
+			}
+			briefs = append(briefs, brief)
+			size += proto.Size(brief)
+		}
+		known = known[1:]
+	}
+	if err := s.readHits(ctx, req, newFilter(req.Origin, req.Key), unread, res); err != nil {
+		return err
+	}
+	res.Briefs = slices.DeleteFunc(briefs, func(b *api.Brief) bool { return b.Position < res.CompleteFrom || b.Position >= res.Next })
+	return nil
+}
