@@ -15,13 +15,14 @@ import (
 var inboundTypes = []string{"RDE", "RDS", "ORM", "OMP"}
 
 // errUnread names both causes, since a lookup that is not answered does not show which it is.
-var errUnread = errors.New("the patient's earlier entries could not be looked up in time, which needs a quorum, and the archive if any of them is only there: see kestrel status")
+var errUnread = errors.New("the patient's earlier entries could not be looked up in time, which needs a quorum, and the archive if this hospital has no node with their digests: see kestrel status")
 
 // An order is a message that is fit for the log.
 type order struct {
 	message
 	payload []byte
 	key     string
+	digest  *digest
 	since   *condition // the sender's, if any
 }
 
@@ -40,9 +41,9 @@ type chart struct {
 	mark      ledger.Mark
 }
 
-func (c *chart) add(id uint64, m message) {
+func (c *chart) add(id uint64, d *digest) {
 	c.ids = append(c.ids, id)
-	c.cancelled = c.cancelled || m.cancels()
+	c.cancelled = c.cancelled || d.cancels()
 }
 
 // check returns the order in a message, or why it is not fit for the log.
@@ -93,6 +94,7 @@ func (s *server) check(payload []byte) (order, *answer) {
 	if err != nil {
 		return unfit(codeDataType, "%v", err)
 	}
+	o.digest = digestOf(m)
 	return o, nil
 }
 
@@ -137,10 +139,10 @@ func (s *slot) unlock() { <-s.lock }
 // Every copy of a message is appended in this way. So the first copy to take a position fails the condition of each
 // copy whose lookup missed it, even one that a dead bridge left in flight.
 func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, error) {
-	id := maphash.Comparable(s.seed, o.id())
+	id := maphash.Comparable(s.seed, o.digest.id)
 	known := slot.last
 	slot.last = nil
-	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id) && (!known.cancelled || !o.places())
+	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id) && (!known.cancelled || !o.digest.places())
 	if !usable || o.since != nil && *o.since != (condition{Mark: known.mark}) {
 		history, err := s.lookup(ctx, s.index, o)
 		if errors.Is(err, client.ErrIncomplete) { // its text is the answer
@@ -148,21 +150,27 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 		} else if err != nil {
 			return answer{}, fmt.Errorf("%w: %w", errUnread, err)
 		}
-		a, decided, err := s.decide(o, history, s.index.Hospital())
+		if first := o.firstCopy(history); first != nil && !first.proved {
+			if err := s.confirm(ctx, o, first.position); err != nil {
+				return answer{}, err
+			}
+		}
+		a, decided, err := s.decide(o, history)
 		if decided || err != nil {
 			return a, err
 		}
-		known = &chart{key: strings.Clone(o.key), mark: history.AsOf}
-		for _, e := range history.Entries {
-			earlier, _ := parse(e.Payload)
-			known.add(maphash.Comparable(s.seed, earlier.id()), earlier)
+		known = &chart{key: strings.Clone(o.key), mark: history.asOf}
+		for _, e := range history.entries {
+			if e.digest != nil {
+				known.add(maphash.Comparable(s.seed, e.digest.id), e.digest)
+			}
 		}
 	}
 	position, err := s.appendIf(ctx, o, known.mark)
 	if err != nil {
 		return answer{}, err
 	}
-	known.add(id, o.message)
+	known.add(id, o.digest)
 	known.mark.Position = position + 1
 	if len(known.ids) <= maxChartIDs {
 		slot.last = known
@@ -172,11 +180,11 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 
 // decide is judge, if the history reaches back far enough. Otherwise the order may be in the log out of sight,
 // where it would be the very entry that fails its condition.
-func (s *server) decide(o order, history *client.History, hospital string) (_ answer, decided bool, _ error) {
-	a, decided := o.judge(history, hospital, ledger.Position(s.ResendWindow))
-	seen := uint64(history.AsOf.Position - min(history.CompleteFrom, history.AsOf.Position))
+func (s *server) decide(o order, history *history) (_ answer, decided bool, _ error) {
+	a, decided := o.judge(history, ledger.Position(s.ResendWindow))
+	seen := uint64(history.asOf.Position - min(history.completeFrom, history.asOf.Position))
 	found := decided && a.code != codeLocked
-	if !found && history.CompleteFrom > 0 && seen < s.ResendWindow {
+	if !found && history.completeFrom > 0 && seen < s.ResendWindow {
 		return answer{}, false, fmt.Errorf("%w: a resend can be recognised only in the last %d entries, which is less than the bridge's resend window",
 			client.ErrIncomplete, seen)
 	}
@@ -193,7 +201,7 @@ type keyIndex interface {
 // lookup returns the first entry that fails the order's condition, if any does, and then the hospital's own entries for the patient
 // in the resend window or under the condition. It reads no more, or another hospital could bury the patient in entries.
 // It takes the word of the hospital's own node, which could anyway write a message twice or pass its condition.
-func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*client.History, error) {
+func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*history, error) {
 	end := s.end.Load()
 	if end == 0 {
 		position, err := index.End(ctx, false)
@@ -202,12 +210,15 @@ func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*client.H
 		}
 		end = uint64(position)
 	}
-	own := client.LookupOptions{Fresh: true, From: ledger.Position(end - min(end, s.ResendWindow)), Origin: index.Hospital(), OwnWord: true}
-	var covered *client.History
+	own := client.LookupOptions{
+		Fresh: true, From: ledger.Position(end - min(end, s.ResendWindow)), Origin: index.Hospital(),
+		OwnWord: true, Briefs: client.BriefDigests,
+	}
+	var covered *history
 	if o.since != nil {
 		// This lookup comes first. So if the winner is a copy of the order, the second lookup finds that too.
 		var err error
-		covered, err = s.resume(ctx, index, o.key, client.LookupOptions{Fresh: true, From: o.since.from(), Until: o.since.failedBy, OwnWord: true})
+		covered, err = s.resume(ctx, index, o.key, o.since.lookup())
 		if err != nil {
 			return nil, err
 		}
@@ -218,18 +229,18 @@ func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*client.H
 	if err != nil {
 		return nil, err
 	}
-	s.end.Store(uint64(history.AsOf.Position))
+	s.end.Store(uint64(history.asOf.Position))
 	if covered == nil {
 		return history, nil
 	}
-	if covered.CompleteFrom > o.since.from() {
-		history.CompleteFrom = max(history.CompleteFrom, covered.CompleteFrom)
+	if covered.completeFrom > o.since.from() {
+		history.completeFrom = max(history.completeFrom, covered.completeFrom)
 	}
-	winner := slices.IndexFunc(covered.Entries, o.since.failedBy)
+	winner := slices.IndexFunc(covered.entries, o.since.failedBy)
 	if winner < 0 {
-		history.AsOf = covered.AsOf // the condition is known to hold no further
+		history.asOf = covered.asOf // the condition is known to hold no further
 	} else {
-		history.Entries = slices.Insert(history.Entries, 0, covered.Entries[winner])
+		history.entries = slices.Insert(history.entries, 0, covered.entries[winner])
 	}
 	return history, nil
 }
@@ -257,54 +268,62 @@ func (s *server) appendByWriter(ctx context.Context, o order, mark ledger.Mark) 
 //
 // AE must hold of every earlier copy, though that may be on its way from another bridge. So each refusal rests on an entry, by a rule that looks
 // no further back as the log grows. An earlier try then either saw that entry and refused too, or is conditional on a mark that the entry fails.
-func (o order) judge(history *client.History, hospital string, window ledger.Position) (_ answer, decided bool) {
-	era := history.AsOf.Era
-	end := history.AsOf.Position
-	var clash *client.Entry
-	for i, e := range history.Entries {
-		switch earlier, err := parse(e.Payload); {
-		case e.Origin != hospital: // another hospital must not be able to use up this one's control ids, even with a true copy
-		case err != nil || earlier.id() != o.id():
-		case earlier.same(o.message):
-			return accept("already appended", era, e.Position, e.Origin), true
-		case end-min(end, e.Position) <= window:
-			clash = &history.Entries[i]
+func (o order) judge(history *history, window ledger.Position) (_ answer, decided bool) {
+	era := history.asOf.Era
+	end := history.asOf.Position
+	if first := o.firstCopy(history); first != nil {
+		return accept("already appended", era, first.position, first.origin), true
+	}
+	var clash *earlier
+	for i, e := range history.entries {
+		if e.digest != nil && e.digest.id == o.digest.id && end-min(end, e.position) <= window {
+			clash = &history.entries[i]
 		}
 	}
-	cancellation := o.overtakenBy(history.Entries, hospital, end, window/2)
+	cancellation := o.digest.overtakenBy(history.entries, end, window/2)
 	switch {
 	case clash != nil:
-		return refuse(codeDuplicate, "the sender used this control id for a different message, at position %d", clash.Position), true
+		return refuse(codeDuplicate, "the sender used this control id for a different message, at position %d", clash.position), true
 	case cancellation != nil:
 		a := refuse(codeLocked, "an order's cancellation came first, at position %d: if it is still wanted, give it a new order number. "+
-			"Send the message's other orders and cancellations again without it", cancellation.Position)
-		a.segment = placeSegment("ZKW", era, cancellation.Position, hospital)
+			"Send the message's other orders and cancellations again without it", cancellation.position)
+		a.segment = placeSegment("ZKW", era, cancellation.position, cancellation.origin)
 		return a, true
 	case o.since == nil:
 		return answer{}, false
 	case o.since.Era != era && o.since.Position > 0: // "no entry at all" means the same in every era
 		return refuse(codeLocked, "the condition failed: ZKC-1 is of another era, and the log is in era %d: look the patient up again", era), true
-	case o.since.Position > history.AsOf.Position:
+	case o.since.Position > history.asOf.Position:
 		return refuse(codeLocked, "the condition failed: ZKC-1 is beyond the end of the log"), true
 	}
-	for _, e := range history.Entries {
+	for _, e := range history.entries {
 		if !o.since.failedBy(e) {
 			continue
 		}
 		why := "came first"
-		if e.Position < o.since.Position {
+		if e.position < o.since.Position {
 			why = "was never delivered with that mark: look the patient up"
 		}
-		a := refuse(codeLocked, "the condition failed: the entry at position %d, from %s, %s", e.Position, e.Origin, why)
-		a.segment = placeSegment("ZKW", era, e.Position, e.Origin)
+		a := refuse(codeLocked, "the condition failed: the entry at position %d, from %s, %s", e.position, e.origin, why)
+		a.segment = placeSegment("ZKW", era, e.position, e.origin)
 		return a, true
 	}
-	if o.since.from() < history.CompleteFrom { // a bridge whose index went further back may have found that it holds
+	if o.since.from() < history.completeFrom { // a bridge whose index went further back may have found that it holds
 		text := fmt.Sprintf("the condition cannot be judged, since the patient may have entries before position %d: "+
-			"look the patient up, and send the message with the new mark under the same control id", history.CompleteFrom)
+			"look the patient up, and send the message with the new mark under the same control id", history.completeFrom)
 		return answer{status: "AR", code: codeLocked, text: text}, true
 	}
 	return answer{}, false
+}
+
+// firstCopy returns the entry of which the order is a resend, or nil.
+func (o order) firstCopy(history *history) *earlier {
+	for i, e := range history.entries {
+		if e.digest != nil && e.digest.text == o.digest.text {
+			return &history.entries[i]
+		}
+	}
+	return nil
 }
 
 func accept(how string, era uint64, position ledger.Position, origin string) answer {

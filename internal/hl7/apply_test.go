@@ -16,7 +16,9 @@ func TestAnotherHospitalsCopyIsNotTakenForAResend(t *testing.T) {
 	history := &client.History{Entries: make([]client.Entry, 1)}
 	for origin, resend := range map[string]bool{"north": true, "south": false} {
 		history.Entries[0].Origin, history.Entries[0].Payload = origin, payload
-		if _, decided := (order{message: m}).judge(history, "north", DefaultResendWindow); decided != resend {
+		summary, err := summarize(history, "north")
+		check(t, err)
+		if _, decided := (order{message: m, digest: digestOf(m)}).judge(&summary, DefaultResendWindow); decided != resend {
 			t.Errorf("a copy from %s is taken for a resend: %v", origin, decided)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/kestrel/client"
 	"example.com/kestrel/ledger"
 )
 
@@ -25,14 +24,14 @@ var (
 const placerNumber, fillerNumber = 2, 3
 
 // An orderNumber names an order among one hospital's for one patient. Senders do not always repeat its namespace.
-type orderNumber struct{ id, namespace string }
+type orderNumber struct{ id, namespace tag }
 
 // or returns the number in a field, unless there is one already.
 func (n orderNumber) or(field string) orderNumber {
-	if n.id != "" {
+	if n.id != 0 {
 		return n
 	}
-	return orderNumber{component(field, 0), component(field, 1)}
+	return orderNumber{tagOf(component(field, 0)), tagOf(component(field, 1))}
 }
 
 // component returns one component of a field's first repetition, in its plain spelling. A null is empty.
@@ -59,76 +58,79 @@ func plain(value string) string {
 }
 
 func (n orderNumber) contradicts(other orderNumber) bool {
-	differ := func(a, b string) bool { return a != "" && b != "" && a != b }
+	differ := func(a, b tag) bool { return a != 0 && b != 0 && a != b }
 	return differ(n.id, other.id) || differ(n.namespace, other.namespace)
 }
 
 // A control is what one ORC segment does, and to which order.
 type control struct {
-	places, cancels bool
-	placer, filler  orderNumber
+	cancels        bool // or else it places
+	placer, filler orderNumber
 }
 
 // sameOrder needs one number in common, and none at odds: the children of an order may share the placer's.
 func (c control) sameOrder(other control) bool {
-	shared := c.placer.id != "" && other.placer.id != "" || c.filler.id != "" && other.filler.id != ""
+	shared := c.placer.id != 0 && other.placer.id != 0 || c.filler.id != 0 && other.filler.id != 0
 	return shared && !c.placer.contradicts(other.placer) && !c.filler.contradicts(other.filler)
 }
 
-// controls returns one for each ORC segment. The standard lets the OBR that follows give the numbers.
+// controls returns one for each ORC segment that places or cancels an order. The standard lets the OBR that follows give the numbers.
 func (m message) controls() (controls []control) {
+	var c *control // of the last ORC, if it has one
 	for _, segment := range m {
 		name := piece(segment, "|", 0)
 		if name == "ORC" {
 			code := component(piece(segment, "|", 1), 0)
 			places := slices.Contains(placingCodes, code) && m.code() != "RDS" // a dispense is a fact, whatever its code
-			controls = append(controls, control{places: places, cancels: slices.Contains(cancellingCodes, code)})
-		} else if name != "OBR" || len(controls) == 0 {
-			continue
+			c = nil
+			if places || slices.Contains(cancellingCodes, code) {
+				controls = append(controls, control{cancels: !places})
+				c = &controls[len(controls)-1]
+			}
 		}
-		c := &controls[len(controls)-1]
-		c.placer = c.placer.or(piece(segment, "|", placerNumber))
-		c.filler = c.filler.or(piece(segment, "|", fillerNumber))
+		if c != nil && (name == "ORC" || name == "OBR") {
+			c.placer = c.placer.or(piece(segment, "|", placerNumber))
+			c.filler = c.filler.or(piece(segment, "|", fillerNumber))
+		}
 	}
 	return controls
 }
 
-func (m message) places() bool {
-	return slices.ContainsFunc(m.controls(), func(c control) bool { return c.places })
+func (d *digest) places() bool {
+	return slices.ContainsFunc(d.controls, func(c control) bool { return !c.cancels })
 }
 
-func (m message) cancels() bool {
-	return slices.ContainsFunc(m.controls(), func(c control) bool { return c.cancels })
+func (d *digest) cancels() bool {
+	return slices.ContainsFunc(d.controls, func(c control) bool { return c.cancels })
 }
 
-// overtakenBy returns the hospital's entry that has cancelled an order which m places, if any has.
+// overtakenBy returns the hospital's entry that has cancelled an order which d places, if any has.
 // A cancellation that found the order open is spent, since some senders change an order by cancelling it and placing its number again.
-// Only a message of m's type opens it: the pharmacy's RDE follows the prescriber's ORM, and is not the order placed again.
+// Only a message of d's type opens it: the pharmacy's RDE follows the prescriber's ORM, and is not the order placed again.
 // Only an order within reach before it does, and it counts only within reach of the log's end. So every lookup that it counts in judges it alike.
 // No later entry lifts it, or a copy that got AE and still lies in a paused bridge would land.
-func (m message) overtakenBy(entries []client.Entry, hospital string, end, reach ledger.Position) *client.Entry {
-	placed := slices.DeleteFunc(m.controls(), func(c control) bool { return !c.places })
-	open := make([]*client.Entry, len(placed))
-	early := make([]*client.Entry, len(placed))
+func (d *digest) overtakenBy(entries []earlier, end, reach ledger.Position) *earlier {
+	placed := slices.DeleteFunc(slices.Clone(d.controls), func(c control) bool { return c.cancels })
+	open := make([]*earlier, len(placed))
+	early := make([]*earlier, len(placed))
 	for i, e := range entries {
-		earlier, err := parse(e.Payload)
-		if err != nil || e.Origin != hospital {
+		if e.digest == nil {
 			continue
 		}
-		sameType := earlier.code() == m.code()
+		sameType := e.digest.code == d.code
 		before := slices.Clone(early)
-		for _, c := range earlier.controls() {
+		for _, c := range e.digest.controls {
 			for j := range placed {
 				switch {
 				case !c.sameOrder(placed[j]):
-				case c.places:
+				case !c.cancels:
 					if sameType {
 						open[j] = &entries[i]
 					}
 					early[j] = before[j] // it undoes only a cancellation in the same message
-				case c.cancels && open[j] != nil && e.Position <= open[j].Position+reach:
+				case open[j] != nil && e.position <= open[j].position+reach:
 					open[j] = nil
-				case c.cancels && end <= e.Position+reach:
+				case end <= e.position+reach:
 					early[j] = &entries[i]
 				}
 			}

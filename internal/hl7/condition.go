@@ -51,15 +51,21 @@ func (c condition) from() ledger.Position {
 }
 
 // failedBy reports whether the sender has not seen an entry of the patient.
-func (c condition) failedBy(e client.Entry) bool {
-	if e.Position >= c.Position || e.Position < c.shownFrom {
-		return true
+func (c condition) failedBy(e earlier) bool {
+	return e.position >= c.Position || e.position < c.shownFrom || c.delivered && !e.isHL7
+}
+
+// lookup returns the options of a lookup that ends at an entry which fails the condition.
+func (c condition) lookup() client.LookupOptions {
+	options := client.LookupOptions{Fresh: true, From: c.from(), OwnWord: true, Briefs: client.BriefOrigins}
+	if c.delivered {
+		options.Briefs = client.BriefDigests
 	}
-	if !c.delivered {
-		return false
+	options.UntilBrief = func(b client.Brief) bool { return c.failedBy(earlier{position: b.Position, isHL7: len(b.Digest) > 0}) }
+	options.Until = func(e client.Entry) bool {
+		return options.UntilBrief(client.Brief{Position: e.Position, Digest: Digest(e.Payload, false)})
 	}
-	_, notHL7 := parse(e.Payload)
-	return notHL7 != nil
+	return options
 }
 
 // condition returns the mark in ZKC-1, or nil if there is no ZKC segment.

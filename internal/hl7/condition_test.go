@@ -17,6 +17,7 @@ type fakeIndex struct {
 	entries      []client.Entry
 	completeFrom ledger.Position
 	archivedTo   ledger.Position // the entries before it are only in an archive that is away
+	digestedTo   ledger.Position // the node has the digests of the entries before it
 	alone        bool            // no other hospital has an index that is built
 	given        atomic.Int64    // a batch makes its lookups at once
 	afterLookup  func()
@@ -39,6 +40,17 @@ func (x *fakeIndex) Lookup(_ context.Context, _ string, options client.LookupOpt
 	end := ledger.Position(len(x.entries))
 	h := &client.History{AsOf: ledger.Mark{Position: end}, CompleteFrom: min(max(options.From, x.completeFrom), end)}
 	for _, e := range x.entries[h.CompleteFrom:] {
+		if e.Position < x.digestedTo && options.Briefs != 0 {
+			b := briefOf(e, options.Briefs)
+			if options.Origin == "" || options.Origin == e.Origin {
+				h.Briefs = append(h.Briefs, b)
+			}
+			if options.UntilBrief != nil && options.UntilBrief(b) {
+				h.AsOf.Position = e.Position + 1
+				break
+			}
+			continue
+		}
 		if options.Origin == "" || options.Origin == e.Origin {
 			if e.Position < x.archivedTo {
 				return nil, client.ErrUnavailable
@@ -57,6 +69,14 @@ func (x *fakeIndex) Lookup(_ context.Context, _ string, options client.LookupOpt
 	return h, nil
 }
 
+func briefOf(e client.Entry, wanted client.Briefs) client.Brief {
+	b := client.Brief{Position: e.Position, Origin: e.Origin}
+	if wanted == client.BriefDigests {
+		b.Digest = Digest(e.Payload, e.Origin == "north")
+	}
+	return b
+}
+
 // try returns the answer to a message, or else the mark with which it would be appended.
 func (x *fakeIndex) try(t *testing.T, payload string) string {
 	t.Helper()
@@ -67,18 +87,23 @@ func (x *fakeIndex) try(t *testing.T, payload string) string {
 	}
 	history, err := s.lookup(t.Context(), x, o)
 	check(t, err)
-	a, decided, err := s.decide(o, history, x.Hospital())
+	a, decided, err := s.decide(o, history)
 	switch {
 	case errors.Is(err, client.ErrIncomplete):
 		return "AR"
 	case decided:
 		return a.status + " " + a.segment
 	}
-	return "append since " + history.AsOf.String()
+	return "append since " + history.asOf.String()
 }
 
+// wants requires the same answer from the entries and from their digests.
 func (x *fakeIndex) wants(t *testing.T, payload, want string) {
 	t.Helper()
+	digested := &fakeIndex{entries: x.entries, completeFrom: x.completeFrom, digestedTo: ledger.Position(len(x.entries))}
+	if got := digested.try(t, payload); got != want && x.afterLookup == nil {
+		t.Errorf("by the digests %q gets %q, want %q", strings.TrimPrefix(payload, anOrder), got, want)
+	}
 	if got := x.try(t, payload); got != want {
 		t.Errorf("%q gets %q, want %q", strings.TrimPrefix(payload, anOrder), got, want)
 	}
@@ -123,7 +148,7 @@ func TestADeliveredMarkFailsOnAHistoryThatIsCutShort(t *testing.T) {
 		o, _ := s.check([]byte(anOrder + "ZKC|" + mark))
 		history, err := s.lookup(t.Context(), x, o)
 		check(t, err)
-		if a, _, err := s.decide(o, history, x.Hospital()); a.code != want || err != nil {
+		if a, _, err := s.decide(o, history); a.code != want || err != nil {
 			t.Errorf("an order under the mark %s gets %+v, %v", mark, a, err)
 		}
 	}
@@ -163,8 +188,8 @@ func TestAnEntryBetweenTheTwoLookupsIsNotMissed(t *testing.T) {
 	}
 }
 
-// The bridge must read a patient's earlier messages to know that this one is no resend, since no index has their control ids.
-func TestKnownBugAnOrderWaitsForTheArchive(t *testing.T) {
+// Only a hospital's own nodes keep its digests. Without one, the bridge must read a patient's earlier messages to know that this is no resend.
+func TestKnownBugABridgeWithNoNodeOfItsOwnNeedsTheArchive(t *testing.T) {
 	x := &fakeIndex{archivedTo: 1}
 	x.add("north", anOrder)
 	s := &server{Inbound: Inbound{ResendWindow: DefaultResendWindow}}

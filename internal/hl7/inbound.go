@@ -47,13 +47,15 @@ type server struct {
 	Inbound
 	index    keyIndex
 	appendIf func(context.Context, order, ledger.Mark) (ledger.Position, error)
+	entryAt  func(context.Context, ledger.Position) (*ledger.Entry, error) // verified
 
-	stop    context.CancelCauseFunc
-	end     atomic.Uint64       // a length that the log has had
-	writers chan *client.Writer // idle ones; there is at most one for each order in flight
-	seed    maphash.Seed
-	slots   [patientSlots]slot
-	kept    keptLookups
+	stop     context.CancelCauseFunc
+	end      atomic.Uint64       // a length that the log has had
+	writers  chan *client.Writer // idle ones; there is at most one for each order in flight
+	seed     maphash.Seed
+	slots    [patientSlots]slot
+	kept     keptLookups
+	unreadAt atomic.Pointer[time.Time] // when a first copy could last not be read
 }
 
 // Serve takes messages until ctx ends, or the client meets an error that no resend can cure. It closes the listener.
@@ -62,6 +64,7 @@ func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 	s := &server{Inbound: in, stop: stop, writers: make(chan *client.Writer, maxConnections*batchPatientsAtOnce), seed: maphash.MakeSeed()}
 	s.index = in.Client
 	s.appendIf = s.appendByWriter
+	s.entryAt = s.readEntry
 	for i := range s.slots {
 		s.slots[i].lock = make(chan struct{}, 1)
 	}
@@ -212,6 +215,11 @@ func (s *server) ack(logger *slog.Logger, m message, a answer) string {
 	return m.ack(a)
 }
 
+// stopsBridge reports whether no resend can cure an error.
+func stopsBridge(err error) bool {
+	return errors.Is(err, client.ErrForked) || errors.Is(err, client.ErrNewEra) || errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrClosed)
+}
+
 // settle answers an order, with AR if its outcome is unknown.
 func (s *server) settle(ctx context.Context, o order) answer {
 	a, err := s.take(ctx, o)
@@ -220,9 +228,9 @@ func (s *server) settle(ctx context.Context, o order) answer {
 	}
 	why := "the log did not answer in time, and may have lost its quorum"
 	switch {
-	case errors.Is(err, client.ErrIncomplete):
+	case errors.Is(err, client.ErrIncomplete), errors.Is(err, errFalseDigest):
 		why = err.Error()
-	case errors.Is(err, client.ErrForked), errors.Is(err, client.ErrNewEra), errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrClosed):
+	case stopsBridge(err):
 		s.stop(err)
 		why = "the bridge has stopped"
 	case errors.Is(err, errPartlyRead):

@@ -1,7 +1,6 @@
 package hl7
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,14 +13,16 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A patient's archived entries can take longer to read than one message may. So the bridge keeps what a slow lookup
+// A bridge with no node of its own hospital in reach gets no digests, and must read a patient's entries.
+// Archived ones can take longer to read than one message may. So the bridge keeps what a slow lookup
 // has read, and the next goes on from there. Committed entries do not change, and the rest of the log is always
 // looked up. So the result is that of one whole lookup, and to forget anything costs only time.
 
 const (
-	maxKeptLookups = 4096
-	maxKeptBytes   = 128 << 20
-	keptEntryBytes = 256 // beside its payload and origin
+	maxKeptLookups   = 4096
+	maxKeptBytes     = 128 << 20
+	keptEntryBytes   = 256 // beside its controls
+	keptControlBytes = 40
 
 	// slowShare is the part of a message's time, one in this many, from which a lookup that succeeds is kept too.
 	// The message's other lookup, its append or the rest of its batch may yet run out of time.
@@ -31,23 +32,26 @@ const (
 var errPartlyRead = errors.New("the patient's earlier entries were not all read in time")
 
 // A lookupID is a key, and the hospital whose entries are wanted, if not all are.
-type lookupID struct{ key, origin string }
+type lookupID struct {
+	key, origin string
+	briefs      client.Briefs // which says how much is known of each entry
+}
 
 // A keptLookup answers a lookup from a position, as far as its history's mark. It is not changed once it is kept.
 type keptLookup struct {
 	id      lookupID
 	from    ledger.Position
-	history client.History // its entries have only a position, an origin and a payload
+	history history
 	bytes   int
 }
 
 // resume is index.Lookup, but does not read again what has been kept.
-func (s *server) resume(ctx context.Context, index keyIndex, key string, options client.LookupOptions) (*client.History, error) {
-	id := lookupID{key, options.Origin}
+func (s *server) resume(ctx context.Context, index keyIndex, key string, options client.LookupOptions) (*history, error) {
+	id := lookupID{key, options.Origin, options.Briefs}
 	from := options.From
-	earlier := s.kept.find(id, from)
-	if earlier != nil {
-		options.From = earlier.history.AsOf.Position
+	before := s.kept.find(id, from)
+	if before != nil {
+		options.From = before.history.asOf.Position
 	}
 	var rest *client.History
 	options.Progress = func(soFar client.History) { rest = &soFar }
@@ -59,31 +63,35 @@ func (s *server) resume(ctx context.Context, index keyIndex, key string, options
 		return nil, err
 	}
 
-	read := keptLookup{id: id, from: from, history: *rest}
-	if earlier != nil {
-		if was := earlier.history.AsOf; rest.AsOf.Era != was.Era || rest.AsOf.Position < was.Position {
+	summary, unreadable := summarize(rest, index.Hospital())
+	if unreadable != nil {
+		return nil, unreadable
+	}
+	read := keptLookup{id: id, from: from, history: summary}
+	if before != nil {
+		if was := before.history.asOf; rest.AsOf.Era != was.Era || rest.AsOf.Position < was.Position {
 			s.kept.forget(id)
 			return nil, client.ErrUnavailable
 		}
-		read.from = earlier.from
+		read.from = before.from
 		if rest.CompleteFrom == options.From {
-			read.history.CompleteFrom = earlier.history.CompleteFrom
-			read.history.Entries = slices.Concat(earlier.history.Entries, rest.Entries)
+			read.history.completeFrom = before.history.completeFrom
+			read.history.entries = slices.Concat(before.history.entries, summary.entries)
 		}
 	}
 	switch {
 	case err != nil:
 		s.kept.keep(read)
 		return nil, fmt.Errorf("%w: %w", errPartlyRead, err)
-	case read.history.CompleteFrom > from: // the next node that is asked may reach further back
+	case read.history.completeFrom > from: // the next node that is asked may reach further back
 		s.kept.forget(id)
 	case s.Timeout > 0 && time.Since(began) > s.Timeout/slowShare:
 		s.kept.keep(read)
 	}
 	history := read.history
-	if earlier != nil {
-		history.CompleteFrom = max(history.CompleteFrom, from)
-		history.Entries = slices.DeleteFunc(history.Entries, func(e client.Entry) bool { return e.Position < from })
+	if before != nil {
+		history.completeFrom = max(history.completeFrom, from)
+		history.entries = slices.DeleteFunc(history.entries, func(e earlier) bool { return e.position < from })
 	}
 	return &history, nil
 }
@@ -101,34 +109,32 @@ func (k *keptLookups) find(id lookupID, from ledger.Position) (found *keptLookup
 	defer k.mu.Unlock()
 	reached := from
 	for _, l := range k.lookups {
-		if l.id == id && l.from <= from && reached <= l.history.AsOf.Position {
+		if l.id == id && l.from <= from && reached <= l.history.asOf.Position {
 			found = l
-			reached = l.history.AsOf.Position
+			reached = l.history.asOf.Position
 		}
 	}
 	return found
 }
 
-// keep copies what it needs, since a key or a payload may be part of something much larger.
+// keep copies the key, which is part of a whole message.
 func (k *keptLookups) keep(read keptLookup) {
-	l := &keptLookup{id: lookupID{strings.Clone(read.id.key), read.id.origin}, from: read.from}
-	for _, e := range read.history.Entries {
-		l.bytes += keptEntryBytes + len(e.Origin) + len(e.Payload)
+	l := &read
+	l.id.key = strings.Clone(l.id.key)
+	l.history.entries = slices.Clone(l.history.entries)
+	for _, e := range l.history.entries {
+		l.bytes += keptEntryBytes
+		if e.digest != nil {
+			l.bytes += keptControlBytes * len(e.digest.controls)
+		}
 	}
 	if l.bytes > maxKeptBytes {
 		return
 	}
-	l.history = client.History{AsOf: read.history.AsOf, CompleteFrom: read.history.CompleteFrom, Entries: make([]client.Entry, len(read.history.Entries))}
-	for i, e := range read.history.Entries {
-		bare := &l.history.Entries[i]
-		bare.Position = e.Position
-		bare.Origin = strings.Clone(e.Origin)
-		bare.Payload = bytes.Clone(e.Payload)
-	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.remove(func(old *keptLookup) bool {
-		return old.id == l.id && old.from >= l.from && old.history.AsOf.Position <= l.history.AsOf.Position
+		return old.id == l.id && old.from >= l.from && old.history.asOf.Position <= l.history.asOf.Position
 	})
 	k.lookups = append(k.lookups, l)
 	k.bytes += l.bytes

@@ -12,7 +12,6 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/await"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
 
@@ -134,8 +133,7 @@ func TestKeptLookupsAreBounded(t *testing.T) {
 	if len(k.lookups) != maxKeptLookups || k.find(lookupID{key: "0"}, 0) != nil {
 		t.Errorf("%d lookups are kept", len(k.lookups))
 	}
-	large := client.History{Entries: make([]client.Entry, 1)}
-	large.Entries[0].Payload = make([]byte, maxKeptBytes/2)
+	large := history{entries: make([]earlier, maxKeptBytes/keptEntryBytes/2+1)}
 	k.keep(keptLookup{id: lookupID{key: "ann"}, history: large})
 	k.keep(keptLookup{id: lookupID{key: "bob"}, history: large})
 	if k.bytes > maxKeptBytes || k.find(lookupID{key: "ann"}, 0) != nil || k.find(lookupID{key: "bob"}, 0) == nil {
@@ -143,46 +141,16 @@ func TestKeptLookupsAreBounded(t *testing.T) {
 	}
 }
 
-// A bridge must still read each archived message once, and cannot keep a history of any size.
-func TestKnownBugAVeryLongArchivedHistoryHoldsAnOrderUp(t *testing.T) {
-	lastAnswer := func(t *testing.T, s *server, tries int) error {
-		if got := resend(t, s, withID(5000), tries); !strings.Contains(got, "MSA|AA") {
-			return fmt.Errorf("the last answer is %q", got)
-		}
-		return nil
-	}
+// A bridge with no digests from its node keeps no payloads, so their size does not matter.
+func TestResendsGetThroughAHistoryOfLargeMessages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, _ := longStay("north", 600)
-		knownbug.Expect(t, lastAnswer(t, s, 5), "not all read in time")
-
 		s, x := longStay("north", 300)
 		large := make([]byte, 1<<20)
 		for i := range x.entries {
 			x.entries[i].Payload = large
 		}
-		knownbug.Expect(t, lastAnswer(t, s, 20), "not all read in time")
-	})
-}
-
-// What a bridge has read is only in its memory. This history takes 17 s to read, and each bridge lives for 10 s.
-func TestKnownBugABridgeThatKeepsRestartingHoldsAnOrderUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var s *server
-		var got string
-		for range 12 {
-			s, _ = longStay("north", 190)
-			if got = resend(t, s, withID(500), 1); strings.Contains(got, "MSA|AA") {
-				break
-			}
-		}
-		var broken error
-		if !strings.Contains(got, "MSA|AA") {
-			broken = fmt.Errorf("after two minutes the answer is %q", got)
-		}
-		knownbug.Expect(t, broken, "not all read in time")
-
-		if got := resend(t, s, withID(500), 1); !strings.Contains(got, "appended at position 190") {
-			t.Errorf("a bridge that lives on answers %q", got)
+		if got := resend(t, s, withID(5000), 4); !strings.Contains(got, "|appended at position 300") {
+			t.Errorf("the last answer is %q", got)
 		}
 	})
 }
@@ -190,13 +158,13 @@ func TestKnownBugABridgeThatKeepsRestartingHoldsAnOrderUp(t *testing.T) {
 // One order reads from the window's start, and another, which has an old mark, from 0.
 func TestTwoLookupsOfOnePatientKeepEachOthersProgress(t *testing.T) {
 	var kept keptLookups
-	id := lookupID{"ann", "north"}
+	id := lookupID{key: "ann", origin: "north"}
 	keep := func(from, to ledger.Position) {
-		kept.keep(keptLookup{id: id, from: from, history: client.History{AsOf: ledger.Mark{Position: to}}})
+		kept.keep(keptLookup{id: id, from: from, history: history{asOf: ledger.Mark{Position: to}}})
 	}
 	want := func(from, to ledger.Position) {
 		t.Helper()
-		if l := kept.find(id, from); l == nil || l.history.AsOf.Position != to {
+		if l := kept.find(id, from); l == nil || l.history.asOf.Position != to {
 			t.Errorf("a lookup from %d goes on from %+v, want %d", from, l, to)
 		}
 	}
@@ -217,17 +185,18 @@ func TestAKeptLookupAnswersOnlyForWhatItCovers(t *testing.T) {
 	x.add("north", "c")
 	kept := func(origin string, from, to ledger.Position, entries ...client.Entry) *server {
 		s := new(server)
-		history := client.History{Entries: entries, AsOf: ledger.Mark{Position: to}, CompleteFrom: from}
-		s.kept.keep(keptLookup{id: lookupID{"ann", origin}, from: from, history: history})
+		history, err := summarize(&client.History{Entries: entries, AsOf: ledger.Mark{Position: to}, CompleteFrom: from}, "north")
+		check(t, err)
+		s.kept.keep(keptLookup{id: lookupID{key: "ann", origin: origin}, from: from, history: history})
 		return s
 	}
 	for name, s := range map[string]*server{"from later": kept("", 1, 2, x.entries[1]), "of one hospital": kept("north", 0, 2, x.entries[1])} {
-		if h, err := s.resume(t.Context(), x, "ann", client.LookupOptions{}); err != nil || len(h.Entries) != 3 {
+		if h, err := s.resume(t.Context(), x, "ann", client.LookupOptions{}); err != nil || len(h.entries) != 3 {
 			t.Errorf("after a lookup %s, the whole history is %+v, %v", name, h, err)
 		}
 	}
 	x.completeFrom = 2 // so neither lookup has position 1
-	if h, err := kept("", 0, 1, x.entries[0]).resume(t.Context(), x, "ann", client.LookupOptions{}); err != nil || h.CompleteFrom != 2 {
+	if h, err := kept("", 0, 1, x.entries[0]).resume(t.Context(), x, "ann", client.LookupOptions{}); err != nil || h.completeFrom != 2 {
 		t.Errorf("a history with a gap is %+v, %v", h, err)
 	}
 }

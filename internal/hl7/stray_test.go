@@ -180,6 +180,13 @@ type sparseLog struct {
 	end, reach ledger.Position
 	late       []func()
 	stalled    bool
+	digested   bool
+}
+
+func (l *sparseLog) entryAt(_ context.Context, p ledger.Position) (*ledger.Entry, error) {
+	e := l.entries[slices.IndexFunc(l.entries, func(e client.Entry) bool { return e.Position == p })].Entry
+	e.Key = "ann"
+	return &e, nil
 }
 
 func (*sparseLog) Hospital() string { return "north" }
@@ -189,7 +196,9 @@ func (l *sparseLog) End(context.Context, bool) (ledger.Position, error) { return
 func (l *sparseLog) Lookup(_ context.Context, _ string, options client.LookupOptions) (*client.History, error) {
 	h := &client.History{AsOf: ledger.Mark{Position: l.end}, CompleteFrom: min(l.end, max(options.From, l.end-min(l.end, l.reach)))}
 	for _, e := range l.entries {
-		if e.Position >= h.CompleteFrom {
+		if e.Position >= h.CompleteFrom && l.digested {
+			h.Briefs = append(h.Briefs, briefOf(e, options.Briefs))
+		} else if e.Position >= h.CompleteFrom {
 			h.Entries = append(h.Entries, e)
 		}
 	}
@@ -216,14 +225,19 @@ func (l *sparseLog) appendIf(_ context.Context, o order, mark ledger.Mark) (ledg
 
 // The sender breaks every rule of order: it sends what has no final answer in any order, in any batch, and to either bridge.
 func TestNoMessageLandsAfterItsAE(t *testing.T) {
+	t.Run("entries", func(t *testing.T) { noMessageLandsAfterItsAE(t, false) })
+	t.Run("digests", func(t *testing.T) { noMessageLandsAfterItsAE(t, true) })
+}
+
+func noMessageLandsAfterItsAE(t *testing.T, digested bool) {
 	const window = 12
 	bridges := []*server{new(lateLog).bridge(), new(lateLog).bridge()}
 	for seed := range uint64(3000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		pick := func(from ...string) string { return from[random.IntN(len(from))] }
-		l := new(sparseLog)
+		l := &sparseLog{digested: digested}
 		for _, s := range bridges {
-			s.index, s.appendIf, s.ResendWindow = l, l.appendIf, window
+			s.index, s.appendIf, s.entryAt, s.ResendWindow = l, l.appendIf, l.entryAt, window
 			s.end.Store(0)
 			s.slots[maphash.String(s.seed, "ann")%patientSlots].last = nil
 		}

@@ -1,0 +1,74 @@
+package hl7
+
+import (
+	"context"
+	"encoding/hex"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/kestrel/ledger"
+)
+
+// Nodes keep digests across upgrades. If this changes, an old digest no longer matches its resend.
+func TestDigestsAreAsNodesHaveStoredThem(t *testing.T) {
+	message := []byte("MSH|^~\\&|CPOE|NORTH|||20270104||RDE^O11|17|P|2.5\rPID|||ann\rORC|CA|7^WARD\rORC|RE|8\rORC|NW\rOBR|1||9\r")
+	const want = "02154b9b978ae15f07deeacb834f9cc66f74815568496302c35409a5a0026768d80585d6146941eb5300000002018f95b2a1beb39a8179a99485c9b7cc8c804f000000000081daf3f3fdc487ac1900"
+	if got := hex.EncodeToString(Digest(message, true)); got != want {
+		t.Errorf("the digest is %s", got)
+	}
+	if foreign, other := Digest(message, false), Digest([]byte("MSH is low"), true); string(foreign) != "\x01" || other != nil {
+		t.Errorf("another hospital's is %x, and that of other text %x", foreign, other)
+	}
+}
+
+// digestedStay is longStay, with all of the history only in an archive that is away, and a node that has its digests.
+func digestedStay(origin string, messages int) (*server, *fakeIndex) {
+	s, slow := longStay(origin, messages)
+	x := &slow.fakeIndex
+	x.archivedTo, x.digestedTo = ledger.Position(messages), ledger.Position(messages)
+	s.index, s.Logger = x, slog.New(slog.DiscardHandler)
+	s.entryAt = func(ctx context.Context, _ ledger.Position) (*ledger.Entry, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return s, x
+}
+
+// Each message goes once to a bridge that has just started.
+func TestNoOrderWaitsForTheArchive(t *testing.T) {
+	for _, c := range []struct {
+		origin, frame, want string
+		within              time.Duration
+	}{
+		{"north", withID(5000), "|appended at position 600", 0},
+		{"north", withID(5000) + "ZKC|H600", "|appended at position 600", 0},
+		{"south", withID(5000) + "ZKC|H600", "|appended at position 600", 0},
+		{"south", withID(5000) + "ZKC|599", "ZKW|599|600|south", 0},
+		{"north", withID(3) + "NTE|other", "for a different message, at position 3", 0},
+		{"north", withID(3), "already appended at position 3", confirmWithin},
+		{"north", batchOf(withID(1), withID(2), withID(3)), "already appended at position 3", confirmWithin},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s, _ := digestedStay(c.origin, 600)
+			began := time.Now()
+			if got := resend(t, s, c.frame, 1); !strings.Contains(got, c.want) || time.Since(began) > c.within {
+				t.Errorf("after %v the answer is %q, want %q", time.Since(began), got, c.want)
+			}
+		})
+	}
+}
+
+func TestAFalseDigestDoesNotPassForAReceipt(t *testing.T) {
+	s, _ := digestedStay("north", 5)
+	for payload, want := range map[string]string{withID(3): "MSA|AA", withID(4): "MSA|AR"} {
+		s.entryAt = func(context.Context, ledger.Position) (*ledger.Entry, error) {
+			return &ledger.Entry{Origin: "north", Key: "ann", Payload: []byte(payload)}, nil
+		}
+		if got := resend(t, s, withID(3), 1); !strings.Contains(got, want) {
+			t.Errorf("the answer is %q, want %q", got, want)
+		}
+	}
+}
