@@ -147,7 +147,7 @@ func TestARecoveryOverridesWhatLiesBeyondItsBase(t *testing.T) {
 
 // aged returns a log of many charters, with an anchor on the one at the given index.
 func aged(charters, anchorAt int) *ledgertest.Log {
-	l := ledgertest.New(1, 1, 0)
+	l := ledgertest.NewAt(ledger.FirstProtocol, 1, 1, 0)
 	for i := range charters - 1 {
 		if i == anchorAt {
 			l.Anchor()

@@ -272,6 +272,7 @@ var recoveryRules = []charterRule{
 // sampleLog has a policy of two seats to a group, and three entries in block 2.
 func sampleLog() *ledgertest.Log {
 	c := ledgertest.NewConsortium(1, 3, 2)
+	c.Protocol = ledger.FirstProtocol // as in the published vectors
 	c.Genesis.Policy = ledger.Policy{LeastAcceptors: 2, LeastMatchmakers: 2, Margin: 1}
 	l := c.Start()
 	l.Append("a", "b", "c")

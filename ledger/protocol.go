@@ -10,10 +10,12 @@ import (
 type Protocol uint8
 
 const (
-	// FirstProtocol is the version at which every log begins. The lower numbers were never released.
+	// FirstProtocol is the version of every genesis. A log's first block may name a later one. The lower numbers were never released.
 	FirstProtocol Protocol = 6
+	// Protocol7 records the archive's custody in the log.
+	Protocol7 Protocol = 7
 	// LatestProtocol is the highest version that this program has. It has every one from the first.
-	LatestProtocol Protocol = 6
+	LatestProtocol Protocol = 7
 )
 
 // ErrOldProgram reports a protocol version that is later than this program's.

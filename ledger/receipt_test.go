@@ -217,7 +217,7 @@ func receiptCases() (cases []receiptCase) {
 		rule.alter(f)
 		cases = append(cases, receiptCase{rule.name, rule.fault, l.Genesis, f.r})
 	}
-	return append(cases, receiptCase{"of-another-log", "unknown charter", ledgertest.New(1, 3, 2).Genesis, l.Receipt(3)})
+	return append(cases, receiptCase{"of-another-log", "unknown charter", ledgertest.NewAt(ledger.FirstProtocol, 1, 3, 2).Genesis, l.Receipt(3)})
 }
 
 func TestEachReceiptRuleIsEnforced(t *testing.T) { checkCases(t, receiptCases()) }
@@ -254,7 +254,7 @@ func rejectsEveryFlippedBit(t *testing.T, good []byte, verify func([]byte) error
 
 func TestReceiptRejectsEveryFlippedBit(t *testing.T) {
 	t.Parallel()
-	l := ledgertest.New(1, 1, 0)
+	l := ledgertest.NewAt(ledger.FirstProtocol, 1, 1, 0)
 	l.Append("a", "b", "c")
 	l.Append()
 	rejectsEveryFlippedBit(t, toJSON(t, l.Receipt(1)), func(file []byte) error { return verifyReceipt(l.Genesis, file) })

@@ -9,7 +9,7 @@ import (
 
 // The root key can anchor a charter of an era's last generation. One quorum of stops then leads into the next era.
 func TestOnlyARecoveryBeginsAnEra(t *testing.T) {
-	l := ledgertest.New(1, 3, 0)
+	l := ledgertest.NewAt(ledger.FirstProtocol, 1, 3, 0)
 	group := l.Group(0, 1, 2)
 	last := *l.Charter()
 	last.Round.Generation = ledger.Generation(0).NextEra() - 1

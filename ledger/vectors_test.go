@@ -83,7 +83,7 @@ var respellings = []struct{ name, of, old, with string }{
 
 func vectorFiles(t *testing.T) map[string][]byte {
 	l, files := longLog(), map[string][]byte{}
-	for name, genesis := range map[string]*ledger.Genesis{"genesis.json": l.Genesis, "other-genesis.json": ledgertest.New(1, 3, 2).Genesis} {
+	for name, genesis := range map[string]*ledger.Genesis{"genesis.json": l.Genesis, "other-genesis.json": ledgertest.NewAt(ledger.FirstProtocol, 1, 3, 2).Genesis} {
 		files[name], _ = json.MarshalIndent(genesis, "", "  ")
 	}
 	add := func(name string, file []byte, fault string, genesis *ledger.Genesis) {

@@ -48,3 +48,5 @@ The two changes were not measured apart.
 An acceptor checks the quorums of the round that it votes in, and not those of an uncertified round beneath it. By reasoning, a lying candidate can so build on a round of its own that rests on the margin.
 That takes a liar, which can fork the log anyway, and an old disk, which may then be named beside it.
 To check the whole line could stop the log for good, if acceptors of 0161e2d had voted in such a round and its certificate was lost.
+
+That was closed in [protocol version 7](protocol-7.md#a-liars-unsure-round).

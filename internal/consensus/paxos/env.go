@@ -35,7 +35,8 @@ type env struct {
 	hung       bool // the disk has been at one sync for seconds
 	retiring   bool // the process is stopping
 	complaints []string
-	unanswered string // see links.go
+	unanswered []ledger.Key // see links.go
+	findings   state.Findings
 	// complainsOfArchive may outlast holding.ArchiveFault, since the complaints are renewed less often.
 	complainsOfArchive bool
 }

@@ -11,7 +11,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A witness checks what the leader only suggests: a trim, a release or a self-healing. Each seat checks
+// A witness checks what the leader only suggests: a trim, a finding, a release or a self-healing. Each seat checks
 // the grounds for itself, and the control record carries their signatures. Package state has the rules by
 // which every node then checks that record. The leader's side is in petition.go.
 type witness struct {
@@ -51,6 +51,8 @@ func (w *witness) findsTrue(deed state.Deed) bool {
 		// What this node's word rests on must be the archive that the log records, by now or by this trim.
 		marker := cmp.Or(w.membership().Archive, deed.Archive)
 		return deed.KeepFrom <= w.holding.Dispensable && (w.holding.Archive == marker || w.holding.Archive == ledger.Hash{} && deed.Archive == ledger.Hash{})
+	case deed.Kind == state.Attest:
+		return w.findings.Cover(deed.Finding)
 	case deed.Kind == state.Release:
 		return w.takesOver() && !w.holding.holdsUp(w.membership(), w.membership().Member(deed.Node))
 	default:

@@ -20,10 +20,11 @@ type Change struct {
 	Spare        ledger.Key           // Heal
 	KeepFrom     ledger.Height        // Trim
 	Archive      ledger.Hash          // Trim
+	Finding      Finding              // Attest
 	Matchmakers  ledger.Group         // Succeed, Recover
 	Ready        []ledger.Statement   // Succeed: the matchmakers' own word that they are there
 
-	// Heal, Release, Trim: see deed.go.
+	// Heal, Release, Trim, Attest: see deed.go.
 	Last       ledger.Height
 	Witnesses  []ledger.Witness // acceptors'
 	Clearances []ledger.Witness // matchmakers', for a Release
@@ -42,7 +43,13 @@ const (
 	Trim    ChangeKind = 6 // raise KeepFrom
 	Revoke  ChangeKind = 7 // in a recovery, refuse a key from now on
 	Recover ChangeKind = 8 // begin an era after a fork, with every role given to the named seats
+
+	// From protocol version 7 on:
+	Attest ChangeKind = 9 // record a finding about old blocks
 )
+
+// witnessed reports whether a change of the kind is a deed.
+func (k ChangeKind) witnessed() bool { return k == Heal || k == Release || k == Trim || k == Attest }
 
 // Seats reports whether the change may give a role to a node that has none.
 func (change *Change) Seats() bool {
@@ -71,7 +78,7 @@ func (r *Membership) withAll(changes []Change, at Place) (*Membership, error) {
 		return nil, ledger.ErrUnknownCharter
 	}
 	next := *r
-	if slices.ContainsFunc(changes, func(change Change) bool { return change.Kind != Trim }) {
+	if slices.ContainsFunc(changes, func(change Change) bool { return change.Kind != Trim && change.Kind != Attest }) {
 		next.Members = append(make([]Member, 0, len(r.Members)+len(changes)), r.Members...)
 	}
 	for i := range changes {
@@ -88,7 +95,7 @@ func (r *Membership) make(change *Change, at Place) error {
 		return r.admit(change.NodeInfo, at)
 	case Request:
 		return r.decide(change, at)
-	case Heal, Release, Trim:
+	case Heal, Release, Trim, Attest:
 		return r.perform(change, at)
 	case Succeed:
 		return r.succeed(change, at)
@@ -206,6 +213,8 @@ func (change *Change) Code(c *ledger.Codec) {
 	case Trim:
 		ledger.Uint64(c, &change.KeepFrom)
 		change.Archive.Code(c)
+	case Attest:
+		change.Finding.Code(c)
 	case Succeed:
 		change.Matchmakers.Code(c)
 		ledger.List(c, &change.Ready)
@@ -216,7 +225,7 @@ func (change *Change) Code(c *ledger.Codec) {
 	default:
 		c.Reject("unknown kind of change")
 	}
-	if change.Kind == Heal || change.Kind == Release || change.Kind == Trim {
+	if change.Kind.witnessed() {
 		ledger.Uint64(c, &change.Last)
 		ledger.List(c, &change.Witnesses)
 	}

@@ -11,7 +11,7 @@ import (
 // DeedBlocks is for how many blocks a witness is good. A seat signs only if it has committed the block before those.
 const DeedBlocks = 4096
 
-// A Deed is a change that the cluster makes by itself: a trim, a release or a self-healing. Its grounds
+// A Deed is a change that the cluster makes by itself: a trim, a finding, a release or a self-healing. Its grounds
 // (a copy in the archive, a whole disk, a silent member) are facts that no block can show. So it needs
 // witnesses from a majority of the round's acceptors, each of whom signs only what it has checked itself.
 type Deed struct {
@@ -19,6 +19,7 @@ type Deed struct {
 	Node, Spare ledger.Key
 	KeepFrom    ledger.Height
 	Archive     ledger.Hash // in a trim, the marker that the log is to record; zero if it has one, or has no archive
+	Finding     Finding
 	Last        ledger.Height
 
 	// Clearance makes it a matchmaker's part in a release: "from my floor up I list
@@ -28,12 +29,12 @@ type Deed struct {
 
 // Deed returns what the change's acceptors witness.
 func (change *Change) Deed() Deed {
-	return Deed{Kind: change.Kind, Node: change.Node, Spare: change.Spare, KeepFrom: change.KeepFrom, Archive: change.Archive, Last: change.Last}
+	return Deed{Kind: change.Kind, Node: change.Node, Spare: change.Spare, KeepFrom: change.KeepFrom, Archive: change.Archive, Finding: change.Finding, Last: change.Last}
 }
 
 // Change returns the change that does the deed, as yet with no witness.
 func (d Deed) Change() Change {
-	return Change{Kind: d.Kind, Node: d.Node, Spare: d.Spare, KeepFrom: d.KeepFrom, Archive: d.Archive, Last: d.Last}
+	return Change{Kind: d.Kind, Node: d.Node, Spare: d.Spare, KeepFrom: d.KeepFrom, Archive: d.Archive, Finding: d.Finding, Last: d.Last}
 }
 
 // Testimony returns what a witness of the deed signs in a round.
@@ -52,7 +53,9 @@ func (r *Membership) CheckDeed(d Deed, at Place) error {
 		return errors.New("it trims nothing, or blocks that its witnesses had not committed")
 	case d.Archive != (ledger.Hash{}) && (d.Kind != Trim || r.Archive != ledger.Hash{}):
 		return errors.New("only one trim may record the archive's marker")
-	case d.Kind == Trim:
+	case d.Kind == Attest && (!r.IsNews(d.Finding) || d.Finding.At > seen):
+		return errors.New("its finding adds nothing, or is dated after its witnesses looked")
+	case d.Kind == Trim, d.Kind == Attest:
 		return nil
 	case m == nil || m.Changed > seen:
 		return fmt.Errorf("%s is no member, or its roles have changed since the witnesses looked", r.NameOf(d.Node))
@@ -102,6 +105,10 @@ func (r *Membership) perform(change *Change, at Place) error {
 	}
 	if err := checkWitnesses(deed, change.Witnesses, acceptors, acceptors.Majority(), at); err != nil {
 		return err
+	}
+	if change.Kind == Attest { // there are several a second, so they are no actions
+		r.attest(change.Finding, at.Height)
+		return nil
 	}
 	action := Action{Kind: change.Kind, Height: at.Height, Time: change.Time}
 	for _, w := range change.Witnesses {
@@ -192,4 +199,7 @@ func (d *Deed) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &d.KeepFrom)
 	d.Archive.Code(c)
 	ledger.Uint64(c, &d.Last)
+	if d.Kind == Attest {
+		d.Finding.Code(c)
+	}
 }

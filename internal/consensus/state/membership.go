@@ -23,6 +23,7 @@ type Membership struct {
 	// to KeepFrom. The first trim that rests on an archive sets both, for good.
 	Archive      ledger.Hash
 	ArchivedFrom ledger.Height
+	Custody      Custody
 
 	// Protocol is the log's version. UpgradeAskedBy is the hospital whose operator has asked for the next, if one has.
 	Protocol       ledger.Protocol
@@ -33,7 +34,7 @@ type Membership struct {
 }
 
 func newMembership(genesis *ledger.Genesis) *Membership {
-	r := &Membership{retired: newRetired(nil), KeepFrom: 1, Protocol: ledger.FirstProtocol}
+	r := &Membership{retired: newRetired(nil), KeepFrom: 1, Custody: newCustody(), Protocol: ledger.FirstProtocol}
 	_, r.Matchmakers = genesis.Groups()
 	for i, f := range genesis.Founders {
 		r.Members = append(r.Members, Member{NodeInfo: f.NodeInfo(), Acceptor: f.Acceptor, Matchmaker: f.Matchmaker})
@@ -183,4 +184,7 @@ func (r *Membership) Code(c *ledger.Codec) {
 	ledger.List(c, &r.Revoked)
 	r.Actions.Code(c)
 	r.retired.Code(c)
+	if r.Protocol >= ledger.Protocol7 {
+		r.Custody.Code(c)
+	}
 }

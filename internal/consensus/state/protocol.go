@@ -22,13 +22,23 @@ func CheckProtocol(b *ledger.Block) error {
 	return nil
 }
 
+// beginningAt returns the membership at the version that the log's first block names. No operator need ask: there is nothing to go back to.
+func (r *Membership) beginningAt(p ledger.Protocol) *Membership {
+	next := *r
+	next.Protocol = max(p, r.Protocol)
+	return &next
+}
+
 // HasProtocol reports whether the member has signed that its program has the version. Every program has the first.
 func (m *Member) HasProtocol(p ledger.Protocol) bool {
 	return p <= max(m.Protocol, ledger.FirstProtocol)
 }
 
 // Outdated reports whether the member's program cannot follow the log. Such a member is given no role.
-func (r *Membership) Outdated(m *Member) bool { return !m.HasProtocol(r.Protocol) }
+// One that genesis or a recovery has named has said nothing of its program yet.
+func (r *Membership) Outdated(m *Member) bool {
+	return m.Signature != ledger.Signature{} && !m.HasProtocol(r.Protocol)
+}
 
 // upgrade records one hospital's word that the log should go to its next version. There is no way back, so the switch
 // takes operators of two hospitals, unless one hospital has all the acceptors.

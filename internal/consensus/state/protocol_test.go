@@ -6,10 +6,15 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
 
 const first, second = ledger.FirstProtocol, ledger.FirstProtocol + 1
+
+func firstClerk(t *testing.T, acceptors, spares int) clerk {
+	return clerk{ledgertest.NewAt(first, 1, acceptors, spares), t}
+}
 
 // installing returns a node's word that its program goes up to a version.
 func (c clerk) installing(name string, p ledger.Protocol) state.Change {
@@ -37,7 +42,7 @@ func (c clerk) wantProtocol(want ledger.Protocol) {
 }
 
 func TestOneHospitalCannotSwitchTheProtocol(t *testing.T) {
-	c := newClerk(t, 3, 0)
+	c := firstClerk(t, 3, 0)
 	c.install(second, "n1", "n2", "n3")
 	check(t, c.upgrade("n1", second))
 	check(t, c.upgrade("n1", second))
@@ -50,15 +55,21 @@ func TestOneHospitalCannotSwitchTheProtocol(t *testing.T) {
 	c.wantProtocol(second)
 }
 
+func TestALogBeginsAtTheVersionOfItsFirstBlock(t *testing.T) {
+	c := newClerk(t, 3, 1)
+	c.wantProtocol(ledger.LatestProtocol)
+	c.tell("replace n1=n4") // a founder that has yet to say which program it runs
+}
+
 func TestAHospitalWithEveryAcceptorSwitchesAlone(t *testing.T) {
-	c := newClerk(t, 1, 0)
+	c := firstClerk(t, 1, 0)
 	c.install(second, "n1")
 	check(t, c.upgrade("n1", second))
 	c.wantProtocol(second)
 }
 
 func TestTheProtocolRisesOneVersionAtATime(t *testing.T) {
-	c := newClerk(t, 1, 0)
+	c := firstClerk(t, 1, 0)
 	c.install(second+1, "n1")
 	c.wantRefused(c.upgrade("n1", second+1), "only to the next")
 	check(t, c.upgrade("n1", second))
@@ -70,7 +81,7 @@ func TestTheProtocolRisesOneVersionAtATime(t *testing.T) {
 }
 
 func TestALeaderCannotPutOldWordsInTheMouthOfAMemberThatWentBack(t *testing.T) {
-	c := newClerk(t, 3, 0)
+	c := firstClerk(t, 3, 0)
 	c.install(second, "n1", "n2")
 	before := c.installing("n3", second)
 	check(t, c.try(before))
@@ -86,8 +97,9 @@ func TestALeaderCannotPutOldWordsInTheMouthOfAMemberThatWentBack(t *testing.T) {
 }
 
 func TestAMemberHoldsUpTheSwitchOnlyUntilItIsReplaced(t *testing.T) {
-	c := newClerk(t, 3, 2)
-	c.install(second, "n1", "n2", "n4") // n5 has no seat, and so no say
+	c := firstClerk(t, 3, 2)
+	c.install(second, "n1", "n2", "n4")
+	c.install(first, "n5") // it has no seat, and so no say
 	c.wantRefused(c.upgrade("n1", second), "that version: n3.")
 	c.tell("replace n3=n4, seat")
 	c.wantRefused(c.upgrade("n1", second), "that version: n3.")
@@ -103,7 +115,7 @@ func TestAMemberHoldsUpTheSwitchOnlyUntilItIsReplaced(t *testing.T) {
 }
 
 func TestABlockMustGiveTheLogsProtocol(t *testing.T) {
-	c := newClerk(t, 1, 0)
+	c := firstClerk(t, 1, 0)
 	c.install(second, "n1")
 	before := c.State.Clone()
 	plain := *c.Fork().Append("order")
@@ -119,7 +131,7 @@ func TestABlockMustGiveTheLogsProtocol(t *testing.T) {
 
 // So a certificate for the switch shows that a majority of the seats run the new program, whatever the log says of them.
 func TestAnOldProgramCannotOpenTheBlockThatSwitches(t *testing.T) {
-	c := newClerk(t, 1, 0)
+	c := firstClerk(t, 1, 0)
 	c.install(ledger.LatestProtocol+1, "n1")
 	for p := second; p <= ledger.LatestProtocol+1; p++ {
 		check(t, c.upgrade("n1", p))

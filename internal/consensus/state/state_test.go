@@ -15,8 +15,8 @@ func entry(writer string, sequence uint64) ledger.Entry {
 }
 
 // sampleLog has most kinds of control record in block 2, and a checkpoint at block 3.
-func sampleLog() (*ledgertest.Log, *state.Snapshot) {
-	l := ledgertest.New(1, 3, 2)
+func sampleLog(protocol ledger.Protocol) (*ledgertest.Log, *state.Snapshot) {
+	l := ledgertest.NewAt(protocol, 1, 3, 2)
 	c := clerk{Log: l}
 	ready := l.Group(0, 2, 3)
 	l.Add(state.Controls{
@@ -32,7 +32,7 @@ func sampleLog() (*ledgertest.Log, *state.Snapshot) {
 }
 
 func TestSnapshotStandsInForHistory(t *testing.T) {
-	l, snapshot := sampleLog()
+	l, snapshot := sampleLog(ledger.LatestProtocol)
 	var sent state.Snapshot
 	check(t, ledger.Unmarshal(ledger.Marshal(snapshot), &sent))
 	restored, err := sent.Restore(l.Block(3), l.Lineage)
@@ -51,7 +51,7 @@ func TestSnapshotStandsInForHistory(t *testing.T) {
 }
 
 func TestSnapshotNeedsItsOwnCheckpoint(t *testing.T) {
-	l, good := sampleLog()
+	l, good := sampleLog(ledger.LatestProtocol)
 	for name, s := range map[string]*state.Snapshot{
 		"other height": {Height: 4, Chunks: good.Chunks, Head: good.Head}, "other state": l.State.Snapshot(3), "cut": {Height: 3, Chunks: []state.Chunk{state.NewChunk(good.Chunks[0].Data[1:])}, Head: 1},
 		"only named": good.With(nil),
@@ -66,14 +66,14 @@ func TestSnapshotNeedsItsOwnCheckpoint(t *testing.T) {
 
 // Nodes of different versions must agree on these bytes, or they reject each other's checkpoints.
 func TestEncodingsArePinned(t *testing.T) {
-	l, snapshot := sampleLog()
+	l, snapshot := sampleLog(ledger.FirstProtocol)
 	if got := fmt.Sprint(l.Block(2).Control, " ", snapshot.Hash()); got != "e4c5c087964f aecc3ff16481" {
 		t.Errorf("the control records and the snapshot hash to %s", got)
 	}
 }
 
 func TestBlockCannotBeAppliedTwice(t *testing.T) {
-	l, _ := sampleLog()
+	l, _ := sampleLog(ledger.LatestProtocol)
 	if l.State.Clone().Apply(l.Block(4)) == nil {
 		t.Error("entries were applied twice")
 	}
@@ -84,7 +84,7 @@ func TestBlockCannotBeAppliedTwice(t *testing.T) {
 
 // FuzzDecoders takes the same bytes as each thing that a peer can send, and uses what decodes.
 func FuzzDecoders(f *testing.F) {
-	l, _ := sampleLog()
+	l, _ := sampleLog(ledger.LatestProtocol)
 	for _, v := range []ledger.Coder{l.Block(2), &l.Block(2).Controls, l.State} {
 		f.Add(ledger.Marshal(v))
 	}

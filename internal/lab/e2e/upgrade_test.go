@@ -125,7 +125,7 @@ func TestAnUpgradeRollsAndRollsBackUntilTheSwitch(t *testing.T) {
 	to := fmt.Sprint(u.next.protocol)
 	north := append([]string{"upgrade", to}, u.operator("north")...)
 	south := append([]string{"upgrade", to, "--leave-behind"}, u.operator("south")...)
-	const tooOld = "this program is too old: the log has been switched to protocol version 7"
+	tooOld := "this program is too old: the log has been switched to protocol version " + to
 
 	// Two programs share the log, under the old rules. An old newcomer installs a new program's snapshot.
 	u.install(u.next, "n1", "n2")

@@ -19,7 +19,7 @@ type Attack struct {
 func Attacks(seed uint64) []Attack {
 	var attacks []Attack
 	add := func(name string, play func(left, right *Log), culprits ...string) {
-		left := New(seed, 3, 2)
+		left := NewAt(ledger.FirstProtocol, seed, 3, 2) // the published vectors are made from it
 		left.Append("agreed")
 		right := left.Fork()
 		play(left, right)

@@ -18,6 +18,7 @@ type Consortium struct {
 	ID          ledger.Hash
 	Nodes       []*Member // the founders, named n1, n2, ...
 	Operator    *Member
+	Protocol    ledger.Protocol // at which its log begins
 
 	seed    uint64
 	serial  uint64 // of the last admission
@@ -34,7 +35,7 @@ type Member struct {
 // NewConsortium founds a log. The first nodes are acceptors and matchmakers,
 // and the rest spares. The policy allows groups of any size, with a margin of 1.
 func NewConsortium(seed uint64, acceptors, spares int) *Consortium {
-	c := &Consortium{seed: seed, members: map[ledger.Key]*Member{}}
+	c := &Consortium{Protocol: ledger.LatestProtocol, seed: seed, members: map[ledger.Key]*Member{}}
 	c.Root, c.RecoveryKey = c.key("root"), c.key("recovery")
 	c.Genesis = &ledger.Genesis{
 		Root:     ledger.KeyOf(c.Root),

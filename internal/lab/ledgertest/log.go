@@ -34,7 +34,14 @@ type Log struct {
 
 // New founds a log and opens its first round, led by Nodes[0], with the empty block 1.
 func New(seed uint64, acceptors, spares int) *Log {
-	return NewConsortium(seed, acceptors, spares).Start()
+	return NewAt(ledger.LatestProtocol, seed, acceptors, spares)
+}
+
+// NewAt is New for a log that begins at the given protocol version.
+func NewAt(protocol ledger.Protocol, seed uint64, acceptors, spares int) *Log {
+	c := NewConsortium(seed, acceptors, spares)
+	c.Protocol = protocol
+	return c.Start()
 }
 
 // Start is New for a genesis that a test has altered.
@@ -153,6 +160,7 @@ func (l *Log) add(round ledger.Round, charter ledger.Hash, controls state.Contro
 		must(err)
 		must(l.State.List(b, p, summary))
 	}
+	b.Protocol = l.Protocol
 	must(l.State.Seal(b))
 	b.Proposal = l.Propose(b.Header)
 	l.Blocks = append(l.Blocks, b)
@@ -212,6 +220,7 @@ func must(err error) {
 
 // Admission returns the change that admits a node, with node info that it has signed. By default that is its latest.
 func (c *Consortium) Admission(info ledger.NodeInfo, key ed25519.PrivateKey) state.Change {
+	info.Protocol = cmp.Or(info.Protocol, c.Protocol)
 	c.serial++
 	info.Serial = cmp.Or(info.Serial, c.serial)
 	return state.Change{Kind: state.Admit, NodeInfo: info.Sign(c.ID, key)}

@@ -41,8 +41,9 @@ type Options struct {
 	Acceptors    int // each is a matchmaker too, unless there are Matchmakers
 	Matchmakers  int // founders that are no acceptors; [World.Healthy] does not allow for them
 	ReplaceAfter time.Duration
-	InlineBytes  int  // packs up to this size ride in their blocks; 0 means those of one entry
-	OneCopy      bool // writers send each pack to one acceptor, which makes the other copies
+	InlineBytes  int             // packs up to this size ride in their blocks; 0 means those of one entry
+	OneCopy      bool            // writers send each pack to one acceptor, which makes the other copies
+	Protocol     ledger.Protocol // the latest that the nodes have; 0 means this program's
 	Bug          Bug
 	Trace        io.Writer // if set, is told what happens
 }
@@ -146,6 +147,7 @@ func (w *World) newKey() ed25519.PrivateKey {
 
 func (w *World) enrol() *Machine {
 	m := &Machine{w: w, Name: fmt.Sprintf("n%d", len(w.machines)+1), key: w.newKey(), disk: newDisk(nil), packs: map[ledger.Hash]int{}}
+	m.nodeInfo.Protocol = cmp.Or(w.Protocol, ledger.LatestProtocol)
 	m.nodeInfo.Enrolment = ledger.Enrolment{Role: ledger.RoleNode, Name: m.Name, Hospital: m.Name, Key: ledger.KeyOf(m.key), Seatable: true}.Sign(w.root)
 	w.machines, w.byKey[m.Key()] = append(w.machines, m), m
 	return m
