@@ -220,7 +220,9 @@ func must(err error) {
 
 // Admission returns the change that admits a node, with node info that it has signed. By default that is its latest.
 func (c *Consortium) Admission(info ledger.NodeInfo, key ed25519.PrivateKey) state.Change {
-	info.Protocol = cmp.Or(info.Protocol, c.Protocol)
+	if c.Protocol > ledger.FirstProtocol { // every program has the first
+		info.Protocol = cmp.Or(info.Protocol, c.Protocol)
+	}
 	c.serial++
 	info.Serial = cmp.Or(info.Serial, c.serial)
 	return state.Change{Kind: state.Admit, NodeInfo: info.Sign(c.ID, key)}
