@@ -15,6 +15,9 @@ Genesis is a format that clients verify, so it cannot gain a field. There were t
 Every block already begins with the version, so this adds no bytes. The first leader names the latest that all the founders whom it has heard have.
 A founder that had never started counted as running the first program, and so could not be named in a replacement. Now only a member's signed word makes it outdated.
 
+A node that had started from a snapshot of version 6 had zeros for the new fields, where one that replayed the log had their first values. They disagreed at the first checkpoint after the switch.
+The simulator's `TestTheSwitchCanComeInAStorm` found that in 2 of its first 25 histories.
+
 ## A liar's unsure round
 
 A liar could open a round on too few sure answers, yield to itself, and get honest votes in the round above ([the quorum rule](old-disks-wait.md#what-is-left)).
@@ -39,3 +42,12 @@ A sealed object has 8,192 headers, and not a page of 65,536. A newcomer owes up 
 ## Heartbeats
 
 A heartbeat gains `Facts` at its end. The sentence that the leader used to parse is made and read only at version 6, in `links6.go`.
+
+## Requests lapse
+
+A round seats the certified groups or exactly the wanted ones, so one dead newcomer held up every later change. Seating part of what is wanted would let a leader pick its own groups, and would break the rule that no mixture gives a hospital a majority.
+So the dead newcomer's part is undone instead, by a deed. One short timeout for all would undo the request of an operator who starts the machine a minute later, so the short one runs only while another change is ready.
+
+The count for newcomers that only seem ready first began afresh at each break. It never ran out, since acceptors depose a leader that seats no one, and each election is a break. It now adds up.
+
+A repeated `member replace` confirmed its newcomer too, which had a waiting request to replace that newcomer refused. The ledger's cure was for the command to ask again. That would also undo a confirmation that was meant, so the repeat now confirms only its leavers.

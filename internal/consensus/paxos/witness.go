@@ -11,7 +11,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A witness checks what the leader only suggests: a trim, a finding, a release or a self-healing. Each seat checks
+// A witness checks what the leader only suggests: a trim, a finding, a release, a lapse or a self-healing. Each seat checks
 // the grounds for itself, and the control record carries their signatures. Package state has the rules by
 // which every node then checks that record. The leader's side is in petition.go.
 type witness struct {
@@ -20,7 +20,8 @@ type witness struct {
 	view       *view
 	matchmaker *matchmaker
 
-	watches map[ledger.Key]*watch
+	watches  map[ledger.Key]*watch
+	arrivals map[ledger.Key]*arrival // see lapse.go
 }
 
 // onPetition witnesses a deed for the leader of the certified round, if this seat finds its grounds true.
@@ -51,6 +52,8 @@ func (w *witness) findsTrue(deed state.Deed) bool {
 		// What this node's word rests on must be the archive that the log records, by now or by this trim.
 		marker := cmp.Or(w.membership().Archive, deed.Archive)
 		return deed.KeepFrom <= w.holding.Dispensable && (w.holding.Archive == marker || w.holding.Archive == ledger.Hash{} && deed.Archive == ledger.Hash{})
+	case deed.Kind == state.Lapse:
+		return w.findsLapsed(deed.Node)
 	case deed.Kind == state.Attest:
 		return w.findings.Cover(deed.Finding)
 	case deed.Kind == state.Release:

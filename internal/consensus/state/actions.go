@@ -94,6 +94,8 @@ func (r *Membership) Describe(a *Action) string {
 		return string(ledger.Replacing(a.Node + "=" + a.Spare))
 	case a.Kind == Release:
 		return "release " + a.Node
+	case a.Kind == Lapse:
+		return "let the request for " + a.Node + " lapse, since it could not be seated"
 	case a.Node != "":
 		return "revoke the key of " + a.Node
 	default:

@@ -16,7 +16,7 @@ type Change struct {
 
 	NodeInfo     NodeInfo             // Admit
 	AdminRequest *ledger.AdminRequest // Request
-	Node         ledger.Key           // Heal, Release, Revoke
+	Node         ledger.Key           // Heal, Release, Revoke, Lapse
 	Spare        ledger.Key           // Heal
 	KeepFrom     ledger.Height        // Trim
 	Archive      ledger.Hash          // Trim
@@ -24,7 +24,7 @@ type Change struct {
 	Matchmakers  ledger.Group         // Succeed, Recover
 	Ready        []ledger.Statement   // Succeed: the matchmakers' own word that they are there
 
-	// Heal, Release, Trim, Attest: see deed.go.
+	// Heal, Release, Trim, Attest, Lapse: see deed.go.
 	Last       ledger.Height
 	Witnesses  []ledger.Witness // acceptors'
 	Clearances []ledger.Witness // matchmakers', for a Release
@@ -45,11 +45,14 @@ const (
 	Recover ChangeKind = 8 // begin an era after a fork, with every role given to the named seats
 
 	// From protocol version 7 on:
-	Attest ChangeKind = 9 // record a finding about old blocks
+	Attest ChangeKind = 9  // record a finding about old blocks
+	Lapse  ChangeKind = 10 // take back the roles of a newcomer that cannot be seated
 )
 
 // witnessed reports whether a change of the kind is a deed.
-func (k ChangeKind) witnessed() bool { return k == Heal || k == Release || k == Trim || k == Attest }
+func (k ChangeKind) witnessed() bool {
+	return k == Heal || k == Release || k == Trim || k == Attest || k == Lapse
+}
 
 // Seats reports whether the change may give a role to a node that has none.
 func (change *Change) Seats() bool {
@@ -95,7 +98,7 @@ func (r *Membership) make(change *Change, at Place) error {
 		return r.admit(change.NodeInfo, at)
 	case Request:
 		return r.decide(change, at)
-	case Heal, Release, Trim, Attest:
+	case Heal, Release, Trim, Attest, Lapse:
 		return r.perform(change, at)
 	case Succeed:
 		return r.succeed(change, at)
@@ -218,7 +221,7 @@ func (change *Change) Code(c *ledger.Codec) {
 	case Succeed:
 		change.Matchmakers.Code(c)
 		ledger.List(c, &change.Ready)
-	case Revoke:
+	case Revoke, Lapse:
 		change.Node.Code(c)
 	case Recover:
 		change.Matchmakers.Code(c)

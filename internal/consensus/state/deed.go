@@ -11,7 +11,7 @@ import (
 // DeedBlocks is for how many blocks a witness is good. A seat signs only if it has committed the block before those.
 const DeedBlocks = 4096
 
-// A Deed is a change that the cluster makes by itself: a trim, a finding, a release or a self-healing. Its grounds
+// A Deed is a change that the cluster makes by itself: a trim, a finding, a release, a lapse or a self-healing. Its grounds
 // (a copy in the archive, a whole disk, a silent member) are facts that no block can show. So it needs
 // witnesses from a majority of the round's acceptors, each of whom signs only what it has checked itself.
 type Deed struct {
@@ -59,6 +59,8 @@ func (r *Membership) CheckDeed(d Deed, at Place) error {
 		return nil
 	case m == nil || m.Changed > seen:
 		return fmt.Errorf("%s is no member, or its roles have changed since the witnesses looked", r.NameOf(d.Node))
+	case d.Kind == Lapse:
+		return r.checkLapse(d.Node, at)
 	case d.Kind == Heal && !r.Heals(d.Node, d.Spare):
 		return errors.New("self-healing may not make that replacement")
 	case d.Kind == Heal:
@@ -124,6 +126,9 @@ func (r *Membership) perform(change *Change, at Place) error {
 		r.Actions.LastTrim = action
 		r.Actions.Trims++
 		return nil
+	case Lapse:
+		action.Node = m.Name()
+		r.lapse(m, at.Height)
 	case Heal:
 		action.Node = m.Name()
 		action.Spare = r.NameOf(change.Spare)

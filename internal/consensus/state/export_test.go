@@ -20,3 +20,5 @@ func (r *Membership) WithRetired(keys []ledger.Key) *Membership {
 	next.retired = newRetired(slices.Concat(hashes...))
 	return &next
 }
+
+func (cs Checks) With(add Check, now ledger.Height) Checks { return cs.with(add, now) }

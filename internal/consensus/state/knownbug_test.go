@@ -20,12 +20,3 @@ func TestLimitALeaderCanBackdateAnExpiredOperatorsRequest(t *testing.T) {
 	}
 	knownbug.ExpectLimit(t, broken, "had expired")
 }
-
-// One operator's request is still on its way when another repeats a command, only to watch it.
-func TestKnownBugARepeatedCommandHasAWaitingRequestRefused(t *testing.T) {
-	c := newClerk(t, 3, 2)
-	check(t, c.try(c.Request(c.Operator, ledger.Replacing("n2=n4"))))
-	waiting := c.Request(c.Operator, ledger.Replacing("n4=n5"))
-	check(t, c.try(c.Request(c.Operator, ledger.Replacing("n2=n4"))))
-	knownbug.Expect(t, c.try(waiting), "or a later command has confirmed them")
-}

@@ -186,5 +186,7 @@ func (r *Membership) Code(c *ledger.Codec) {
 	r.retired.Code(c)
 	if r.Protocol >= ledger.Protocol7 {
 		r.Custody.Code(c)
+	} else if c.Decoding() {
+		r.Custody = newCustody()
 	}
 }

@@ -22,8 +22,8 @@ func CheckProtocol(b *ledger.Block) error {
 	return nil
 }
 
-// beginningAt returns the membership at the version that the log's first block names. No operator need ask: there is nothing to go back to.
-func (r *Membership) beginningAt(p ledger.Protocol) *Membership {
+// BeginningAt returns the membership at the version that the log's first block names. No operator need ask: there is nothing to go back to.
+func (r *Membership) BeginningAt(p ledger.Protocol) *Membership {
 	next := *r
 	next.Protocol = max(p, r.Protocol)
 	return &next

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -158,6 +159,9 @@ func (r *Membership) obey(order Order, request *ledger.AdminRequest, at Place) R
 		}
 	}
 	if r.Satisfies(request) {
+		if order.Verb == ledger.VerbReplace && r.Protocol >= ledger.Protocol7 {
+			names = order.Old // it says who is to go, and not that a newcomer must stay
+		}
 		r.confirm(names, request.Seen, at.Height)
 	}
 	switch order.Verb {
@@ -296,11 +300,15 @@ func (r *Membership) remove(names []string, at Place) Refusal {
 			return refuse(noRole, name)
 		}
 	}
-	policy := at.Lineage.Genesis().Policy
+	return cmp.Or(r.checkSizes(at.Lineage.Genesis().Policy), r.checkQuorums(at.Charter))
+}
+
+// checkSizes refuses groups that are smaller than genesis allows.
+func (r *Membership) checkSizes(policy ledger.Policy) Refusal {
 	if len(r.Keys(IsAcceptor)) < max(1, int(policy.LeastAcceptors)) || len(r.Keys(IsMatchmaker)) < max(1, int(policy.LeastMatchmakers)) {
 		return refuse(tooFew, fmt.Sprint(max(1, policy.LeastAcceptors)))
 	}
-	return r.checkQuorums(at.Charter)
+	return Refusal{}
 }
 
 // checkHospitals refuses a change that gives a hospital a majority of a group, unless the group had one seat.

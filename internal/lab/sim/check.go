@@ -129,6 +129,9 @@ func (w *World) extendLog(m *Machine, b *state.Block) {
 		}
 		w.tails[e.Writer] = tail{leaf, before.link.Add(leaf)}
 	}
+	if b.Height == 1 {
+		w.membership = w.membership.BeginningAt(b.Protocol)
+	}
 	for i := range b.Changes {
 		membership, err := w.membership.With(&b.Changes[i], state.Place{Lineage: m.lineage, Charter: m.lineage.Charter(b.Charter), Height: b.Height})
 		if err != nil {

@@ -1,13 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"example.com/kestrel/internal/consensus/paxos"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
 
@@ -59,20 +56,4 @@ func TestALeaverThatRestartsWithoutEndOpensFewRoundsAndGoesOnTime(t *testing.T) 
 			s.append()
 		})
 	}
-}
-
-// The newcomer looks ready, and answers no pre-vote.
-func TestKnownBugARestartedLeaverGetsNoSeatWhileItsNewcomerOnlySeemsReady(t *testing.T) {
-	s := tell(t, Options{Acceptors: 3})
-	leaver, newcomer := s.awaitedLeaver()
-	s.censor(newcomer, func(_ *Machine, m paxos.Message) bool { return is[*paxos.PreVote](m) })
-	newcomer.Start()
-	s.Run(10 * time.Second)
-	s.restart(leaver)
-	s.Run(time.Minute)
-	var broken error
-	if s.hasSeat(leaver) && !s.charter.Acceptors.Has(leaver.Status().Seat) {
-		broken = errors.New("the leaver is neither replaced nor seated again")
-	}
-	knownbug.Expect(t, broken, "nor seated again")
 }
