@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/health"
 )
 
 // gather asks until the answers settle the matter, or no better ones can be expected. It fails unless there is one.
@@ -74,13 +75,13 @@ func (rs *reports) gather(ctx context.Context) error {
 		rs.all = append(rs.all, r)
 		rs.answered()
 		giveUp.Stop()
-		if rs.mostAnswered() {
+		if rs.health().MostAnswered() {
 			giveUp.Reset(max(attemptTimeout-r.took, r.took))
 		}
 		ask(func(n *node) bool { // the client may not know yet of a new seat
 			return slices.Contains(r.value.GetAcceptors(), n.name()) || slices.Contains(r.value.GetMatchmakers(), n.name())
 		})
-		if _, settled := rs.judge(); settled && proving.Load() == 0 {
+		if _, settled := rs.health().Judge(); settled && proving.Load() == 0 {
 			return nil
 		}
 		enough = rs.grace(r.took)
@@ -115,19 +116,15 @@ func (c *Client) askWhoIsSeated(ctx context.Context) <-chan struct{} {
 // An accusation with no proof waits for all the others too.
 func (rs *reports) grace(took time.Duration) <-chan time.Time {
 	claimed := slices.ContainsFunc(rs.all, func(r *report) bool {
-		return r.value.GetFresh() && (leads(r.value) || r.value.GetHealthy()) || len(r.value.GetConvicted()) > 0 && !r.provedFork
+		return r.value.GetFresh() && (health.Leads(r.value) || r.value.GetHealthy()) || len(r.value.GetConvicted()) > 0 && !r.ProvedFork
 	})
 	switch {
-	case claimed || !rs.agreed(func(*api.StatusResponse) bool { return true }):
+	case claimed || !rs.health().Agreed(func(*api.StatusResponse) bool { return true }):
 		return nil
 	case slices.ContainsFunc(rs.all, func(r *report) bool { return r.value.GetFork() }):
 		return time.After(forkedStatusGrace)
-	case !rs.mostAnswered():
+	case !rs.health().MostAnswered():
 		return nil
 	}
 	return time.After(max(statusGrace, took/3))
-}
-
-func (rs *reports) mostAnswered() bool {
-	return rs.client.nodes.mostAcceptors(rs.sayers(func(*api.StatusResponse) bool { return true }))
 }

@@ -13,13 +13,6 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A ShutOut says which nodes have taken an order to refuse a key.
-type ShutOut struct {
-	Own     []string // the operator's hospital's nodes, which refuse the key whoever's it is
-	Others  []string // these refuse it only if it is of the operator's hospital
-	Missing []string // these did not take the order
-}
-
 // ShutOut has nodes refuse a key for a while, with no need of a leader or a quorum. No time at all lifts the order, as does a node's
 // restart. It asks the acceptors, the matchmakers and the operator's hospital's nodes, and fails only if none takes the order.
 // An operator's key, or that of a node with a seat, is never refused in this way. It needs an operator's credentials.

@@ -12,6 +12,7 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/health"
 	"example.com/kestrel/ledger"
 )
 
@@ -287,7 +288,7 @@ func fanOut[T any](
 func (s *submission) watchCopies(ctx context.Context) {
 	for await.Sleep(ctx, refreshEvery) {
 		views, err := s.client.views(ctx)
-		if err != nil || !leads(views[0].value) {
+		if err != nil || !health.Leads(views[0].value) {
 			continue
 		}
 		var copies string

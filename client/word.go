@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"example.com/kestrel/internal/ask"
 )
 
 // Some answers have no proof: that a history is complete, that entries are discarded, that a call is denied.
@@ -21,9 +23,15 @@ func (c *Client) believesAlone(n *node) bool {
 	return c.options.Node != "" || c.hasWord(n) && n.info.Enrolment.Hospital == c.credentials.Hospital
 }
 
+// speaker says what a node's word is worth to this client.
+func (c *Client) speaker(n *node) ask.Speaker {
+	return ask.Speaker{Hospital: n.info.Enrolment.Hospital, Own: c.believesAlone(n), Sole: c.nodes.enoughHospitals() == 1}
+}
+
 // pickBelieved asks one node after another, until it has an answer from a node that is believed alone, or the same answer from two hospitals.
 func pickBelieved[T comparable](ctx context.Context, c *Client, try func(context.Context, *node) (T, error)) (none T, _ error) {
 	var said []answer[T]
+	tally := ask.NewTally(ask.Equal[T])
 	mayAnswer := func(n *node) bool { return c.believesAlone(n) || c.hasOwnWord(n) }
 	unasked := func(n *node) bool {
 		return mayAnswer(n) && !slices.ContainsFunc(said, func(a answer[T]) bool { return a.node == n })
@@ -45,10 +53,7 @@ func pickBelieved[T comparable](ctx context.Context, c *Client, try func(context
 		} else if a.err != nil {
 			return none, a.err
 		}
-		agrees := func(earlier answer[T]) bool {
-			return earlier.value == a.value && earlier.node.info.Enrolment.Hospital != a.node.info.Enrolment.Hospital
-		}
-		if c.believesAlone(a.node) || c.nodes.enoughHospitals() == 1 || slices.ContainsFunc(said, agrees) {
+		if _, believed := tally.Add(c.speaker(a.node), a.value); believed {
 			return a.value, nil
 		}
 		said = append(said, a)
@@ -72,16 +77,15 @@ func (r refusals) lacks(n *node) bool {
 
 // agreed returns a refusal that enough hospitals have given, or nil.
 func (r refusals) agreed(c *Client) error {
-	enough := c.nodes.enoughHospitals()
-	r = slices.DeleteFunc(slices.Clone(r), func(a answer[struct{}]) bool { return !c.hasWord(a.node) })
-	for i, a := range r {
-		if enough == 1 {
-			return a.err
+	tally := ask.NewTally(commonRefusal)
+	for _, a := range r {
+		if !c.hasWord(a.node) {
+			continue
 		}
-		for _, b := range r[i+1:] {
-			if err := commonRefusal(a.err, b.err); err != nil && a.node.info.Enrolment.Hospital != b.node.info.Enrolment.Hospital {
-				return err
-			}
+		from := c.speaker(a.node)
+		from.Own = false // others get time to contradict it: see believed
+		if err, agreed := tally.Add(from, a.err); agreed {
+			return err
 		}
 	}
 	return nil
@@ -110,15 +114,15 @@ func unconfirmed(node string, refusal error) error {
 	return fmt.Errorf("%s refused, and no second hospital has confirmed it: %s", node, refusal.Error())
 }
 
-// commonRefusal returns what two refusals agree on, or nil.
-func commonRefusal(a, b error) error {
+// commonRefusal returns what two refusals agree on, if anything.
+func commonRefusal(a, b error) (_ error, ok bool) { //nolint:staticcheck // the error is the result
 	goneA, isGoneA := errors.AsType[*GoneError](a)
 	goneB, isGoneB := errors.AsType[*GoneError](b)
 	if isGoneA && isGoneB {
-		return &GoneError{min(goneA.First, goneB.First)}
+		return &GoneError{min(goneA.First, goneB.First)}, true
 	}
 	if said, ok := errors.AsType[refusal](a); ok && errors.Is(b, said.kind) {
-		return a
+		return a, true
 	}
-	return nil
+	return nil, false
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/kestrel/admin"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/tools/cli"
 )
@@ -21,7 +22,7 @@ func actionsCommand() *cobra.Command {
 	}
 	return withClient(cmd, func(c *client.Client, _ []string) error {
 		actions, forgotten, err := c.Actions(cmd.Context())
-		if partial, ok := errors.AsType[*client.VouchesError](err); ok {
+		if partial, ok := errors.AsType[*admin.VouchesError](err); ok {
 			cli.Progress(cmd, "warning: %v", partial)
 			err = nil
 		}
@@ -35,7 +36,7 @@ func actionsCommand() *cobra.Command {
 	})
 }
 
-func describeAction(a client.Action) string {
+func describeAction(a admin.Action) string {
 	switch {
 	case a.Operator == "":
 		return fmt.Sprintf("(the cluster): %s; witnessed by %s", a.Command, strings.Join(a.Witnesses, ", "))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/kestrel/admin"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/tools/cli"
 )
@@ -34,7 +35,7 @@ func withOperator(cmd *cobra.Command, run func(c *client.Client, args []string) 
 }
 
 func replaceCommand() *cobra.Command {
-	var swaps []client.Swap
+	var swaps []admin.Swap
 	cmd := &cobra.Command{
 		Use:   "replace OLD=NEW...",
 		Short: "Give every part of some members to others, while appends go on",
@@ -52,7 +53,7 @@ again to go on watching.`,
 				if old == "" || newcomer == "" {
 					return fmt.Errorf("%q is not of the form OLD=NEW", arg)
 				}
-				swaps = append(swaps, client.Swap{Old: old, New: newcomer})
+				swaps = append(swaps, admin.Swap{Old: old, New: newcomer})
 			}
 			return nil
 		},
@@ -112,9 +113,9 @@ when their machines may be switched off. Genesis says how few may be left.`,
 	})
 }
 
-func showProgress(cmd *cobra.Command) func(client.Progress) {
-	var shown client.Progress
-	return func(p client.Progress) {
+func showProgress(cmd *cobra.Command) func(admin.Progress) {
+	var shown admin.Progress
+	return func(p admin.Progress) {
 		if p.Switched != shown.Switched {
 			cli.Progress(cmd, "The new members took over after %.1f ms.", inMilliseconds(p.Switched))
 		}
@@ -140,7 +141,7 @@ func showCopying(cmd *cobra.Command, c *client.Client) {
 	}
 }
 
-func printReleased(cmd *cobra.Command, done client.Progress, old []string) error {
+func printReleased(cmd *cobra.Command, done admin.Progress, old []string) error {
 	result := struct {
 		Switched float64  `json:"switched_ms"`
 		Released float64  `json:"released_ms"`

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/kestrel/admin"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/tools/cli"
 )
@@ -49,7 +50,7 @@ Routine work exits with 0. So does any answer of a quorum with --json, whose "he
 	})
 }
 
-func describeHealth(s *client.Status) string {
+func describeHealth(s *admin.Status) string {
 	text := "NOT HEALTHY."
 	if s.Healthy {
 		text = "Healthy."
@@ -83,13 +84,13 @@ func describeHealth(s *client.Status) string {
 		}
 		text += "  - " + advice + "\n"
 	}
-	text += describeRelayed(s, "replicas are following", func(m client.Member) bool { return m.Replica })
-	text += describeRelayed(s, "gateways are up", func(m client.Member) bool { return m.GatewayOnly })
+	text += describeRelayed(s, "replicas are following", func(m admin.Member) bool { return m.Replica })
+	text += describeRelayed(s, "gateways are up", func(m admin.Member) bool { return m.GatewayOnly })
 	return text + describeProtocol(s) + describeArchive(s.Archive) + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
 		cmp.Or(s.Leader, "unknown"), s.Round, s.NextPosition, s.Node)
 }
 
-func describeArchive(a *client.ArchiveStatus) string {
+func describeArchive(a *admin.ArchiveStatus) string {
 	if a == nil {
 		return ""
 	}
@@ -107,7 +108,7 @@ func describeArchive(a *client.ArchiveStatus) string {
 }
 
 // describeRelayed counts the serving members of one kind that have been heard of, and names the others.
-func describeRelayed(s *client.Status, doing string, ofKind func(client.Member) bool) string {
+func describeRelayed(s *admin.Status, doing string, ofKind func(admin.Member) bool) string {
 	var silent []string
 	members := 0
 	for _, m := range s.Members {
@@ -129,16 +130,16 @@ func describeRelayed(s *client.Status, doing string, ofKind func(client.Member) 
 	return text + ".\n"
 }
 
-func describeMembers(s *client.Status) string {
-	members := slices.DeleteFunc(slices.Clone(s.Members), func(m client.Member) bool { return m.Standing == "released" })
+func describeMembers(s *admin.Status) string {
+	members := slices.DeleteFunc(slices.Clone(s.Members), func(m admin.Member) bool { return m.Standing == "released" })
 	released := len(s.Members) - len(members)
-	minor := func(m client.Member) int { // those that vote come first
+	minor := func(m admin.Member) int { // those that vote come first
 		if slices.Contains(s.Acceptors, m.Name) || slices.Contains(s.Matchmakers, m.Name) {
 			return 0
 		}
 		return 1
 	}
-	slices.SortStableFunc(members, func(a, b client.Member) int { return minor(a) - minor(b) })
+	slices.SortStableFunc(members, func(a, b admin.Member) int { return minor(a) - minor(b) })
 
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
@@ -160,7 +161,7 @@ func describeMembers(s *client.Status) string {
 	return strings.TrimSuffix(text.String(), "\n")
 }
 
-func describeRoles(s *client.Status, m client.Member) string {
+func describeRoles(s *admin.Status, m admin.Member) string {
 	var roles []string
 	add := func(role string, has bool) {
 		if has {
@@ -179,7 +180,7 @@ func describeRoles(s *client.Status, m client.Member) string {
 	return strings.Join(roles, ", ")
 }
 
-func describeLag(s *client.Status, m client.Member) string {
+func describeLag(s *admin.Status, m admin.Member) string {
 	switch {
 	case m.GatewayOnly && slices.Contains(s.SilentReplicas, m.Name):
 		return "DOWN"

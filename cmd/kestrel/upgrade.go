@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/kestrel/admin"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
@@ -61,7 +62,7 @@ operators of two hospitals have run this command.`,
 }
 
 // lacking names the members in service whose programs lack a version: those with a seat, and the others.
-func lacking(s *client.Status, p ledger.Protocol) (seated, others []string) {
+func lacking(s *admin.Status, p ledger.Protocol) (seated, others []string) {
 	for _, m := range s.Members {
 		switch {
 		case m.Protocol >= p, m.Standing == "released":
@@ -75,7 +76,7 @@ func lacking(s *client.Status, p ledger.Protocol) (seated, others []string) {
 }
 
 // describeProtocol says nothing unless an upgrade is under way, or has left members behind.
-func describeProtocol(s *client.Status) string {
+func describeProtocol(s *admin.Status) string {
 	_, behind := lacking(s, s.Protocol)
 	seated, _ := lacking(s, s.Protocol+1)
 	text := ""

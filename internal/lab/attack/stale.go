@@ -34,7 +34,7 @@ func init() {
 		Story:      "an acceptor tells another hospital's restarted writer that it has written nothing",
 		Rate:       noLoad,
 		Play:       playForget,
-		WithoutFix: []plant.Edit{{File: "client/word.go", Old: "if c.believesAlone(a.node) || c.nodes", New: "if true || c.nodes"}},
+		WithoutFix: []plant.Edit{{File: "client/word.go", Old: "a.value); believed {", New: "a.value); believed || true {"}},
 	})
 }
 

@@ -52,7 +52,7 @@ func init() {
 		Story:      "an acceptor tells other hospitals' readers that the log has been discarded",
 		Rate:       noLoad,
 		Play:       playGone,
-		WithoutFix: []plant.Edit{{File: "client/word.go", Old: "if enough == 1 {", New: "if enough > 0 {"}},
+		WithoutFix: []plant.Edit{{File: "client/word.go", Old: "from.Own = false", New: "from.Own = true"}},
 	})
 	register(Attack{
 		Name:       "gone-upstream",
@@ -60,7 +60,7 @@ func init() {
 		Cluster:    dev.Options{Acceptors: 3},
 		Rate:       noLoad,
 		Play:       playGoneUpstream,
-		WithoutFix: []plant.Edit{{File: "internal/server/word.go", Old: "|| u.oneWordWillDo()", New: "|| true"}},
+		WithoutFix: []plant.Edit{{File: "internal/server/word.go", Old: "Sole: u.oneWordWillDo()", New: "Sole: true"}},
 	})
 	register(Attack{
 		Name:  "deny",

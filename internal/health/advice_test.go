@@ -1,4 +1,4 @@
-package client
+package health
 
 import (
 	"strings"
@@ -25,7 +25,7 @@ func TestTheStatusSaysToWaitOnlyForRoutineWorkThatCanFinish(t *testing.T) {
 			Peers:   []*api.Peer{{Name: "new", Alive: true}},
 		}
 		c.change(view)
-		status := newStatus(view)
+		status := Describe(view)
 		if len(status.Advice) != 1 || !strings.HasPrefix(status.Advice[0], c.advice) || status.Working != (c.advice == "Wait") {
 			t.Errorf("when %s, the advice is %q, and working is %v", name, status.Advice, status.Working)
 		}
@@ -34,7 +34,7 @@ func TestTheStatusSaysToWaitOnlyForRoutineWorkThatCanFinish(t *testing.T) {
 
 func TestTheStatusAdvisesAgainstAVouchWhileANodeHoldsMore(t *testing.T) {
 	for problem, want := range map[string]string{"there is no leader": "If no more can be started", api.VouchWarning + "n3": "Do not vouch"} {
-		status := newStatus(&api.StatusResponse{
+		status := Describe(&api.StatusResponse{
 			Problems: []string{problem}, Campaign: &api.Campaign{Recalled: []*api.Seat{{Name: "n2"}, {Name: "n1"}, {Name: "n2"}}},
 		})
 		if last := status.Advice[len(status.Advice)-1]; !strings.HasPrefix(last, want) || !strings.HasSuffix(last, ": kestrel vouch n1 n2") {

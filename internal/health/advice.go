@@ -1,16 +1,17 @@
-package client
+package health
 
 import (
 	"fmt"
 	"slices"
 	"strings"
 
+	"example.com/kestrel/admin"
 	"example.com/kestrel/internal/api"
 )
 
 // advise says what an operator can do about a status. docs/operate/runbook.md has the whole procedures.
 // It also reports whether all that is unhealthy is work that the cluster is getting on with.
-func advise(s *Status, view *api.StatusResponse) (advice []string, working bool) {
+func advise(s *admin.Status, view *api.StatusResponse) (advice []string, working bool) {
 	if s.Fork {
 		return []string{`Erase nothing, and follow "A fork" in docs/operate/runbook.md.`}, false
 	}
@@ -35,7 +36,7 @@ func advise(s *Status, view *api.StatusResponse) (advice []string, working bool)
 }
 
 // adviseMembers has a cure for each member that should have a role, and is down, barred or stuck.
-func adviseMembers(s *Status) (advice []string) {
+func adviseMembers(s *admin.Status) (advice []string) {
 	var spares []string
 	for _, m := range s.Members {
 		if m.Heartbeat != nil && m.Heartbeat.Alive && slices.Contains(s.Spares, m.Name) {
@@ -80,7 +81,20 @@ func adviseVouch(view *api.StatusResponse) []string {
 		return nil
 	case slices.ContainsFunc(view.GetProblems(), func(problem string) bool { return strings.HasPrefix(problem, api.VouchWarning) }):
 		return []string{"Do not vouch: a disk seems to have been restored. Mend the node that holds more, or its links. " +
-			"Only if you know that it lies, and that none of these disks was restored: " + vouchCommand(campaign)}
+			"Only if you know that it lies, and that none of these disks was restored: " + VouchCommand(campaign)}
 	}
-	return []string{"If no more can be started, and none of these disks can have been restored: " + vouchCommand(campaign)}
+	return []string{"If no more can be started, and none of these disks can have been restored: " + VouchCommand(campaign)}
+}
+
+// VouchCommand returns the command that a candidate is waiting for.
+func VouchCommand(campaign *api.Campaign) string {
+	return "kestrel vouch " + strings.Join(recalledNames(campaign), " ")
+}
+
+func recalledNames(campaign *api.Campaign) (names []string) {
+	for _, seat := range campaign.GetRecalled() {
+		names = append(names, seat.GetName())
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }

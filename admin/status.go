@@ -1,0 +1,93 @@
+package admin
+
+import (
+	"example.com/kestrel/ledger"
+)
+
+// Status is one node's view of the cluster, less what other nodes do not bear out: no one node can make it fresh or healthy,
+// and a fork or a conviction takes a proof. The rest is that node's word. If the client names a node, all of it is.
+type Status struct {
+	Node  string `json:"node"`  // who answered
+	Fresh bool   `json:"fresh"` // it reached a quorum while it was being asked
+
+	// Healthy says that all seats are current, the newest generation of
+	// matchmakers is certified, and every copy is whole. Problems says why not,
+	// and adds members' own troubles. Advice says what an operator can do.
+	Healthy  bool     `json:"healthy"`
+	Working  bool     `json:"working"` // it is not healthy only because of routine work that is getting on, such as copying history
+	Problems []string `json:"problems"`
+	Advice   []string `json:"advice"`
+	// AwaitsVouch names the restarted nodes whose disks a round waits on. It goes on once the other nodes are back, or after [Operator.Vouch].
+	AwaitsVouch []string `json:"awaits_vouch"`
+	// Tolerates is how many more acceptors or matchmakers may fail without
+	// stopping the log. It is -1 if unknown: only a leader with a quorum knows.
+	Tolerates int `json:"tolerates"`
+
+	// Fork says that the node has proof of one, and has halted. Convicted names those
+	// that it has proof against, and that operators have yet to deal with.
+	Fork      bool     `json:"fork"`
+	Convicted []string `json:"convicted"`
+
+	Leader      string   `json:"leader"` // empty if the node has heard from none lately
+	Acceptors   []string `json:"acceptors"`
+	Matchmakers []string `json:"matchmakers"`
+	Spares      []string `json:"spares"`
+	Members     []Member `json:"members"`
+	// SilentReplicas are the replicas and gateway-only nodes that have not lately been heard of. Only a fresh status has them.
+	SilentReplicas []string `json:"silent_replicas"`
+
+	// Archive is nil if the log has none, or the node that answered takes no part in filling it.
+	Archive *ArchiveStatus `json:"archive,omitempty"`
+
+	// Protocol is the log's version. UpgradeAskedBy is the hospital whose operator has asked for the next, if one has.
+	Protocol       ledger.Protocol `json:"protocol"`
+	UpgradeAskedBy string          `json:"upgrade_asked_by,omitempty"`
+
+	NextPosition ledger.Position `json:"next_position"`
+	Height       ledger.Height   `json:"height"`
+	Round        string          `json:"round"`
+}
+
+// An ArchiveStatus says how the archive keeps up. What is wrong with it is among the Problems.
+type ArchiveStatus struct {
+	LagSeconds float64       `json:"lag_s"`     // the age of the oldest entry that is not yet archived and checked
+	KeepFrom   ledger.Height `json:"keep_from"` // the first block that nodes must still keep
+	Caveats    []string      `json:"caveats"`   // what it does not protect against
+
+	// Only the archive can be counted on for the positions below OnlyCopyBelow, since most acceptors do not hold them.
+	// It is nil if unknown: only the leader knows.
+	OnlyCopyBelow *ledger.Position `json:"only_copy_below,omitempty"`
+}
+
+// A Member is a node that the log has admitted.
+type Member struct {
+	Name        string     `json:"name"`
+	Hospital    string     `json:"hospital"`
+	Site        string     `json:"site,omitempty"`
+	Address     string     `json:"address"`
+	Acceptor    bool       `json:"acceptor"` // these are the roles that it should have, which it may not have yet
+	Matchmaker  bool       `json:"matchmaker"`
+	Replica     bool       `json:"replica"`
+	GatewayOnly bool       `json:"gateway_only"`
+	Barred      bool       `json:"barred"`              // its key is revoked or convicted
+	Standing    string     `json:"standing"`            // "serving", "leaving", "withdrawing" or "released"
+	Successor   string     `json:"successor,omitempty"` // who took over its roles
+	Heartbeat   *Heartbeat `json:"heartbeat,omitempty"` // nil if the node that answered does not hear from it
+
+	// Its program's version, and the latest protocol version that the program has, as the member last said.
+	Version  string          `json:"version"`
+	Protocol ledger.Protocol `json:"protocol"`
+}
+
+// A Heartbeat is what a member last said of itself.
+type Heartbeat struct {
+	Alive   bool   `json:"alive"`
+	Current bool   `json:"current"` // it has not restarted since it got its seats
+	Stuck   bool   `json:"stuck"`   // it has had catching up or copying to do for a while, and has not gained
+	Lag     uint64 `json:"lag"`     // in blocks
+
+	// The heights of the blocks on its disk, and whether those are all that it should hold.
+	HoldsFrom    uint64 `json:"holds_from"`
+	HoldsThrough uint64 `json:"holds_through"`
+	Whole        bool   `json:"whole"`
+}

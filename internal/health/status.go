@@ -1,0 +1,87 @@
+package health
+
+import (
+	"strings"
+	"unicode"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"example.com/kestrel/admin"
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
+)
+
+// Describe turns a status into its public form, with advice.
+func Describe(s *api.StatusResponse) *admin.Status {
+	list := func(names []string) []string { return append([]string{}, names...) } // never null in JSON
+	status := &admin.Status{
+		Node: s.GetNode(), Fresh: s.GetFresh(), Healthy: s.GetHealthy(), Problems: list(s.GetProblems()), Tolerates: -1,
+		Leader: s.GetLeader(), Acceptors: list(s.GetAcceptors()), Matchmakers: list(s.GetMatchmakers()), Spares: list(s.GetSpares()),
+		Fork: s.GetFork(), Convicted: list(s.GetConvicted()),
+		NextPosition: ledger.Position(s.GetNextPosition()), Height: ledger.Height(s.GetHeight()), Round: s.GetRound(),
+		AwaitsVouch:    list(recalledNames(s.GetCampaign())),
+		SilentReplicas: list(s.GetSilentReplicas()),
+		Protocol:       ledger.Protocol(s.GetProtocol()), UpgradeAskedBy: s.GetUpgradeAskedBy(),
+	}
+	// Heartbeats are gathered now and then, so lags count from the highest of them.
+	heartbeats := map[string]*admin.Heartbeat{s.GetNode(): {Alive: true, Current: true}}
+	top := uint64(0)
+	for _, p := range s.GetPeers() {
+		top = max(top, min(p.GetCommitted(), s.GetHeight()))
+	}
+	for _, p := range s.GetPeers() {
+		heartbeats[p.GetName()] = &admin.Heartbeat{
+			Alive: p.GetAlive(), Current: p.GetCurrent(), Stuck: p.GetStuck(), Lag: top - min(top, p.GetCommitted()),
+			HoldsFrom: p.GetHoldsFrom(), HoldsThrough: p.GetHoldsThrough(), Whole: p.GetWhole(),
+		}
+	}
+	for _, m := range s.GetMembers() {
+		status.Members = append(status.Members, admin.Member{
+			Name: m.GetName(), Hospital: m.GetHospital(), Address: m.GetClientAddress(), Replica: m.GetReplica(), Barred: m.GetBarred(),
+			Site: m.GetSite(), Acceptor: m.GetAcceptor(), Matchmaker: m.GetMatchmaker(), GatewayOnly: m.GetGatewayOnly(),
+			Standing:  strings.ToLower(strings.TrimPrefix(m.GetStanding().String(), "STANDING_")),
+			Successor: m.GetSuccessor(), Heartbeat: heartbeats[m.GetName()],
+			Version: m.GetVersion(), Protocol: ledger.Protocol(m.GetProtocol()),
+		})
+	}
+	if a := s.GetArchive(); a != nil {
+		status.Archive = &admin.ArchiveStatus{LagSeconds: float64(a.GetLagMs()) / 1000, KeepFrom: ledger.Height(a.GetKeepFromHeight()), Caveats: list(a.GetCaveats())}
+		if a.OnlyCopyBelow != nil {
+			status.Archive.OnlyCopyBelow = new(ledger.Position(a.GetOnlyCopyBelow()))
+		}
+	}
+	if s.Tolerates != nil {
+		status.Tolerates = int(s.GetTolerates())
+	}
+	status.Advice, status.Working = advise(status, s)
+	return status
+}
+
+// MakePrintable takes out of a message whatever could steer a terminal.
+func MakePrintable(m protoreflect.Message) {
+	clean := func(field protoreflect.FieldDescriptor, v protoreflect.Value) protoreflect.Value {
+		if field.Message() != nil {
+			MakePrintable(v.Message())
+		} else if field.Kind() == protoreflect.StringKind {
+			return protoreflect.ValueOfString(strings.Map(printable, v.String()))
+		}
+		return v
+	}
+	m.Range(func(field protoreflect.FieldDescriptor, v protoreflect.Value) bool {
+		if !field.IsList() {
+			m.Set(field, clean(field, v))
+			return true
+		}
+		for i := range v.List().Len() {
+			v.List().Set(i, clean(field, v.List().Get(i)))
+		}
+		return true
+	})
+}
+
+func printable(r rune) rune {
+	if unicode.IsPrint(r) {
+		return r
+	}
+	return ' '
+}
