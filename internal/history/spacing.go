@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	asking "example.com/kestrel/internal/ask"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
@@ -19,17 +20,20 @@ var errBare = errors.New("the only copies on offer have too few certificates")
 
 // offers is the bare copies, all with the same last block, that peers have sent for one request.
 type offers struct {
-	hospitals    map[string]bool
+	tally        *asking.Tally[error]
+	believed     bool          // that there is no better copy
 	low          ledger.Height // every copy reaches down to here
 	certificates map[ledger.Height]ledger.Certificate
 }
 
-func (o *offers) add(hospital string, e *blockstore.Evidence) {
-	if o.hospitals == nil {
-		o.hospitals = map[string]bool{}
+func (o *offers) add(from asking.Speaker, e *blockstore.Evidence) {
+	if o.tally == nil {
+		o.tally = asking.NewTally(asking.Equal[error])
 		o.certificates = map[ledger.Height]ledger.Certificate{}
 	}
-	o.hospitals[hospital] = true
+	if _, believed := o.tally.Add(from, errBare); believed {
+		o.believed = true
+	}
 	o.low = max(o.low, e.Proposals[0].Height)
 	for _, c := range e.Certificates {
 		o.certificates[c.Tip.Height] = c
@@ -47,10 +51,15 @@ func (b *backfill) verdict(o *offers, err error) error {
 	switch {
 	case !errors.Is(err, errNoPeer):
 		return err
-	case len(o.hospitals) > 1 || o.hospitals[b.hospitalOf(b.config.Self)]:
+	case o.believed:
 		return nil
 	}
 	return errBare
+}
+
+func (h *History) speaker(node ledger.Key) asking.Speaker {
+	hospital := h.hospitalOf(node)
+	return asking.Speaker{Hospital: hospital, Own: hospital == h.hospitalOf(h.config.Self)}
 }
 
 func (h *History) hospitalOf(node ledger.Key) string {
@@ -69,7 +78,7 @@ func (b *backfill) askChain(ctx context.Context, hole blockstore.Range, hash led
 		if err := b.checkChain(chain, hole, hash); err != nil || !b.store.BareChain(chain) {
 			return err
 		}
-		o.add(b.hospitalOf(from), chain.Evidence())
+		o.add(b.speaker(from), chain.Evidence())
 		blocks = chain.Blocks
 		return errBare
 	})
@@ -118,7 +127,7 @@ func (b *backfill) askEvidence(ctx context.Context, hole blockstore.Range, hash 
 	e, err := askWho(ctx, b.History, askEvidence, request{Heights: hole}, func(from ledger.Key, e *blockstore.Evidence) error {
 		err := b.checkEvidence(e, hole, hash)
 		if err == nil && b.store.BareEvidence(e) {
-			o.add(b.hospitalOf(from), e)
+			o.add(b.speaker(from), e)
 			proposals = e.Proposals
 			err = errBare
 		}

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/ask"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/ledger"
 )
@@ -107,7 +108,7 @@ func (m *Packer) place(t lookupTarget, e *entry) []byte {
 func (m *Packer) lookUp(t lookupTarget, entries []*entry) {
 	answers, err := m.ask(t, entries)
 	hospital := t.conn.Hospital()
-	believed := hospital == m.config.Signer.Hospital || m.config.OneWordWillDo != nil && m.config.OneWordWillDo()
+	from := ask.Speaker{Hospital: hospital, Own: hospital == m.config.Signer.Hospital, Sole: m.config.OneWordWillDo != nil && m.config.OneWordWillDo()}
 
 	m.lock()
 	var unsettled []*entry
@@ -119,7 +120,7 @@ func (m *Packer) lookUp(t lookupTarget, entries []*entry) {
 			m.answer(e, Answer{Err: ErrStopped})
 		case !answered:
 			unsettled = append(unsettled, e)
-		case denied && !believed && (e.deniedBy == "" || e.deniedBy == hospital):
+		case denied && !from.Suffices() && !from.Seconds(e.deniedBy):
 			e.deniedBy = hospital
 			unsettled = append(unsettled, e)
 		default:

@@ -68,7 +68,7 @@ func init() {
 		Rate:  noLoad,
 		Play:  playDeny,
 		WithoutFix: []plant.Edit{
-			{File: "internal/packer/duplicates.go", Old: "|| e.deniedBy == hospital)", New: ")"},
+			{File: "internal/packer/duplicates.go", Old: "!from.Seconds(e.deniedBy)", New: `e.deniedBy == ""`},
 			{File: "internal/packer/duplicates.go", Old: "e.lookups%2 == 0", New: "true"},
 		},
 	})
