@@ -25,7 +25,7 @@ func TestDigestsAreAsNodesHaveStoredThem(t *testing.T) {
 }
 
 // digestedStay is longStay, with all of the history only in an archive that is away, and a node that has its digests.
-func digestedStay(origin string, messages int) (*server, *fakeIndex) {
+func digestedStay(origin string, messages int) *server {
 	s, slow := longStay(origin, messages)
 	x := &slow.fakeIndex
 	x.archivedTo, x.digestedTo = ledger.Position(messages), ledger.Position(messages)
@@ -34,7 +34,7 @@ func digestedStay(origin string, messages int) (*server, *fakeIndex) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	return s, x
+	return s
 }
 
 // Each message goes once to a bridge that has just started.
@@ -52,7 +52,7 @@ func TestNoOrderWaitsForTheArchive(t *testing.T) {
 		{"north", batchOf(withID(1), withID(2), withID(3)), "already appended at position 3", confirmWithin},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			s, _ := digestedStay(c.origin, 600)
+			s := digestedStay(c.origin, 600)
 			began := time.Now()
 			if got := resend(t, s, c.frame, 1); !strings.Contains(got, c.want) || time.Since(began) > c.within {
 				t.Errorf("after %v the answer is %q, want %q", time.Since(began), got, c.want)
@@ -62,7 +62,7 @@ func TestNoOrderWaitsForTheArchive(t *testing.T) {
 }
 
 func TestAFalseDigestDoesNotPassForAReceipt(t *testing.T) {
-	s, _ := digestedStay("north", 5)
+	s := digestedStay("north", 5)
 	for payload, want := range map[string]string{withID(3): "MSA|AA", withID(4): "MSA|AR"} {
 		s.entryAt = func(context.Context, ledger.Position) (*ledger.Entry, error) {
 			return &ledger.Entry{Origin: "north", Key: "ann", Payload: []byte(payload)}, nil

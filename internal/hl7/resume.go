@@ -54,7 +54,11 @@ func (s *server) resume(ctx context.Context, index keyIndex, key string, options
 		options.From = before.history.asOf.Position
 	}
 	var rest *client.History
-	options.Progress = func(soFar client.History) { rest = &soFar }
+	pages := 0
+	options.Progress = func(soFar client.History) {
+		rest = &soFar
+		pages++
+	}
 	began := time.Now()
 	whole, err := index.Lookup(ctx, key, options)
 	if err == nil {
@@ -85,6 +89,8 @@ func (s *server) resume(ctx context.Context, index keyIndex, key string, options
 		return nil, fmt.Errorf("%w: %w", errPartlyRead, err)
 	case read.history.completeFrom > from: // the next node that is asked may reach further back
 		s.kept.forget(id)
+	case pages > 1: // the key may be flooded, and then the next try must fit in a short pause
+		s.kept.keep(read)
 	case s.Timeout > 0 && time.Since(began) > s.Timeout/slowShare:
 		s.kept.keep(read)
 	}

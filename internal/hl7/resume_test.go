@@ -155,6 +155,21 @@ func TestResendsGetThroughAHistoryOfLargeMessages(t *testing.T) {
 	})
 }
 
+func TestASecondTryDoesNotReadAFloodAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := longStay("south", 5)
+		o, _ := s.check([]byte(anOrder))
+		began := time.Now()
+		for range 3 {
+			_, err := s.lookup(t.Context(), s.index, o)
+			check(t, err)
+		}
+		if took := time.Since(began); took != 5*90*time.Millisecond {
+			t.Errorf("three lookups of five entries took %v", took)
+		}
+	})
+}
+
 // One order reads from the window's start, and another, which has an old mark, from 0.
 func TestTwoLookupsOfOnePatientKeepEachOthersProgress(t *testing.T) {
 	var kept keptLookups

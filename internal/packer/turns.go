@@ -95,16 +95,24 @@ func hasConflict(b *state.Block) bool {
 }
 
 func (t *Turns) note(b *state.Block) {
+	var skips ledger.Skips // of the pack, from the entry on
+	inPack := -1
 	for run := range b.Runs() {
+		if run.Pack != inPack {
+			inPack, skips = run.Pack, b.Packs[run.Pack].Skips
+		}
 		keys := b.Summaries[run.Pack].Keys
 		for i := run.Index; i < min(run.Index+run.Count, uint64(len(keys))); i++ {
 			if keys[i].Kind != pack.Conditional && keys[i].Kind != pack.Lost {
 				continue
 			}
-			if _, skip := b.Packs[run.Pack].Skips.Find(i); skip == nil {
+			for len(skips) > 0 && skips[0].Index+skips[0].Count <= i {
+				skips = skips[1:]
+			}
+			if len(skips) == 0 || skips[0].Index > i {
 				t.end(keys[i].Hash)
-			} else if skip.Reason == ledger.Conflict {
-				t.lose(run.Writer, &keys[i], ledger.Position(skip.Detail))
+			} else if skips[0].Reason == ledger.Conflict {
+				t.lose(run.Writer, &keys[i], ledger.Position(skips[0].Detail))
 			}
 		}
 	}
