@@ -22,10 +22,15 @@ type jsonCodec string
 // jsonFault matches the place of a fault, and then its field if it names one.
 var jsonFault = regexp.MustCompile(`\(line \d+:\d+\)(: unknown field "\w{1,32}"|: invalid value for \w+ field \w+)?`)
 
+var protoJSON = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
+
 func (c jsonCodec) Name() string { return string(c) }
 
 func (jsonCodec) Marshal(message any) ([]byte, error) {
-	data, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message.(proto.Message))
+	if page, ok := message.(*api.ReadResponse); ok && len(page.GetEntries()) > 0 {
+		return marshalPage(page)
+	}
+	data, err := protoJSON.Marshal(message.(proto.Message))
 	return append(data, '\n'), err
 }
 
