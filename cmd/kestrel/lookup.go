@@ -32,16 +32,17 @@ func lookupCommand() *cobra.Command {
 	flags.Uint64Var((*uint64)(&options.From), "from", 0, "leave out the entries before this `POSITION`")
 	flags.StringVar(&receipts, "receipts", "", "save each entry's proof as `DIR`/POSITION.json")
 	return withClient(cmd, func(c *client.Client, args []string) error {
-		if receipts != "" {
-			if err := makeFolder(receipts); err != nil {
-				return cli.Exit(cli.ExitUsage, err)
-			}
+		queue, err := newReceiptQueue(c, receipts)
+		if err != nil {
+			return err
 		}
 		history, err := c.Lookup(cmd.Context(), args[0], options)
-		for i := 0; err == nil && receipts != "" && i < len(history.Entries); i++ {
-			err = saveWholeReceipt(c, receipts, history.Entries[i].Receipt)
+		var unsaved error
+		for i := 0; err == nil && i < len(history.Entries); i++ {
+			queue.add(history.Entries[i].Receipt, func(err error) { unsaved = cmp.Or(unsaved, err) })
 		}
-		if err != nil {
+		queue.close()
+		if err = cmp.Or(err, unsaved); err != nil {
 			return err
 		}
 		if history.CompleteFrom > options.From {

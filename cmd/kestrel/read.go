@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -85,25 +86,31 @@ func parseSince(text string) (time.Time, error) {
 func read(cmd *cobra.Command, c *client.Client, query client.Query, raw bool, receipts string) error {
 	out := newPromptWriter(cmd.OutOrStdout())
 	show := shower(cmd, raw)
-	if receipts != "" {
-		if err := makeFolder(receipts); err != nil {
-			return cli.Exit(cli.ExitUsage, err)
-		}
+	queue, err := newReceiptQueue(c, receipts)
+	if err != nil {
+		return err
 	}
-	for entry, err := range c.Read(cmd.Context(), query) {
-		if err == nil && receipts != "" {
-			err = saveWholeReceipt(c, receipts, entry.Receipt)
+	ctx, stop := context.WithCancel(cmd.Context())
+	defer stop()
+	var unshown, unread error
+	for entry, err := range c.Read(ctx, query) {
+		if unread = cmp.Or(err, ctx.Err()); unread != nil {
+			break
 		}
-		if err == nil {
-			err = show(out, &entry)
-		} else if query.Follow && cmd.Context().Err() != nil {
-			break // an interrupt is how following ends
-		}
-		if err != nil {
-			return cmp.Or(err, out.Flush())
-		}
+		queue.add(entry.Receipt, func(unsaved error) {
+			if unshown = cmp.Or(unshown, unsaved); unshown == nil {
+				unshown = show(out, &entry)
+			}
+			if unshown != nil {
+				stop()
+			}
+		})
 	}
-	return out.Flush()
+	queue.close()
+	if query.Follow && cmd.Context().Err() != nil {
+		unread = nil // an interrupt is how following ends
+	}
+	return cmp.Or(unshown, unread, out.Flush())
 }
 
 // shower returns the way to print an entry that the flags ask for.

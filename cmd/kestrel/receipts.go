@@ -18,26 +18,38 @@ import (
 // maxSaveAttempts bounds how often other commands may take a name first.
 const maxSaveAttempts = 8
 
-// saveWholeReceipt saves nothing that could not be verified against genesis alone.
-func saveWholeReceipt(c *client.Client, dir string, receipt *ledger.Receipt) error {
+// writeWholeReceipt writes nothing that could not be verified against genesis alone. The caller syncs the folder.
+func writeWholeReceipt(c *client.Client, dir string, receipt *ledger.Receipt) error {
 	whole, err := c.StandAlone(receipt)
 	if err != nil {
 		return err
 	}
-	return saveReceipt(dir, whole)
+	return writeReceipt(dir, whole)
 }
 
-func saveReceipt(dir string, receipt *ledger.Receipt) error {
-	return saveDocument(filepath.Join(dir, fmt.Sprintf("%d.json", receipt.Position)), receipt)
+func writeReceipt(dir string, receipt *ledger.Receipt) error {
+	data, err := receipt.MarshalJSON() // json.Marshal would go through all of it again
+	if err != nil {
+		return err
+	}
+	return writeDocument(filepath.Join(dir, fmt.Sprintf("%d.json", receipt.Position)), data)
 }
 
-// saveDocument syncs a document to NAME.json. It renames any other of that name to NAME.RANDOM.json: after
-// a recovery or a fork, one position has two receipts, and the old one may be the only record of a lost order.
+// saveDocument is writeDocument, and makes the name durable too.
 func saveDocument(path string, document any) error {
 	data, err := json.Marshal(document)
 	if err != nil {
 		return err
 	}
+	if err := writeDocument(path, data); err != nil {
+		return err
+	}
+	return syncPath(filepath.Dir(path))
+}
+
+// writeDocument syncs a document to NAME.json. It renames any other of that name to NAME.RANDOM.json: after
+// a recovery or a fork, one position has two receipts, and the old one may be the only record of a lost order.
+func writeDocument(path string, data []byte) (err error) {
 	data = append(data, '\n')
 	for range maxSaveAttempts {
 		err = writeNew(path, data)
@@ -58,7 +70,7 @@ func saveDocument(path string, document any) error {
 	return err
 }
 
-// writeNew syncs a file that must not exist yet, and its name. If that fails, it leaves no part of the file.
+// writeNew syncs a file that must not exist yet. If that fails, it leaves no part of the file.
 func writeNew(path string, data []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
@@ -68,5 +80,5 @@ func writeNew(path string, data []byte) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	return syncPath(filepath.Dir(path))
+	return nil
 }
