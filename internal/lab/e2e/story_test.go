@@ -57,6 +57,16 @@ func beginWith(t *testing.T, options dev.Options, rate float64) *story {
 
 func beginWithin(t *testing.T, options dev.Options, rate float64, timeout time.Duration) *story {
 	t.Helper()
+	options.Acceptors = cmp.Or(options.Acceptors, 7)
+	payload := bench.Defaults().Payload
+	if options.Retain > 0 {
+		payload = bench.Random // so that entries take their full size on the disks
+	}
+	return beginOn(t, func(s *story) (*scratch.Cluster, error) { return scratch.Start(s.ctx, options) }, payload, rate, timeout)
+}
+
+func beginOn(t *testing.T, start func(*story) (*scratch.Cluster, error), payload bench.Payload, rate float64, timeout time.Duration) *story {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("starts real processes")
 	}
@@ -67,15 +77,12 @@ func beginWithin(t *testing.T, options dev.Options, rate float64, timeout time.D
 	t.Cleanup(cancel)
 	s := &story{T: t, ctx: ctx, down: map[string]bool{}}
 	var err error
-	options.Acceptors = cmp.Or(options.Acceptors, 7)
-	s.cluster, err = scratch.Start(ctx, options)
+	s.cluster, err = start(s)
 	s.must(err)
 	t.Cleanup(s.cleanUp)
 	config := bench.Defaults()
 	config.Rate, config.Clients, config.Duration, config.Drain, config.History = rate, 3, timeout, timeout, &s.history
-	if options.Retain > 0 {
-		config.Payload = bench.Random // so that entries take their full size on the disks
-	}
+	config.Payload = payload
 	s.load, err = s.cluster.Load(ctx, config)
 	s.must(err)
 	s.wantAppends()
