@@ -51,3 +51,13 @@ So the dead newcomer's part is undone instead, by a deed. One short timeout for 
 The count for newcomers that only seem ready first began afresh at each break. It never ran out, since acceptors depose a leader that seats no one, and each election is a break. It now adds up.
 
 A repeated `member replace` confirmed its newcomer too, which had a waiting request to replace that newcomer refused. The ledger's cure was for the command to ask again. That would also undo a confirmation that was meant, so the repeat now confirms only its leavers.
+
+## More hospitals
+
+The bound rises from 256 to 1,024, and the state's bound with it. Each hospital keeps its room for 160,000 writers, so the worst state is four times as large. A hospital's turn to settle its rows already came once in 1,024 blocks.
+
+## Designed, and not built
+
+- **Scopes.** That a key is scoped goes in its enrolment, and `Admit` refuses one before the switch. The membership gains one number, the days that a scope lasts, which two hospitals' operators set as they do the version.
+- **Expiry in steps.** Each 20,000 new writers have a hospital's table rewritten. Marking rows as expired, to drop them at the next merge, only moves that work, since the merge comes as often.
+  Shards by hash would bound it, but a writer can choose ids that fall in one shard, and push out its hospital's latest writers. Runs in order of age need a filter for each run, and a second table beside that of version 6.

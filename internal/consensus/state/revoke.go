@@ -127,6 +127,7 @@ func (r *Membership) recover(change *Change, at Place) error {
 	if len(r.Keys((*Member).HasRole)) != len(seats) {
 		return errors.New("a recovery may seat only members that are not revoked")
 	}
+	r.Custody.Checks = nil // they are dated by height, and would seem fresh however long the log was down
 	r.Generation = generation
 	r.Matchmakers = seats
 	return seats.Check(1)

@@ -12,7 +12,9 @@ import (
 
 const (
 	// MaxHospitals bounds the hospitals that ever write to one log. Only the root can name one.
-	MaxHospitals = 256
+	MaxHospitals = 1024
+	// MaxHospitals6 is that bound at protocol version 6.
+	MaxHospitals6 = 256
 	// MaxSessions bounds one hospital's writers. Past it an eighth of them expire, and none of another hospital's.
 	MaxSessions = 160_000
 	// SureSessions is how many of a hospital's most recently used writers never expire.
@@ -23,7 +25,7 @@ const (
 
 	// Each hospital has a turn to settle its recent rows once in settleBlocks, so that idle writers leave them.
 	// Active writers come back at the cost of one search each, which is little beside their entries in so many blocks.
-	settleBlocks = 4 * MaxHospitals
+	settleBlocks = MaxHospitals
 	// Every checkpoint encodes all hospitals' recent rows, and every copy of the table copies them, while the consensus
 	// loop waits. Beyond maxAllRecentRows, which is three times the peak's writers, a hospital does not wait for its turn.
 	maxAllRecentRows = 4 * maxRecentRows
@@ -82,8 +84,12 @@ func (s *Sessions) hospital(name string) *hospital {
 	return nil
 }
 
-func (s *Sessions) hasRoomFor(hospital string) bool {
-	return len(s.hospitals) < MaxHospitals || s.hospital(hospital) != nil
+func (s *Sessions) hasRoomFor(hospital string, protocol ledger.Protocol) bool {
+	most := MaxHospitals
+	if protocol < ledger.Protocol7 {
+		most = MaxHospitals6
+	}
+	return len(s.hospitals) < most || s.hospital(hospital) != nil
 }
 
 // A spot is where a writer's row is, or would go. It is good until the table next changes.

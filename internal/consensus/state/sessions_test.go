@@ -267,14 +267,17 @@ func TestTheStateKeepsWithinItsBound(t *testing.T) {
 }
 
 func TestOnlySoManyHospitalsCanWrite(t *testing.T) {
-	table := newTable()
-	for i := range state.MaxHospitals {
-		check(t, table.write(writer(fmt.Sprint(i), "a"), 1))
-	}
-	check(t, table.write(writer("0", "b"), 1))
-	h := ledger.PackHeader{Signer: ledger.Enrolment{Hospital: "another", Key: ledger.Key{1}}, Number: 1, Last: table.next.Height}
-	if err := table.CanList(&h, table.next.Height); !errors.Is(err, state.ErrPackExpired) {
-		t.Errorf("one more hospital gets %v", err)
+	for protocol, most := range map[ledger.Protocol]int{ledger.FirstProtocol: 256, ledger.Protocol7: 1024} {
+		table := newTable()
+		table.Membership = table.Membership.BeginningAt(protocol)
+		for i := range most {
+			check(t, table.write(writer(fmt.Sprint(i), "a"), 1))
+		}
+		check(t, table.write(writer("0", "b"), 1))
+		h := ledger.PackHeader{Signer: ledger.Enrolment{Hospital: "another", Key: ledger.Key{1}}, Number: 1, Last: table.next.Height}
+		if err := table.CanList(&h, table.next.Height); !errors.Is(err, state.ErrPackExpired) {
+			t.Errorf("one more hospital gets %v", err)
+		}
 	}
 }
 
