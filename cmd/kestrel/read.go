@@ -94,11 +94,13 @@ func read(cmd *cobra.Command, c *client.Client, query client.Query, raw bool, re
 	defer stop()
 	var unshown, unread error
 	for entry, err := range c.Read(ctx, query) {
-		if unread = cmp.Or(err, ctx.Err()); unread != nil {
+		unread = cmp.Or(err, ctx.Err())
+		if unread != nil {
 			break
 		}
 		queue.add(entry.Receipt, func(unsaved error) {
-			if unshown = cmp.Or(unshown, unsaved); unshown == nil {
+			unshown = cmp.Or(unshown, unsaved)
+			if unshown == nil {
 				unshown = show(out, &entry)
 			}
 			if unshown != nil {
