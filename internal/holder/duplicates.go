@@ -60,7 +60,13 @@ func (h *Holder) Trace(ctx context.Context, sender, hospital string, asked []*ap
 		t.reached = append(t.reached, waypoint{writer: writer, height: ledger.Height(e.GetHeight())})
 	}
 	t.kept.resume(asked, t.reached)
+	milestone := h.config.Milestone.ForOneCall()
 	for i, b := range t.reached {
+		if sequence := asked[i].GetSequence(); b.blocks > 0 { // an earlier call ran out of time
+			if height := milestone(b.writer, sequence, b.height); height < b.height {
+				b.before, b.height = sequence+1, height
+			}
+		}
 		t.seek(uint64(i), b)
 	}
 	unreadable := t.walk(ctx)

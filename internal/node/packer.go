@@ -26,6 +26,8 @@ func (n *node) packerConfig() packer.Config {
 		WindowBytes: min(max(link/windowsPerSecond, leastWindowBytes), maxWindowBytes),
 		Meter:       &n.waits,
 		Advance:     n.index.Advance,
+		Milestone:   n.index.Milestone,
+		Turns:       &n.turns,
 	}
 	if n.config.Replica { // it would otherwise fetch its own packs back
 		config.Made = func(p *ledger.Pack) { n.packs.Put(p, nil) }

@@ -8,10 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/ask"
 	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
 
@@ -28,6 +31,24 @@ const (
 )
 
 var errStillSearching = errors.New("the sequence number is used, and the search for the entry that used it is not over: send the entry again")
+
+// A Milestone returns a block from which a walk down a writer's runs soon finds a sequence number, by the node's index.
+// If it knows of none below the given height, it returns that.
+type Milestone func(w state.Writer, sequence uint64, below ledger.Height) ledger.Height
+
+// milestonesFor bounds one call's reading of the index, since a call may have thousands of entries. The next call serves the rest.
+const milestonesFor = 50 * time.Millisecond
+
+// ForOneCall returns a Milestone that soon stops reading the index. A nil one reads none.
+func (find Milestone) ForOneCall() Milestone {
+	began := time.Now()
+	return func(w state.Writer, sequence uint64, below ledger.Height) ledger.Height {
+		if find == nil || time.Since(began) > milestonesFor {
+			return below
+		}
+		return find(w, sequence, below)
+	}
+}
 
 // A lookupTarget is an acceptor that can be asked now.
 type lookupTarget struct {
@@ -148,10 +169,11 @@ func (m *Packer) lookUp(t lookupTarget, entries []*entry) {
 // ask returns an acceptor's checked answers, by their entries' indexes.
 func (m *Packer) ask(t lookupTarget, entries []*entry) (map[uint64]Answer, error) {
 	request := new(api.TraceRequest)
+	milestone := m.config.Milestone.ForOneCall()
 	for _, e := range entries {
 		leaf := ledger.LeafHash(e.encoded)
 		request.Entries = append(request.Entries, &api.Resent{
-			System: e.writer.id.system, Writer: e.writer.id.id, Sequence: e.sequence, Leaf: leaf[:], Height: uint64(e.height),
+			System: e.writer.id.system, Writer: e.writer.id.id, Sequence: e.sequence, Leaf: leaf[:], Height: uint64(m.searchFrom(e, milestone)),
 		})
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, lookupTimeout)
@@ -168,6 +190,16 @@ func (m *Packer) ask(t lookupTarget, entries []*entry) (map[uint64]Answer, error
 		}
 	}
 	return answers, err
+}
+
+// searchFrom returns where an acceptor is to look for an entry. Most resends are recent, so the index is read only after a call has failed.
+// The acceptor may have no index, or a young one.
+func (m *Packer) searchFrom(e *entry, milestone Milestone) ledger.Height {
+	if e.lookups == 0 {
+		return e.height
+	}
+	w := state.Writer{Origin: m.config.Signer.Hospital, System: e.writer.id.system, ID: pack.HashWriter(e.writer.id.id)}
+	return milestone(w, e.sequence, e.height)
 }
 
 // readLookup checks a response, and returns the answers by their indexes in the request.

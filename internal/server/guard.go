@@ -49,6 +49,8 @@ func rule(procedure string, c *call) (uses resource, right string, has bool) {
 		return appendCalls, "a writer", id.Writer
 	case api.LogReadProcedure, api.LogReadPageProcedure, api.LogLookupProcedure, api.LogReceiptProcedure:
 		return readCalls, "a reader", id.Reader
+	case api.LogCopyIndexProcedure:
+		return readCalls, "a node, on its own connection", id.Node && !c.passedOn()
 	case api.LogReportProcedure, api.LogEvidenceProcedure:
 		return otherCalls, "a writer, a reader or an operator", id.Writer || id.Reader || id.Operator || id.Node
 	case api.LogHeadProcedure, api.LogLineageProcedure, api.LogMembersProcedure, api.LogStatusProcedure,
