@@ -1,4 +1,5 @@
-// Package pace works out how long to wait: after a failure (Backoff), and between uses of something scarce (Bucket, TimeFor).
+// Package pace works out how long to wait: for an answer (Timeout), after a failure (Backoff), and between uses of
+// something scarce (Bucket, TimeFor).
 //
 // Nothing here reads a clock, draws a random number, takes a lock or allocates.
 // So the pure cores may use it, and so may the path of a pack. Package await does the waiting.

@@ -4,15 +4,18 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"time"
 
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/ledger"
 )
 
 const (
-	handshakeTimeout = 5 * time.Second // so that a connection that says nothing soon gives up its place
-	maxHelloBytes    = 1 << 10
+	minHandshakeTimeout = 5 * time.Second // so that a connection that says nothing soon gives up its place
+	maxHandshakeTimeout = 8 * minHandshakeTimeout
+	maxHelloBytes       = 1 << 10
 
 	// greeting stands for the lane in a hello that no frames will follow.
 	greeting Lane = 255
@@ -68,30 +71,27 @@ func newTLS(credentials *enrol.Credentials) (server, client *tls.Config) {
 	return server, client
 }
 
-// dial returns a connection to whichever node is at address.
-func (n *Network) dial(ctx context.Context, address string, lane Lane) (*conn, error) {
-	raw, err := n.config.Dial(ctx, address)
-	if err != nil {
-		return nil, err
-	}
+func newHandshakeTimeout() *await.Timeout {
+	return await.NewTimeout(minHandshakeTimeout, maxHandshakeTimeout)
+}
+
+// open shakes hands on a connection that this node has dialled.
+func (n *Network) open(ctx context.Context, raw net.Conn, lane Lane, timeout *await.Timeout) (*conn, error) {
 	c := n.newConn(raw, true)
 	defer context.AfterFunc(ctx, c.close)()
-	if _, err := c.shakeHands(n.hello(lane)); err != nil {
+	if _, err := c.shakeHands(n.hello(lane), timeout); err != nil {
 		c.close()
-		return nil, fmt.Errorf("%s: %w", address, err)
+		return nil, err
 	}
 	return c, nil
 }
 
 // shakeHands is the same at both ends. Each sends its hello before it judges
 // the other's, so that both can say what is wrong.
-func (c *conn) shakeHands(ours hello) (hello, error) {
-	timeout := time.AfterFunc(handshakeTimeout, c.close)
+func (c *conn) shakeHands(ours hello, timeout *await.Timeout) (hello, error) {
+	finish := timeout.Start(c.close)
 	frame, err := c.swapHellos(ours)
-	if !timeout.Stop() {
-		err = fmt.Errorf("no handshake within %v", handshakeTimeout)
-	}
-	if err != nil {
+	if err := finish(err); err != nil {
 		return hello{}, err
 	}
 	theirs, err := parseHello(frame, ours.log)

@@ -360,9 +360,18 @@ func TestAConnectionThatTakesNothingIsGivenUp(t *testing.T) {
 	t.Parallel()
 	ours, theirs := net.Pipe()
 	defer theirs.Close()
-	if _, err := (&socket{Conn: ours}).Write([]byte("anyone?")); err == nil {
+	if _, err := (&socket{Conn: ours, deadAfter: minDeadAfter}).Write([]byte("anyone?")); err == nil {
 		t.Error("a write that nobody read succeeded")
 	}
+}
+
+// dial opens a connection that no link uses.
+func (s *station) dial(t *testing.T, address string, lane Lane) (*conn, error) {
+	raw, err := Dial(t.Context(), address)
+	if err != nil {
+		return nil, err
+	}
+	return s.open(t.Context(), raw, lane, newHandshakeTimeout())
 }
 
 func TestABadFrameClosesItsConnectionOnly(t *testing.T) {
@@ -392,7 +401,7 @@ func TestABadFrameClosesItsConnectionOnly(t *testing.T) {
 				return nil
 			})
 			south.inbox = inbox
-			c, err := north.dial(t.Context(), south.Address(), controlLane)
+			c, err := north.dial(t, south.Address(), controlLane)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -441,7 +450,7 @@ func TestGreetEndsWithItsContext(t *testing.T) {
 	defer silent.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	if _, err := north.Greet(ctx, silent.Addr().String()); err == nil || strings.Contains(err.Error(), "no handshake within") {
+	if _, err := north.Greet(ctx, silent.Addr().String()); err == nil || strings.Contains(err.Error(), "no answer within") {
 		t.Errorf("got %v, want the context to end it", err)
 	}
 }
@@ -514,7 +523,7 @@ func TestABarredNodeIsHungUpOnBeforeItSendsAnything(t *testing.T) {
 	config := nodeConfig(t, authority, "south")
 	config.Barred = func(ledger.Key, string) bool { return true }
 	north, south := start(t, nodeConfig(t, authority, "north")), start(t, config)
-	c, err := north.dial(t.Context(), south.Address(), blocksLane)
+	c, err := north.dial(t, south.Address(), blocksLane)
 	if err != nil {
 		t.Fatal(err)
 	}

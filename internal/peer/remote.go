@@ -21,11 +21,12 @@ const (
 
 // A remote is all that is kept about one other node.
 type remote struct {
-	network  *Network
-	key      ledger.Key
-	warnings rate.Sometimes
-	inlets   [laneCount]inlet
-	huge     sync.Mutex // held while a huge frame of the node's is read and handled
+	network   *Network
+	key       ledger.Key
+	warnings  rate.Sometimes
+	handshake *await.Timeout // of the connections to it
+	inlets    [laneCount]inlet
+	huge      sync.Mutex // held while a huge frame of the node's is read and handled
 
 	mu        sync.Mutex // guards the addresses and the links
 	addresses [sourceCount]string
@@ -33,9 +34,12 @@ type remote struct {
 }
 
 func newRemote(n *Network, key ledger.Key) *remote {
-	r := &remote{network: n, key: key, warnings: rate.Sometimes{Interval: budget.WarnEvery}}
+	r := &remote{network: n, key: key, warnings: rate.Sometimes{Interval: budget.WarnEvery}, handshake: newHandshakeTimeout()}
 	for lane := range Lane(laneCount) {
-		r.links[lane] = link{remote: r, lane: lane, queued: await.NewSignal(), redial: await.NewSignal()}
+		r.links[lane] = link{
+			remote: r, lane: lane, queued: await.NewSignal(), redial: await.NewSignal(),
+			dialer: NewDialer(n.ctx, n.config.Dial), progress: newProgressTimeout(),
+		}
 	}
 	return r
 }

@@ -7,4 +7,4 @@ import (
 )
 
 // limitRetransmission leaves dead connections to keep-alives and write deadlines.
-func limitRetransmission(_, _ string, _ syscall.RawConn) error { return nil }
+func limitRetransmission(*net.TCPConn, time.Duration) {}
