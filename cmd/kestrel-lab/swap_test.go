@@ -52,6 +52,7 @@ func (f lineFunc) Write(line []byte) (int, error) {
 func TestSwap(t *testing.T) {
 	for flag, replaces := range map[string]bool{
 		"--payload=random": true, "--dead-leaver": true, "--kill-leader": false, "--pause-other": false, "--slow-other": false,
+		"--fail-leader=silence --with-site": false,
 	} {
 		t.Run(flag, func(t *testing.T) {
 			code, last := lab(t.Context(), t, func(string) {}, "swap --rate 200 --duration 2s --clients 2 "+flag)
@@ -62,6 +63,9 @@ func TestSwap(t *testing.T) {
 				if _, ok := last[field].(float64); !ok {
 					t.Errorf("%s is missing", field)
 				}
+			}
+			if elections, _ := last["elections"].(float64); strings.Contains(flag, "-leader") && (elections < 1 || last["floor_back_ms"] == nil) {
+				t.Errorf("it counted %v elections, and floor_back_ms is %v", last["elections"], last["floor_back_ms"])
 			}
 			if _, released := last["released_ms"]; released != replaces {
 				t.Errorf("released_ms is %v", last["released_ms"])
@@ -86,7 +90,7 @@ func TestAnInterruptedSwapFailsAndCleansUp(t *testing.T) {
 func TestSwapRejectsBadFlags(t *testing.T) {
 	for _, flags := range []string{"--rate -1", "--duration 0", "--payload x", "--writers 0", "--clients 61", "--control --kill-leader",
 		"--link -1", "--replicas 60", "--archive tape", "--stall 1h", "--stall-leader", "--thin-newcomer", "--dead 4", "--link 9 --slow-other",
-		"--excuse-reader", "--dip 5", "--link 9 --dip 10"} {
+		"--excuse-reader", "--dip 5", "--link 9 --dip 10", "--fail-leader x", "--with-site"} {
 		if code, _ := lab(t.Context(), t, func(string) {}, "swap "+flags); code != cli.ExitUsage {
 			t.Errorf("%s: exit code %d", flags, code)
 		}
