@@ -1,12 +1,10 @@
 package packstore
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/disk/vfs"
 )
@@ -31,7 +29,7 @@ func (f slowFile) Sync() error {
 	return f.File.Sync()
 }
 
-func TestKnownBugATinyRetentionLetsASyncTakeLittle(t *testing.T) {
+func TestASyncTakesAllThatWaitsHoweverSmallTheRetention(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := func(retainBytes int64) time.Duration {
 			s := must(Open(testDir, Options{FS: slowFS{vfs.NewMem()}, SegmentBytes: disk.SegmentBytesFor(retainBytes)}))
@@ -46,13 +44,10 @@ func TestKnownBugATinyRetentionLetsASyncTakeLittle(t *testing.T) {
 			<-synced
 			return time.Since(began)
 		}
-		if took := store(1 << 30); took > 5*slowSync {
-			t.Fatalf("with a retention of 1 GiB, 8 MiB took %v", took)
+		for _, retainBytes := range []int64{1 << 30, 1 << 20} {
+			if took := store(retainBytes); took > 5*slowSync {
+				t.Errorf("with a retention of %d bytes, 8 MiB took %v", retainBytes, took)
+			}
 		}
-		var broken error
-		if took := store(1 << 20); took > 5*time.Second {
-			broken = fmt.Errorf("8 MiB took %v, so the disk passes for hung", took)
-		}
-		knownbug.Expect(t, broken, "passes for hung")
 	})
 }
