@@ -20,6 +20,13 @@ func NewTimeout(least, most time.Duration) *Timeout {
 	return &Timeout{rule: pace.NewTimeout(least, most)}
 }
 
+// Allow makes room for a try that is expected to take so long.
+func (t *Timeout) Allow(took time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.rule.Allow(took)
+}
+
 // Start times one try, and calls abort if that runs out of time. Call finish once, with the try's outcome.
 // It returns that outcome, or [os.ErrDeadlineExceeded] if the try was aborted.
 func (t *Timeout) Start(abort func()) (finish func(error) error) {

@@ -78,10 +78,11 @@ func (d *Dialer) race(ctx context.Context, address string) dialled {
 			d.abandonSlow(address)
 			return got
 		case got := <-slow:
+			quick.abandon()
 			if got.err == nil {
-				quick.abandon()
 				return got
 			}
+			quick = d.start(address) // with the timeout that has just grown
 		case <-expired:
 			d.keepAsSlow(address, quick)
 			return dialled{err: fmt.Errorf("dial %s: %w", address, os.ErrDeadlineExceeded)}

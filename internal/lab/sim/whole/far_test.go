@@ -13,18 +13,17 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/peer"
 	"example.com/kestrel/ledger"
 )
 
-// A handshake takes two round trips, and has the same time however often that has proved too short. This network has no limit on
-// connecting, which over TCP fails sooner, at 2 s.
-func TestKnownBugNodesCannotConnectAcrossVeryLongRoundTrips(t *testing.T) {
-	if err := sendAcross(t, 2*time.Second); err != nil {
-		t.Errorf("at a round trip of 2 s: %v", err)
+// Connecting takes a round trip, and a handshake two more. Each has longer after it has run out of time.
+func TestNodesConnectAcrossVeryLongRoundTrips(t *testing.T) {
+	for _, roundTrip := range []time.Duration{2 * time.Second, 3 * time.Second, 4500 * time.Millisecond} {
+		if err := sendAcross(t, roundTrip); err != nil {
+			t.Errorf("at a round trip of %v: %v", roundTrip, err)
+		}
 	}
-	knownbug.Expect(t, sendAcross(t, 3*time.Second), "no frame arrives")
 }
 
 // A reply to a fetch must not go stale while its connection opens, since that has closed again before the next reply.
