@@ -25,15 +25,16 @@ type env struct {
 	wall        time.Time     // the caller's clock at the last tick
 	ran         time.Duration // since the start, less any pauses; it paces what the node sends
 	now         time.Duration // the clock of the timeouts, which is slower than ran by the stretch
-	stretch     int           // 1 unless most acceptors are far away (stretch.go)
+	stretch     int           // 1 unless most acceptors are far away, or the node is starved (stretch.go)
 	agreedClock uint64        // the latest time that most acceptors' clocks have shown this process at once
 	committedAt time.Duration // when the chain last committed
 
 	// What the caller has said of the node.
 	holding    Holding
-	congested  bool // the disk lags, so the node takes no blocks for now
-	hung       bool // the disk has been at one sync for seconds
-	retiring   bool // the process is stopping
+	congested  bool          // the disk lags, so the node takes no blocks for now
+	hung       bool          // the disk has been at one sync for seconds
+	syncAge    time.Duration // how long it has been at that sync
+	retiring   bool          // the process is stopping
 	complaints []string
 	unanswered []ledger.Key // see links.go
 	findings   state.Findings

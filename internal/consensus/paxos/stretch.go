@@ -17,6 +17,8 @@ const (
 	maxStretch = 32
 	// tripLife is how long a measured round trip counts, so that a dead node's last does not.
 	tripLife = maxStretch * usualTrip
+	// easeAfter is how long a stretch must have been needless before it halves.
+	easeAfter = time.Second
 	// A follower times the others in one heartbeat in this many. More would crowd out the leader's on a thin link.
 	measureHeartbeats = 20
 	// A leader within tolerableTrip of a majority is never outpaced. So a liar that is quick for some and slow
@@ -54,7 +56,37 @@ func (v *view) judgeDistance() {
 		slices.Sort(trips)
 		v.quorumTrip = max(1, trips[acceptors.Majority()-1])
 	}
-	v.stretch = stretchFor(v.quorumTrip)
+	v.stretch = max(stretchFor(v.quorumTrip), v.lateness.judge(v.ran))
+}
+
+// Starved processors are late in fits, so the last round trip says little of the next. A node that has just been kept from running
+// expects more of the same. That stretch at most doubles in a heartbeat, so one pause, however long, stretches little.
+type lateness struct {
+	pause   time.Duration // this process's longest since the last heartbeat
+	stretch int
+	easeAt  time.Duration // by env.ran
+}
+
+// noteTick takes the time since the last tick. A very long one is a frozen process or a clock that was set, and foretells nothing.
+func (l *lateness) noteTick(after time.Duration) {
+	if after <= tripLife {
+		l.pause = max(l.pause, after)
+	}
+}
+
+// judge returns the stretch that the recent pauses call for.
+func (l *lateness) judge(ran time.Duration) int {
+	wanted := stretchFor(l.pause)
+	l.pause = 0
+	switch {
+	case wanted >= l.stretch:
+		l.stretch = min(wanted, max(1, 2*l.stretch))
+		l.easeAt = ran + easeAfter
+	case ran >= l.easeAt:
+		l.stretch = max(wanted, l.stretch/2)
+		l.easeAt = ran + easeAfter
+	}
+	return l.stretch
 }
 
 func stretchFor(quorumTrip time.Duration) int { return int(min(1+quorumTrip/usualTrip, maxStretch)) }

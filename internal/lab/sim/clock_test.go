@@ -129,6 +129,9 @@ func (s story) dateABlockByWrongClocks() (restarted *Machine) {
 	s.wrongClocks = true
 	leader.skew, restarted.skew = year, year
 	s.Run(time.Second)
+	if s.Leader() == restarted { // a leader steps down if its clock leaps before it hears of the other's
+		leader, restarted = restarted, leader
+	}
 	restarted.PowerOff()
 	s.writers[0].gateway = leader
 	s.Append(100 * time.Millisecond)

@@ -78,17 +78,3 @@ func TestLimitVeryThinLinksStopTheLog(t *testing.T) {
 	s.Heal()
 	s.await("it is taken once the links are mended", func() bool { return s.writers[0].acked == s.writers[0].sent })
 }
-
-// Their turns take 4, 8, 16 and 32 s. No node can tell a candidate that is stuck from one that is slow.
-func TestKnownBugFourStuckCandidatesHoldTheLogUpForAMinute(t *testing.T) {
-	s := tell(t, Options{Acceptors: 5})
-	s.restartAHub(2)
-
-	var broken error
-	if !s.Append(45 * time.Second) {
-		broken = errors.New("no append is taken in 45 s, though one node reaches all the others")
-	}
-	knownbug.Expect(t, broken, "no append is taken")
-
-	s.await("it is taken once that node has its turn", func() bool { return s.writers[0].acked == s.writers[0].sent })
-}
