@@ -409,7 +409,7 @@ func TestABadFrameClosesItsConnectionOnly(t *testing.T) {
 			if err := send(c); err != nil {
 				t.Fatal(err)
 			}
-			c.awaitHangUp()
+			_ = c.awaitHangUp()
 			if south.logged(name) != 1 {
 				t.Errorf("%q is not logged", name)
 			}
@@ -529,7 +529,7 @@ func TestABarredNodeIsHungUpOnBeforeItSendsAnything(t *testing.T) {
 	}
 	defer c.close()
 	timer := time.AfterFunc(timeout, c.close)
-	if c.awaitHangUp(); !timer.Stop() {
+	if _ = c.awaitHangUp(); !timer.Stop() {
 		t.Error("it was left to send a frame of 128 MiB")
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Every node runs for a moment, and is then kept from running for up to a second.
+// Every node runs for up to a second, and is then kept from running for up to two.
 func TestStarvedNodesKeepTheirLeader(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -14,9 +14,9 @@ func TestStarvedNodesKeepTheirLeader(t *testing.T) {
 			for _, m := range s.Members() {
 				var starve func()
 				starve = func() {
-					pause := s.upTo(time.Second)
+					pause := s.upTo(2*time.Second)
 					m.Pause(pause)
-					s.after(pause+s.upTo(300*time.Millisecond), starve)
+					s.after(pause+s.upTo(1000*time.Millisecond), starve)
 				}
 				starve()
 			}
