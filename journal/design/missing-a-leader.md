@@ -33,3 +33,14 @@ The worst second's p99 was at most 776, in the noisy `site`.
 
 A leader under load that was even for 10 s, and then stands still for over 160, is replaced. Before, that took 250. The election overlaps the pause, and a leader that wakes in time yields.
 With two holders dead as well, packs must be copied again, which is the further 70 to 100 of `site`. Its three acceptors are of different hospitals, so the order of standing does not help there.
+
+## Real processes
+
+One run each of `kestrel-lab swap --rate 10000 --duration 8s`, on four cores. The peak has not been run.
+
+| Flags | Longest gap | Longest wait | Floor back | Elections |
+|---|--:|--:|--:|--:|
+| `--fail-leader crash` | 70 | 208 | never lost | 1 |
+| `--fail-leader silence --with-site --replicas 4` | 244 | 314 | 265 | 1 |
+
+On the virtual bed, three noisy runs of 20 s with no fault had no election. Each of the twelve runs with a fault whose logs were kept had one.
