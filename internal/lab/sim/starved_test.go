@@ -14,7 +14,7 @@ func TestStarvedNodesKeepTheirLeader(t *testing.T) {
 			for _, m := range s.Members() {
 				var starve func()
 				starve = func() {
-					pause := s.upTo(2*time.Second)
+					pause := s.upTo(2 * time.Second)
 					m.Pause(pause)
 					s.after(pause+s.upTo(1000*time.Millisecond), starve)
 				}
