@@ -16,5 +16,11 @@ Also, once, 250 random sets of cuts and restarts among 3, 4, 5 and 7 acceptors, 
 
 ## What is left
 
-Each stuck candidate may still have its turn first, of 4 s and then twice as long. Two take 12 s, three 28 s, and four a minute. Five of the 250 took over 45 s, and the longest 80 s.
-The doubling is what lets a slow candidate finish, so shorter turns were not tried. `TestKnownBugFourStuckCandidatesHoldTheLogUpForAMinute` shows it.
+At first each stuck candidate could still have its turn, of 4 s and then twice as long. Two took 12 s, three 28 s, and four a minute. Five of the 250 took over 45 s, and the longest 80 s.
+The doubling is what lets a slow candidate finish, so shorter turns were not tried.
+
+But the pre-vote already shows whether a candidate's backers could open a round. One whose backers could not now waits 2 s before it books, and one that can win goes first
+(`TestStuckCandidatesLeaveTheFirstTurnToOneThatCanWin`). It must book in the end, or no operator could vouch. So the advice to vouch comes 2 s later.
+Our first try timed those 2 s for each campaign. `TestRogues` found that a liar could then outrank each in time, for ever. The wait now outlasts a campaign.
+
+A node that could win, and comes back during a stuck candidate's turn, still waits for the end of that one turn.

@@ -32,8 +32,7 @@ One newcomer that is far from a near majority stretches nothing, and [may not be
 **Starved processors can still stop the log.** `outside/run 403 races` was run once with the fix, at low priority on three cores of a machine whose load average was about 170. For about 50 s there was no leader, and the status showed no quorum for longer.
 A replacement took over 90 s, and appends waited up to 112. It broke 7, 11, 33, 43, 45, 55 and 57, each by waiting, and 46 by reading at leavers that had left. The audit found no fork.
 The harness's network shares those processors. All through the stall, the nodes logged that their connections to each other timed out: 163 times at the 2 s for connecting, and 9 at the 5 s for a handshake.
-Those limits are fixed, and so is the 4 s after which a connection with no progress is closed (`TestKnownBugNodesCannotConnectAcrossVeryLongRoundTrips`). Whether that is the stall's only cause is not shown, and no run without the fix had the same load.
-No fix was tried. A longer wait to connect would delay a node's return after every cut, so a slow try would have to go on beside new ones.
+Those limits were fixed, and so was the 4 s after which a connection with no progress is closed. [They now grow](../../design/growing-timeouts.md), and that page has later runs on starved cores.
 
 ### A new client could not connect (fixed)
 
