@@ -1,0 +1,133 @@
+package consumer
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// maxWaitingKeys bounds a shard's part of a record. With so many keys refused, the rest of the shard waits too.
+	maxWaitingKeys = 64
+	// maxRetryEvery is the longest pause between tries of a refused entry.
+	maxRetryEvery = 10 * time.Second
+	// entryBytes is what an entry takes in memory beside its payload.
+	entryBytes = 256
+)
+
+// A backlog is the entries of one shard that have been read and not delivered.
+type backlog struct {
+	queue   []client.Entry
+	waiting map[string]*waitingKey // no entry in the queue has one of these keys
+	addedTo ledger.Position        // it has been offered every entry before this position
+	bytes   int
+
+	inherited Shard           // the place that the last holder saved
+	owed      map[string]bool // the keys of its waiting entries, as far as those have been read
+}
+
+// A waitingKey is an entry that the sink has refused, and its key's later ones.
+type waitingKey struct {
+	entries []client.Entry
+	backoff pace.Backoff[time.Duration]
+	retryAt time.Time
+}
+
+func newBacklog(from Shard) backlog {
+	return backlog{waiting: map[string]*waitingKey{}, addedTo: from.first(), inherited: from, owed: map[string]bool{}}
+}
+
+// add takes the shard's next entry, unless it has had it, or the last holder has delivered it.
+func (b *backlog) add(e *client.Entry) {
+	if e.Position < b.addedTo {
+		return
+	}
+	b.addedTo = e.Position + 1
+	if e.Position < b.inherited.Next && !b.owed[e.Key] {
+		if !slices.Contains(b.inherited.Waiting, e.Position) {
+			return
+		}
+		b.owed[e.Key] = true
+	}
+	b.bytes += entryBytes + len(e.Payload)
+	if w := b.waiting[e.Key]; w != nil {
+		w.entries = append(w.entries, *e)
+	} else {
+		b.queue = append(b.queue, *e)
+	}
+}
+
+// next returns the entries to deliver now. If there are none, it returns when a refused one is to be tried, if any is.
+func (b *backlog) next(now time.Time) (_ []client.Entry, retryAt time.Time) {
+	var soonest *waitingKey
+	for _, w := range b.waiting {
+		if soonest == nil || w.retryAt.Before(soonest.retryAt) {
+			soonest = w
+		}
+	}
+	switch {
+	case soonest != nil && !soonest.retryAt.After(now):
+		return slices.Clip(soonest.entries), time.Time{}
+	case soonest == nil || len(b.queue) > 0 && len(b.waiting) < maxWaitingKeys:
+		return slices.Clip(b.queue), time.Time{}
+	}
+	return nil, soonest.retryAt
+}
+
+// delivered removes the first of the entries that next returned.
+func (b *backlog) delivered(entries []client.Entry) {
+	for i := range entries {
+		b.bytes -= entryBytes + len(entries[i].Payload)
+	}
+	key := entries[0].Key
+	from := &b.queue
+	if w := b.waiting[key]; w != nil {
+		from = &w.entries
+		w.backoff.Reset()
+		if len(w.entries) == len(entries) {
+			delete(b.waiting, key)
+		}
+	}
+	clear((*from)[:len(entries)])
+	*from = (*from)[len(entries):]
+}
+
+// refused makes a key wait.
+func (b *backlog) refused(key string, now time.Time) {
+	w := b.waiting[key]
+	if w == nil {
+		w = &waitingKey{backoff: pace.NewBackoff(minBackoff, maxRetryEvery)}
+		b.waiting[key] = w
+		for i := range b.queue {
+			if b.queue[i].Key == key {
+				w.entries = append(w.entries, b.queue[i])
+			}
+		}
+		b.queue = slices.DeleteFunc(b.queue, func(e client.Entry) bool { return e.Key == key })
+	}
+	w.retryAt = now.Add(w.backoff.Next())
+}
+
+// place returns what to save, given how far the log has been read.
+func (b *backlog) place(readTo ledger.Position) Shard {
+	place := b.inherited
+	next := max(readTo, b.addedTo)
+	if len(b.queue) > 0 {
+		next = b.queue[0].Position
+	}
+	if next < place.Next { // it is still going through what the last holder left waiting
+		return place
+	}
+	place.Next = next
+	place.Waiting = nil
+	for _, w := range b.waiting {
+		if first := w.entries[0].Position; first < next {
+			place.Waiting = append(place.Waiting, first)
+		}
+	}
+	slices.Sort(place.Waiting)
+	return place
+}

@@ -1,0 +1,279 @@
+package consumer
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/ledger"
+)
+
+// maxBacklogBytes bounds all of an instance's backlogs. Beyond it the reader waits.
+const maxBacklogBytes = 64 << 20
+
+// A feed reads the log once for all of an instance's shards, and runs a worker for each.
+// It notes the entries of the other shards too, since only work left undone shows that their holder has died.
+type feed struct {
+	log        log
+	key        string // of the consumer's records
+	filter     Filter
+	filterHash string
+	open       Opener
+	logger     *slog.Logger
+	lease      leaseClock
+	attention  await.Signal // the instance may have a record to read or to write
+	room       await.Signal // a backlog has shrunk
+	running    sync.WaitGroup
+
+	mu        sync.Mutex
+	workers   []*worker // by shard; nil for another instance's
+	bytes     int       // of their backlogs
+	delivered uint64
+	record    record          // in force
+	end       ledger.Position // of the log, when that record was last looked for
+	readTo    ledger.Position
+	endRead   context.CancelFunc // makes the reader begin again at readTo
+
+	// The position after the last entry of each kind that has been read.
+	afterChosen             []ledger.Position // by shard
+	afterOrder, afterRecord ledger.Position   // any entry but a record; one of this consumer's records
+}
+
+func newFeed(l log, config *Config, open Opener, end ledger.Position) *feed {
+	return &feed{
+		log: l, key: recordKey(l.Hospital(), config.Name), filter: config.Filter, filterHash: config.Filter.hash(), open: open, logger: config.Logger,
+		lease: leaseClock{renewed: make(chan struct{})}, attention: await.NewSignal(), room: await.NewSignal(),
+		workers: make([]*worker, config.Shards), afterChosen: make([]ledger.Position, config.Shards),
+		readTo: end, endRead: func() {},
+	}
+}
+
+// follow reads until the log fails or ctx ends.
+func (f *feed) follow(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if err := f.read(ctx); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// read returns nil when it is interrupted.
+func (f *feed) read(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	f.mu.Lock()
+	f.endRead = cancel
+	from := f.readTo
+	f.mu.Unlock()
+	for e, err := range f.log.Read(ctx, client.Query{From: from, Follow: true}) {
+		if ctx.Err() != nil {
+			break
+		} else if err != nil {
+			return err
+		}
+		chosen := !IsRecord(&e) && f.filter.chooses(&e)
+		if chosen {
+			e.Payload = bytes.Clone(e.Payload) // or it would keep its whole page in memory
+		}
+		for ctx.Err() == nil && !f.take(ctx, &e, chosen) {
+			select {
+			case <-f.room:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return nil
+}
+
+// take reports false if there is no room for the entry, or the read that brought it has been interrupted.
+func (f *feed) take(ctx context.Context, e *client.Entry, chosen bool) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if ctx.Err() != nil {
+		return false
+	}
+	after := e.Position + 1
+	if chosen {
+		shard := shardOf(e.Key, len(f.workers))
+		if w := f.workers[shard]; w != nil {
+			if f.bytes >= maxBacklogBytes && w.bytes > 0 && e.Position >= w.addedTo {
+				return false
+			}
+			f.give(w, e)
+		}
+		f.afterChosen[shard] = max(f.afterChosen[shard], after)
+	}
+	f.readTo = after
+	switch {
+	case !IsRecord(e):
+		f.afterOrder = max(f.afterOrder, after)
+	case e.Key == f.key && e.Origin == f.log.Hospital():
+		f.afterRecord = max(f.afterRecord, after)
+		f.attention.Raise()
+	}
+	return true
+}
+
+func (f *feed) give(w *worker, e *client.Entry) {
+	before := w.bytes
+	w.add(e)
+	f.bytes += w.bytes - before
+	w.wake.Raise()
+}
+
+// hold starts and ends workers, so that they are those that the record gives to the instance. It drains any beyond its share.
+func (f *feed) hold(ctx context.Context, r *record, id string, asOf ledger.Mark) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.record = *r
+	f.end = asOf.Position
+	var gained, lost []int
+	for i, s := range r.Shards {
+		if w := f.workers[i]; w != nil && !w.holds(s) {
+			w.abort()
+			f.workers[i] = nil
+			f.bytes -= w.bytes
+			f.room.Raise()
+			lost = append(lost, i)
+		}
+		if s.Holder == id && f.workers[i] == nil {
+			f.rewind(s.first())
+			f.workers[i] = f.startWorker(ctx, Lease{Shard: i, Fence: s.Fence, Era: asOf.Era, From: r.From, clock: &f.lease}, s)
+			gained = append(gained, i)
+		}
+	}
+	if len(gained)+len(lost) > 0 {
+		f.logger.Info("shards have changed hands", "gained", gained, "lost", lost)
+	}
+	if r.member(id) != nil {
+		f.drain(r.surplus(id))
+	}
+}
+
+func (f *feed) rewind(to ledger.Position) {
+	if to >= f.readTo {
+		return
+	}
+	for _, w := range f.workers {
+		if w != nil {
+			w.addedTo = max(w.addedTo, f.readTo)
+		}
+	}
+	f.readTo = to
+	f.endRead()
+}
+
+// drain sees that so many workers are stopping, each after the delivery that it has begun.
+func (f *feed) drain(count int) {
+	var others []*worker
+	for _, w := range f.workers {
+		switch {
+		case w == nil:
+		case w.working.Err() != nil:
+			count--
+		default:
+			others = append(others, w)
+		}
+	}
+	for _, w := range others[:max(0, min(count, len(others)))] {
+		w.drain()
+	}
+}
+
+// stop returns when every worker has. The instance must have stopped calling hold.
+func (f *feed) stop() {
+	for _, w := range f.workers {
+		if w != nil {
+			w.drain()
+			defer time.AfterFunc(stopWithin, w.abort).Stop()
+		}
+	}
+	f.running.Wait()
+}
+
+// progress compares a feed with a record.
+type progress struct {
+	released bool // a worker has stopped
+	pressing bool // entries are to be delivered or saved as delivered, or a saved place is far behind
+	passed   bool // entries other than records have been passed over
+	busy     bool // it has a backlog, or may find one
+}
+
+// report puts the workers' places in a record, and frees the shards of those that have stopped. The last record is at the given position.
+func (f *feed) report(r *record, lastRecord ledger.Position) (p progress) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i, w := range f.workers {
+		if w == nil || !w.holds(r.Shards[i]) {
+			continue
+		}
+		saved := r.Shards[i].Next
+		r.Shards[i] = w.place(f.readTo)
+		p.pressing = p.pressing || w.bytes > 0 || f.afterChosen[i] > saved || f.readTo >= saved+saveEveryEntries
+		p.passed = p.passed || f.afterOrder > saved
+		p.busy = p.busy || w.bytes > 0 || f.readTo < lastRecord
+		if w.stopped {
+			r.Shards[i].Holder = ""
+			p.released = true
+		}
+	}
+	return p
+}
+
+func (f *feed) hasRecordFrom(position ledger.Position) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.afterRecord > position
+}
+
+// hasWorkFor reports whether another instance has cause to write.
+func (f *feed) hasWorkFor(id string) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i, s := range f.record.Shards {
+		if s.Holder == id && (f.afterChosen[i] > s.Next || f.readTo >= s.Next+saveEveryEntries) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *feed) lag() (_ Lag, known bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	lag := Lag{Delivered: f.delivered}
+	age := func(entries []client.Entry) {
+		if len(entries) > 0 {
+			lag.Seconds = max(lag.Seconds, uint64(max(0, time.Since(entries[0].Time).Seconds())))
+		}
+	}
+	end := max(f.end, f.readTo)
+	next := end
+	for i, s := range f.record.Shards {
+		holder := f.record.member(s.Holder)
+		switch w := f.workers[i]; {
+		case w != nil:
+			s = w.place(f.readTo)
+			lag.Shards++
+			age(w.queue)
+			if w.failing {
+				lag.Waiting += uint64(len(w.queue))
+			}
+			for _, key := range w.waiting {
+				lag.Waiting += uint64(len(key.entries))
+				age(key.entries)
+			}
+		case holder != nil && !holder.Due && f.afterChosen[i] <= s.Next: // its holder has had nothing to do since it saved
+			s.Next = max(s.Next, f.readTo)
+		}
+		next = min(next, s.first())
+	}
+	lag.Next = uint64(next)
+	lag.Entries = uint64(end - next)
+	return lag, len(f.record.Shards) > 0
+}

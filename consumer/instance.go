@@ -1,0 +1,325 @@
+package consumer
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/pace"
+)
+
+// All instances of a consumer rely on these, so they belong to the records' version.
+const (
+	// beat is how often an instance writes while it has work. An idle one writes nothing, and lets its lease run out.
+	beat = time.Second
+	// leaseTime is how long an instance may deliver after it began to append a record that came into force.
+	leaseTime = 2500 * time.Millisecond
+	// An instance is taken for dead when it has been silent for deadAfter, and due for answerWithin.
+	// Others count from when they saw its record, so its lease has ended by then.
+	deadAfter, answerWithin = 3 * time.Second, 2 * time.Second
+	// An instance is made due when it has been silent for suspectAfter, and has had work for noticeWithin.
+	suspectAfter, noticeWithin = 1500 * time.Millisecond, 500 * time.Millisecond
+	// A place that only passes entries over is saved this often, so that the place and its record stay near the log's end.
+	saveEvery, saveEveryEntries = 10 * time.Second, 10_000
+)
+
+const (
+	tick = 100 * time.Millisecond
+	// An instance looks for new records this often while any is due, and this often otherwise. Its reader sees most of them sooner.
+	busyPoll, idlePoll = 250 * time.Millisecond, 5 * time.Second
+	// stopWithin bounds each step of an orderly stop: the deliveries in progress, and then the last record.
+	stopWithin = 3 * time.Second
+
+	minBackoff, maxBackoff = 50 * time.Millisecond, 2 * time.Second
+	idLetters              = 10
+)
+
+// An instance decides what to write in the consumer's records, and has its feed deliver the shards that they give it.
+type instance struct {
+	Config
+	store
+	id   string
+	feed *feed
+
+	peers    map[string]peer
+	lookedAt time.Time
+	wroteAt  time.Time // when it began to append its last record that came into force
+
+	// The revision that it last tried to write, and when it first did: any of the tries may be the one that lands.
+	tried   uint64
+	triedAt time.Time
+}
+
+// A peer is another instance, with the times at which this one saw it change.
+type peer struct {
+	member
+	wroteAt, dueAt, idleAt time.Time
+}
+
+func run(ctx context.Context, l log, config Config, open Opener) error {
+	if err := config.Check(); err != nil {
+		return err
+	}
+	in := &instance{Config: config, store: newStore(l, config.Name), id: rand.Text()[:idLetters]}
+	in.Filter = in.Filter.sorted()
+	in.Logger = cmp.Or(in.Logger, slog.New(slog.DiscardHandler)).With("consumer", in.Name, "instance", in.id)
+	err := retry(ctx, in.Logger, in.begin)
+	if err == nil {
+		err = in.serve(ctx, open)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// retry waits out the log's passing failures.
+func retry(ctx context.Context, logger *slog.Logger, try func(context.Context) error) error {
+	backoff := pace.NewBackoff(minBackoff, busyPoll)
+	for {
+		err := try(ctx)
+		if err == nil || ctx.Err() != nil || !passing(err) {
+			return err
+		}
+		logger.Warn("cannot reach the log", "error", err)
+		await.Sleep(ctx, backoff.Next())
+	}
+}
+
+// begin finds the consumer's record, or makes up revision 0 for a new consumer.
+func (in *instance) begin(ctx context.Context) error {
+	unknownBefore, err := in.find(ctx)
+	switch {
+	case err != nil:
+		return err
+	case in.current.Revision == 0:
+		if unknownBefore > 0 {
+			in.Logger.Warn("the consumer is taken to be new, though the log can show no records before this position", "position", uint64(unknownBefore))
+		}
+		return in.create(ctx)
+	case in.current.Era < in.asOf.Era:
+		in.Logger.Warn("the log has been restored: entries that were delivered from this position on may be lost",
+			"era", in.asOf.Era, "position", uint64(in.current.first()))
+		if in.OnEra != nil {
+			return in.OnEra(in.asOf.Era, in.current.first())
+		}
+	}
+	return nil
+}
+
+func (in *instance) create(ctx context.Context) (err error) {
+	if in.OnCreate != nil {
+		if err := in.OnCreate(ctx); err != nil {
+			return err
+		}
+	}
+	first, next := in.From, in.From
+	if in.TakeOver != nil {
+		if first, next, err = in.TakeOver(ctx); err != nil {
+			return err
+		}
+	}
+	if next > in.asOf.Position {
+		return fmt.Errorf("%w: the consumer would begin at position %d, and the log has only %d entries", client.ErrInvalid, next, in.asOf.Position)
+	}
+	for _, err := range in.log.Read(ctx, client.Query{From: next, Limit: 1}) {
+		if err != nil {
+			return fmt.Errorf("the consumer cannot begin at position %d: %w", next, err)
+		}
+	}
+	in.current = record{Era: in.asOf.Era, Filter: in.Filter.hash(), From: first, Shards: make([]Shard, cmp.Or(in.Shards, DefaultShards))}
+	for i := range in.current.Shards {
+		in.current.Shards[i].Next = next
+	}
+	return nil
+}
+
+func (in *instance) serve(ctx context.Context, open Opener) error {
+	in.Shards = cmp.Or(in.Shards, len(in.current.Shards))
+	in.feed = newFeed(in.log, &in.Config, open, in.asOf.Position)
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() error { return retry(running, in.Logger, in.coordinate) })
+	group.Go(func() error { return retry(running, in.Logger, in.feed.follow) })
+	group.Go(func() error {
+		for in.OnLag != nil && await.Sleep(running, beat) {
+			if lag, known := in.feed.lag(); known {
+				in.OnLag(lag)
+			}
+		}
+		return nil
+	})
+	err := group.Wait()
+	in.feed.stop()
+	if ctx.Err() != nil {
+		if err := in.leave(context.WithoutCancel(ctx)); err != nil {
+			in.Logger.Warn("the place was not saved, so the last entries will be delivered again", "error", err)
+		}
+	}
+	return err
+}
+
+// coordinate writes a record whenever one is called for.
+func (in *instance) coordinate(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if in.shouldLook() {
+			if err := in.look(ctx); err != nil {
+				return err
+			}
+			for next := in.plan(); next != nil; next = in.plan() {
+				if err := in.write(ctx, next); err != nil {
+					return err
+				}
+			}
+		}
+		select {
+		case <-in.feed.attention:
+		case <-time.After(tick):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+func (in *instance) shouldLook() bool {
+	poll := idlePoll
+	for _, m := range in.current.Instances {
+		if m.Due {
+			poll = busyPoll
+		}
+	}
+	return time.Since(in.lookedAt) >= poll || in.feed.hasRecordFrom(in.asOf.Position) || in.plan() != nil
+}
+
+func (in *instance) write(ctx context.Context, next *record) error {
+	if in.tried != next.Revision {
+		in.tried = next.Revision
+		in.triedAt = time.Now()
+	}
+	if err := in.log.append(ctx, in.key, next.encode()); err != nil {
+		return err
+	}
+	return in.look(ctx)
+}
+
+// look reads the new records, and acts on the one in force.
+func (in *instance) look(ctx context.Context) error {
+	if err := in.refresh(ctx); err != nil {
+		return err
+	}
+	r := &in.current
+	switch {
+	case r.Filter != in.feed.filterHash:
+		return fmt.Errorf("%w: the consumer %s has another filter, with which it has reached position %d from %d: give that filter, or use a new name",
+			client.ErrInvalid, in.Name, r.first(), r.From)
+	case len(r.Shards) != in.Shards:
+		return fmt.Errorf("%w: the consumer %s has %d shards and not %d: keep the settings that it began with, or use a new name",
+			client.ErrInvalid, in.Name, len(r.Shards), in.Shards)
+	}
+	in.lookedAt = time.Now()
+	in.notePeers()
+	in.feed.hold(ctx, r, in.id, in.asOf)
+	if me := r.member(in.id); me != nil && me.Wrote == in.tried {
+		in.wroteAt = in.triedAt
+		in.feed.lease.extend(in.wroteAt.Add(leaseTime))
+	}
+	return nil
+}
+
+func (in *instance) notePeers() {
+	peers := map[string]peer{}
+	for _, m := range in.current.Instances {
+		p := in.peers[m.ID]
+		switch {
+		case m.ID == in.id:
+			continue
+		case p.Wrote != m.Wrote:
+			p = peer{m, in.lookedAt, in.lookedAt, in.lookedAt}
+		case p.Due != m.Due:
+			p.member = m
+			p.dueAt = in.lookedAt
+		}
+		peers[m.ID] = p
+	}
+	in.peers = peers
+}
+
+// plan returns the record to write now, or nil.
+func (in *instance) plan() *record {
+	next := in.current.successor(in.asOf)
+	needed := in.judgePeers(next)
+	if next.member(in.id) == nil {
+		needed = true
+		for i := range next.Instances { // this instance has not read what they may have left undone
+			next.Instances[i].Due = true
+		}
+		next.Instances = append(next.Instances, member{ID: in.id})
+	}
+	me := next.member(in.id)
+	progress := in.feed.report(next, in.at)
+	silent := time.Since(in.wroteAt)
+	switch {
+	case needed, progress.released:
+	case silent >= beat && (me.Due || progress.pressing):
+	case silent >= saveEvery && progress.passed:
+	default:
+		return nil
+	}
+	me.Wrote = next.Revision
+	me.Due = progress.busy
+	next.assign()
+	return next
+}
+
+// judgePeers removes the dead from a record. If any peer is suspect, it makes all silent ones due,
+// so that the suspect's shards do not go to a standby that has died unnoticed.
+func (in *instance) judgePeers(next *record) (changed bool) {
+	now := time.Now()
+	suspicion := false
+	for id, p := range in.peers {
+		if !in.feed.hasWorkFor(id) {
+			p.idleAt = now
+			in.peers[id] = p
+		}
+		if now.Sub(p.wroteAt) >= suspectAfter && (p.Due || now.Sub(p.idleAt) >= noticeWithin) {
+			suspicion = true
+		}
+	}
+	for id, p := range in.peers {
+		switch silent := now.Sub(p.wroteAt); {
+		case p.Due && silent >= deadAfter && now.Sub(p.dueAt) >= answerWithin:
+			next.remove(id)
+			changed = true
+		case suspicion && !p.Due && silent >= suspectAfter:
+			next.member(id).Due = true
+			changed = true
+		}
+	}
+	return changed
+}
+
+// leave saves the places of a feed that has stopped, and gives its shards to the others.
+func (in *instance) leave(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, stopWithin)
+	defer cancel()
+	return retry(ctx, in.Logger, func(ctx context.Context) error {
+		for {
+			if err := in.refresh(ctx); err != nil || in.current.member(in.id) == nil {
+				return err
+			}
+			next := in.current.successor(in.asOf)
+			in.feed.report(next, in.at)
+			next.remove(in.id)
+			next.assign()
+			if err := in.log.append(ctx, in.key, next.encode()); err != nil {
+				return err
+			}
+		}
+	})
+}

@@ -1,0 +1,146 @@
+package consumer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/ledger"
+)
+
+// The search for a consumer's record looks at the log's last firstWindow positions, and then at windowGrowth times as many each time.
+const firstWindow, windowGrowth = 256, 4
+
+// A log is what a consumer needs of a client.
+type log interface {
+	Hospital() string
+	End(ctx context.Context, fresh bool) (ledger.Position, error)
+	Read(context.Context, client.Query) iter.Seq2[client.Entry, error]
+	Lookup(ctx context.Context, key string, options client.LookupOptions) (*client.History, error)
+	append(ctx context.Context, key string, payload []byte) error
+}
+
+type clientLog struct {
+	*client.Client
+	writer *client.Writer
+}
+
+// append does not settle an unknown outcome: a lookup shows which record is in force.
+func (l *clientLog) append(ctx context.Context, key string, payload []byte) (err error) {
+	if l.writer == nil {
+		l.writer, err = l.NewWriter(ctx)
+	}
+	if err == nil {
+		_, err = l.writer.Append(ctx, key, payload)
+	}
+	if err != nil {
+		l.writer = nil
+	}
+	if errors.Is(err, client.ErrDenied) {
+		return fmt.Errorf("a consumer keeps its place in the log, so its key needs the rights reader and writer: %w", err)
+	}
+	return err
+}
+
+// passing reports whether the log may yet do what it has failed to.
+func passing(err error) bool {
+	return client.Retryable(err) || errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrUntraceable)
+}
+
+// A store follows one consumer's records.
+type store struct {
+	log log
+	key string
+
+	current record          // in force as of asOf; its revision is 0 if there is none
+	at      ledger.Position // of current
+	asOf    ledger.Mark
+}
+
+func newStore(l log, name string) store {
+	return store{log: l, key: recordKey(l.Hospital(), name)}
+}
+
+// find searches back from the log's end, so its cost depends on how long ago the consumer last wrote, and not on the log's age.
+// If it has had to stop short, it returns the position before which the log cannot tell.
+func (s *store) find(ctx context.Context) (unknownBefore ledger.Position, _ error) {
+	end, err := s.log.End(ctx, true)
+	if err != nil {
+		return 0, err
+	}
+	for window := ledger.Position(firstWindow); ; window *= windowGrowth {
+		from := end - min(end, window)
+		s.current = record{}
+		completeFrom, err := s.readFrom(ctx, from)
+		switch {
+		case err != nil:
+			return 0, err
+		case s.current.Revision > 0 && s.current.Seen >= completeFrom: // otherwise it may be a stale instance's
+			return 0, nil
+		case from == 0 || completeFrom > from:
+			return completeFrom, nil
+		}
+	}
+}
+
+func (s *store) refresh(ctx context.Context) error {
+	_, err := s.readFrom(ctx, s.asOf.Position)
+	return err
+}
+
+func (s *store) readFrom(ctx context.Context, from ledger.Position) (completeFrom ledger.Position, _ error) {
+	// The hospital's own node can sign records for it, so nothing is lost by taking that node's word.
+	history, err := s.log.Lookup(ctx, s.key, client.LookupOptions{From: from, Origin: s.log.Hospital(), OwnWord: true})
+	if err != nil {
+		return 0, err
+	}
+	for i := range history.Entries {
+		r, err := decodeRecord(&history.Entries[i])
+		if err != nil {
+			return 0, err
+		}
+		if r.Revision > s.current.Revision {
+			s.current = r
+			s.at = history.Entries[i].Position
+		}
+	}
+	s.asOf = history.AsOf
+	return history.CompleteFrom, nil
+}
+
+// A Status is what a consumer last saved.
+type Status struct {
+	Next      uint64   `json:"next_position"` // every chosen entry before it is delivered
+	Entries   uint64   `json:"lag_entries"`   // from there to the end of the log, chosen or not
+	Era       uint64   `json:"era"`
+	Instances []string `json:"instances"` // one that has died is listed until another has work for it
+	Shards    []Shard  `json:"shards"`
+}
+
+// Inspect returns the status of a consumer of the client's hospital, running or not. It needs only the right to read.
+func Inspect(ctx context.Context, c *client.Client, name string) (*Status, error) {
+	if err := (&Config{Name: name}).Check(); err != nil {
+		return nil, err
+	}
+	s := newStore(&clientLog{Client: c}, name)
+	if _, err := s.find(ctx); err != nil {
+		return nil, err
+	}
+	if s.current.Revision == 0 {
+		return nil, fmt.Errorf("%w: the log shows no consumer %s of %s", client.ErrInvalid, name, c.Hospital())
+	}
+	next := s.current.first()
+	for e, err := range c.Read(ctx, client.Query{From: next, Limit: saveEveryEntries}) { // records are no backlog
+		if err != nil || !IsRecord(&e) {
+			break
+		}
+		next = e.Position + 1
+	}
+	status := &Status{Next: uint64(next), Entries: uint64(max(s.asOf.Position, next) - next), Era: s.current.Era, Instances: []string{}, Shards: s.current.Shards}
+	for _, m := range s.current.Instances {
+		status.Instances = append(status.Instances, m.ID)
+	}
+	return status, nil
+}
