@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -15,9 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/consumer"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/hl7"
 	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/ledger"
 )
 
 type bridgeFlags struct {
@@ -27,6 +30,8 @@ type bridgeFlags struct {
 	insecure, nodeless       bool
 	in                       hl7.Inbound
 	out                      hl7.Outbound
+	consumer                 consumer.Config
+	era                      uint64
 }
 
 func mllpCommand() *cobra.Command {
@@ -37,9 +42,10 @@ func mllpCommand() *cobra.Command {
 		Long: `With --listen, take RDE, RDS, ORM and OMP messages, alone or in batches, as the profile's hospital.
 Each is appended once, and acknowledged only when it is proved to be in the log.
 With --deliver, send the log's messages to an MLLP listener, in order. A message that the listener does not
-take is kept in a folder beside the cursor, and tried again while later ones wait.
+take is tried again while later ones wait. With --consumer the place is kept in the log, and several bridges
+can stand in for each other. With --cursor alone it is kept in a file, and the profile need only read.
 docs/use/hl7.md has the fields and the acknowledgements.`,
-		Example: "  kestrel bridge mllp --listen 127.0.0.1:2575 --authority NHS\n  kestrel bridge mllp --deliver 127.0.0.1:2576 --cursor pharmacy.cursor --type RDE",
+		Example: "  kestrel bridge mllp --listen 127.0.0.1:2575 --authority NHS\n  kestrel bridge mllp --deliver 127.0.0.1:2576 --consumer pharmacy --type RDE",
 		Args:    cobra.NoArgs,
 	}
 	flags := cmd.Flags()
@@ -54,11 +60,13 @@ docs/use/hl7.md has the fields and the acknowledgements.`,
 	// journal/design/hl7-delivery.md says why they are refused.
 	flags.BoolVar(&f.in.AllowTraining, "allow-training", false, "take and deliver training and test messages too (MSH-11 T or D)")
 	flags.StringVar(&f.deliver, "deliver", "", "deliver messages to the listener at this `HOST:PORT`")
-	flags.StringVar(&f.out.CursorFile, "cursor", "", "the `FILE` that records how far the listener has acknowledged")
-	flags.Uint64Var((*uint64)(&f.out.From), "from", 0, "with no cursor file yet, deliver from this `POSITION`")
-	flags.StringVar(&f.out.Origin, "hospital", "", "deliver only the messages from the hospital with this `NAME`")
+	flags.StringVar(&f.consumer.Name, "consumer", "", "deliver as an instance of the consumer with this `NAME`, which keeps its place in the log")
+	flags.Uint64Var(&f.era, "era", 0, "let the consumer go on in the restored log with this `NUMBER`")
+	flags.StringVar(&f.out.CursorFile, "cursor", "", "the `FILE` that records how far the listener has acknowledged; a new consumer takes over from it")
+	flags.Uint64Var((*uint64)(&f.out.From), "from", 0, "with no consumer or cursor file yet, deliver from this `POSITION`")
+	addFilterFlags(cmd, &f.consumer.Filter)
 	addNodelessFlag(cmd, &f.nodeless)
-	flags.StringVar(&f.out.Key, "key", "", "deliver only the messages with this `KEY`")
+	flags.StringSliceVar(&f.out.Addressees, "addressee", nil, "deliver only the messages to the facilities (MSH-6) with these `NAMES` or OIDs")
 	flags.StringSliceVar(&f.out.Types, "type", nil, "deliver only messages of these `TYPES`, such as RDE,RDS^O13")
 	// Gives the listener each message's position, mark and first control id. Off, since a delivered message is promised to have no segment
 	// that its sender did not write; turn it on if the listener needs those. See journal/design/hl7-safe-defaults.md.
@@ -82,12 +90,18 @@ docs/use/hl7.md has the fields and the acknowledgements.`,
 	return withClient(cmd, func(c *client.Client, _ []string) error { return f.run(cmd, c) })
 }
 
-func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
+func (f *bridgeFlags) check(cmd *cobra.Command) error {
+	filter := &f.consumer.Filter
+	hasComma := func(name string) bool { return strings.Contains(name, ",") }
 	switch {
 	case f.listen == "" && f.deliver == "":
 		return cli.Usagef("give --listen, --deliver or both")
-	case (f.deliver == "") != (f.out.CursorFile == ""):
-		return cli.Usagef("--deliver and --cursor go together")
+	case (f.deliver == "") != (f.out.CursorFile+f.consumer.Name == ""):
+		return cli.Usagef("--deliver goes together with --consumer or --cursor")
+	case f.consumer.Name == "" && (len(filter.Origins) > 1 || len(filter.Keys) > 1 || len(filter.Skip) > 0 || f.era > 0):
+		return cli.Usagef("--skip, --era, and a second --hospital or --key need --consumer")
+	case slices.Contains(slices.Concat(filter.Origins, filter.Keys, f.out.Addressees), ""):
+		return cli.Usagef("a --hospital, --key or --addressee is empty: give it a value, or leave it out")
 	case f.in.ResendWindow == 0:
 		return cli.Usagef("--resend-window must not be 0")
 	case f.out.Connections < 1 || f.out.Connections > hl7.MaxDeliveryConnections:
@@ -96,12 +110,21 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 		return cli.Usagef("--order must be log or patient")
 	case f.order == "log" && cmd.Flags().Changed("order") && f.out.Connections > 1:
 		return cli.Usagef("only one connection can keep the log's order: leave out --connections, or give --order patient")
-	case strings.Contains(f.out.Origin, ","):
-		return cli.Usagef("--hospital takes one name: run a bridge for each hospital, with a cursor of its own")
+	case slices.ContainsFunc(filter.Origins, hasComma):
+		return cli.Usagef("--hospital takes one name: give the flag for each hospital, with --consumer")
 	case f.out.RetryEvery <= 0:
 		return cli.Usagef("--retry-every must be more than 0")
 	case slices.ContainsFunc(f.out.Types, func(text string) bool { return !hl7.ValidType(text) }):
 		return cli.Usagef("--type takes message types in capitals, such as RDE,RDS^O13: any other would match nothing")
+	case f.consumer.Name != "":
+		return f.consumer.Check()
+	}
+	return nil
+}
+
+func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
+	if err := f.check(cmd); err != nil {
+		return err
 	}
 	secure, err := f.tlsConfig()
 	if err != nil {
@@ -149,13 +172,36 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 		f.out.OnLag = showLag(cmd)
 		f.out.AllowTraining = f.in.AllowTraining
 		f.out.ByPatient = f.order == "patient" || f.out.Connections > 1
-		if !f.nodeless {
-			f.out.CheckOrigin = func(ctx context.Context) error { return checkHospital(ctx, c, f.out.Origin) }
-		}
 		f.out.Dial = func(ctx context.Context) (net.Conn, error) { return dial(ctx, "tcp", f.deliver) }
-		group.Go(func() error { return f.out.Run(ctx) })
+		group.Go(func() error { return f.runDelivery(ctx, c) })
 	}
 	return group.Wait()
+}
+
+func (f *bridgeFlags) runDelivery(ctx context.Context, c *client.Client) error {
+	filter := &f.consumer.Filter
+	if len(filter.Origins) == 1 {
+		f.out.Origin = filter.Origins[0]
+	}
+	if len(filter.Keys) == 1 {
+		f.out.Key = filter.Keys[0]
+	}
+	if !f.nodeless {
+		f.out.CheckOrigin = func(ctx context.Context) error { return checkHospitals(ctx, c, filter.Origins) }
+	}
+	if f.consumer.Name == "" {
+		return f.out.Run(ctx)
+	}
+	f.consumer.From = f.out.From
+	f.consumer.OnCreate = f.out.CheckOrigin
+	// HL7 cannot tell a listener of a restore, and an order that is lost and sent again would reach it as a second order.
+	f.consumer.OnEra = func(era uint64, from ledger.Position) error {
+		if era == f.era {
+			return nil
+		}
+		return fmt.Errorf("the log has been restored, and messages that were delivered from position %d on may be lost: settle those, and then give --era %d", from, era)
+	}
+	return f.out.Consume(ctx, f.consumer)
 }
 
 // bridgeListener listens with TLS, unless secure is nil.

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 
@@ -64,12 +65,18 @@ func (c *cursor) goOnWith(filter string) {
 
 // filterHash is empty if no filter is set.
 func (out Outbound) filterHash() string {
-	if out.Origin == "" && out.Key == "" && len(out.Types) == 0 {
+	if out.Origin == "" && out.Key == "" && len(out.Types)+len(out.Addressees) == 0 {
 		return ""
 	}
-	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", out.Origin, out.Key, out.Types))
+	text := fmt.Appendf(nil, "%q %q %q", out.Origin, out.Key, out.Types)
+	for _, addressee := range sorted(out.Addressees) {
+		text = fmt.Appendf(text, " %q", addressee)
+	}
+	hash := sha256.Sum256(text)
 	return hex.EncodeToString(hash[:8])
 }
+
+func sorted(names []string) []string { return slices.Sorted(slices.Values(names)) }
 
 // lockCursor keeps any other bridge off a cursor until the lock is closed or this process ends. Two would each deliver every message.
 // The lock has a file of its own, since the cursor's is replaced.

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/consumer"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/ledger"
@@ -52,6 +54,7 @@ type Outbound struct {
 	Origin, Key   string                                  // if set, only one hospital's messages, or one patient's
 	CheckOrigin   func(context.Context) error             // if set, refuses an Origin that the log does not know, before any cursor is made
 	Types         []string                                // if set, only these, each as [ValidType] requires
+	Addressees    []string                                // if set, only messages to these facilities (MSH-6)
 	AllowTraining bool                                    // deliver training and test messages too
 	Annotate      bool                                    // end each message with a ZKR segment
 	Reconnect     bool                                    // use a new connection for each message
@@ -76,6 +79,7 @@ type Lag struct {
 
 type delivery struct {
 	Outbound
+	byOrigin   bool // a consumer's filter chooses hospitals
 	cursor     cursor
 	cursorFile syncedFile
 	trail      *trail
@@ -183,12 +187,26 @@ func (d *delivery) retry(ctx context.Context, what string, retryable func(error)
 	}
 }
 
-func (d *delivery) open(ctx context.Context) error {
+func (d *delivery) open(ctx context.Context) (err error) {
 	if d.CheckOrigin != nil {
 		if err := d.CheckOrigin(ctx); err != nil {
 			return err
 		}
 	}
+	if err := d.load(ctx); err != nil {
+		return err
+	}
+	d.next.Store(uint64(d.cursor.Next))
+	d.readTo.Store(&client.Landmark{Next: d.cursor.Next})
+	d.cursorFile, err = d.cursor.create(d.CursorFile)
+	if err == nil {
+		d.trail, err = openTrail(d.CursorFile)
+	}
+	return err
+}
+
+// load reads the cursor and its folders, and requires that they fit the log, its era and the filter.
+func (d *delivery) load(ctx context.Context) error {
 	head, err := d.Client.Head(ctx)
 	if err != nil {
 		return err
@@ -225,13 +243,7 @@ func (d *delivery) open(ctx context.Context) error {
 		return fmt.Errorf("the cursor %s %w", d.CursorFile, err)
 	}
 	d.cursor.goOnWith(d.filterHash())
-	d.next.Store(uint64(d.cursor.Next))
-	d.readTo.Store(&client.Landmark{Next: d.cursor.Next})
-	d.cursorFile, err = d.cursor.create(d.CursorFile)
-	if err == nil {
-		d.trail, err = openTrail(d.CursorFile)
-	}
-	return err
+	return nil
 }
 
 // follow reads the log, and queues the messages that are wanted.
@@ -257,32 +269,54 @@ func (d *delivery) follow(ctx context.Context) error {
 
 // choose returns the text to send for an entry, if it is wanted.
 func (d *delivery) choose(e *client.Entry) (text string, wanted bool) {
-	if d.Origin != "" && e.Origin != d.Origin || d.Key != "" && e.Key != d.Key {
+	m := d.wanted(e)
+	if m == nil {
 		return "", false
+	}
+	return d.textOf(m, e, d.cursor.Era, d.cursor.From), true
+}
+
+// wanted returns an entry's message, or nil if it is not to be delivered.
+func (d *delivery) wanted(e *client.Entry) message {
+	if d.Origin != "" && e.Origin != d.Origin || d.Key != "" && e.Key != d.Key || consumer.IsRecord(e) {
+		return nil
 	}
 	m, err := parse(bytes.TrimPrefix(e.Payload, []byte(byteOrderMark)))
 	switch {
 	case err != nil:
 		d.notHL7.Add(1)
-		return "", false
 	case len(d.Types) > 0 && !slices.ContainsFunc(d.Types, m.isOfType):
-		return "", false
+	case len(d.Addressees) > 0 && !slices.ContainsFunc(d.Addressees, m.isAddressedTo):
 	case m.training() && !d.AllowTraining:
 		d.training.Add(1)
-		return "", false
-	case d.Annotate:
-		return annotate(forDelivery(m, e), d.placeOf(m, e)), true
+	default:
+		return m
 	}
-	return forDelivery(m, e), true
+	return nil
 }
 
-// placeOf returns a delivered message's ZKR segment. It has no mark if a filter may have hidden some of the patient's messages.
-func (d *delivery) placeOf(m message, e *client.Entry) string {
-	mark := ""
-	if d.Origin == "" && len(d.Types) == 0 {
-		mark = condition{Mark: ledger.Mark{Era: d.cursor.Era, Position: e.Position + 1}, delivered: true, shownFrom: d.cursor.From}.String()
+// isAddressedTo compares a name with the receiving facility: with its name, its universal id, or all of it.
+// Senders differ in case and padding, and a pharmacy must not miss an order for that.
+func (m message) isAddressedTo(name string) bool {
+	name = strings.TrimSpace(name)
+	facility := m.header(mshReceivingFacility)
+	return slices.ContainsFunc([]string{piece(facility, "^", 0), piece(facility, "^", 1), facility}, func(part string) bool {
+		part = strings.TrimSpace(unmask(part))
+		return strings.EqualFold(part, name) || strings.EqualFold(part, escape(name))
+	})
+}
+
+// textOf returns a message as it is sent, to a listener that has been shown the log from the given position.
+// Its ZKR segment has no mark if a filter may have hidden some of the patient's messages.
+func (d *delivery) textOf(m message, e *client.Entry, era uint64, shownFrom ledger.Position) string {
+	if !d.Annotate {
+		return forDelivery(m, e)
 	}
-	return fmt.Sprintf("ZKR|%d|%s|%s|%s", e.Position, mark, escape(e.Origin), unmask(m.header(mshControlID)))
+	mark := ""
+	if d.Origin == "" && !d.byOrigin && len(d.Types)+len(d.Addressees) == 0 {
+		mark = condition{Mark: ledger.Mark{Era: era, Position: e.Position + 1}, delivered: true, shownFrom: shownFrom}.String()
+	}
+	return annotate(forDelivery(m, e), fmt.Sprintf("ZKR|%d|%s|%s|%s", e.Position, mark, escape(e.Origin), unmask(m.header(mshControlID))))
 }
 
 // retryWaiting sends the waiting messages in order, or each patient's, as far as the first that must wait on.

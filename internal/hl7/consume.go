@@ -1,0 +1,95 @@
+package hl7
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/consumer"
+	"example.com/kestrel/ledger"
+)
+
+// A consumption is a delivery whose place is kept by a consumer. It keeps nothing on disk:
+// a message that the listener does not take waits in the log.
+type consumption struct {
+	delivery
+	idle       chan *listenerConn // the shards take turns at the connections
+	cursorLock io.Closer          // of a cursor that it has taken over
+}
+
+// Consume delivers messages as one instance of a consumer, until ctx ends or the log cannot be read on.
+// The config's filter chooses hospitals and keys. If the consumer is new and CursorFile is set, it goes on from that cursor.
+func (out Outbound) Consume(ctx context.Context, config consumer.Config) error {
+	c := &consumption{delivery: delivery{Outbound: out, byOrigin: len(config.Filter.Origins) > 0}, idle: make(chan *listenerConn, max(out.Connections, 1))}
+	for range cap(c.idle) {
+		listener := &listenerConn{dial: out.Dial, reconnect: out.Reconnect}
+		defer listener.hangUp()
+		c.idle <- listener
+	}
+	if !out.ByPatient {
+		config.Shards = 1
+	}
+	config.Logger = out.Logger
+	config.Filter.Label = fmt.Sprintf("hl7 %q %q", sorted(out.Types), sorted(out.Addressees))
+	config.Filter.Match = func(e *client.Entry) bool { return c.wanted(e) != nil }
+	if out.CursorFile != "" {
+		config.TakeOver = c.takeOver
+	}
+	var last atomic.Pointer[Lag]
+	last.Store(new(Lag))
+	out.Metrics.watch(func() Lag { return *last.Load() })
+	config.OnLag = func(lag consumer.Lag) {
+		last.Store(&Lag{Next: lag.Next, Entries: lag.Entries, Waiting: lag.Waiting, Delivered: c.delivered.Load(), NotHL7: c.notHL7.Load(), Training: c.training.Load()})
+		out.OnLag(*last.Load())
+	}
+	err := consumer.Run(ctx, out.Client, config, consumer.Each(c.send))
+	if c.cursorLock != nil {
+		err = errors.Join(err, c.cursorLock.Close())
+	}
+	return err
+}
+
+func (c *consumption) send(ctx context.Context, lease consumer.Lease, e *client.Entry) error {
+	var listener *listenerConn
+	select {
+	case listener = <-c.idle:
+		defer func() { c.idle <- listener }()
+	case <-ctx.Done():
+	}
+	if err := lease.Check(ctx); err != nil { // the wait may have been long
+		return err
+	}
+	err := listener.send(ctx, c.textOf(c.wanted(e), e, lease.Era, lease.From))
+	switch {
+	case err == nil:
+		c.delivered.Add(1)
+	case c.ByPatient && ctx.Err() == nil && !errors.Is(err, errNoConnection):
+		return fmt.Errorf("%w by the listener: %w", consumer.ErrRefused, err)
+	}
+	return err
+}
+
+// takeOver returns what the cursor's bridge has delivered. It keeps the cursor locked, so that that bridge cannot start again meanwhile.
+func (c *consumption) takeOver(ctx context.Context) (first, next ledger.Position, err error) {
+	if _, err := os.Stat(c.CursorFile); err != nil {
+		return 0, 0, fmt.Errorf("there is no cursor to take over: correct --cursor, or leave it out to begin at --from: %w", err)
+	}
+	if c.cursorLock == nil {
+		if c.cursorLock, err = lockCursor(c.CursorFile); err != nil {
+			return 0, 0, err
+		}
+	}
+	if err := c.load(ctx); err != nil {
+		return 0, 0, err
+	}
+	if u := &c.undelivered; !c.noneUndelivered() {
+		return 0, 0, fmt.Errorf("the cursor has passed %d messages that are still in %s or %s: run the bridge without --consumer until they are delivered, "+
+			"or settle them and move them away", u.waiting.Load()+u.givenUp.Load(), u.waitingDir, u.givenUpDir)
+	}
+	c.Logger.Info("the consumer takes over from the cursor, which will not move again", "position", uint64(c.cursor.Next))
+	return c.cursor.From, c.cursor.Next, nil
+}

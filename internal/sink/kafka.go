@@ -1,0 +1,240 @@
+package sink
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/consumer"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// maxTransactionBytes is below a broker's default limit for one batch, so that only an entry too large by itself can meet that limit.
+	maxTransactionBytes = 960 << 10
+	// recordBytes is more than a record takes beside its key, payload, origin and system.
+	recordBytes = 160
+)
+
+// Kafka delivers to one topic, with no repeats for a reader of committed records.
+//
+// Each shard has a transactional id, so a new holder fences the old one at the broker. Each transaction also commits
+// the shard's place, as the offset of a group with the same name. A new holder leaves out what is before that place.
+type Kafka struct {
+	Log     *client.Client
+	Name    string // the consumer's
+	Topic   string
+	Options []kgo.Opt // how to reach the brokers
+}
+
+// A kafkaPlace is the metadata of a shard's offset.
+type kafkaPlace struct {
+	Era uint64 `json:"era"`
+	client.Landmark
+}
+
+var errOtherPartitions = errors.New("the broker answered for other partitions than were asked for")
+
+// Check requires that a broker answer, and have the topic.
+func (k Kafka) Check(ctx context.Context) error {
+	brokers, err := kgo.NewClient(k.Options...)
+	if err != nil {
+		return fmt.Errorf("%w: %w", client.ErrInvalid, err)
+	}
+	defer brokers.Close()
+	request := kmsg.NewPtrMetadataRequest()
+	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &k.Topic}}
+	response, err := request.RequestWith(ctx, brokers)
+	if err != nil {
+		return fmt.Errorf("cannot connect to Kafka: %w", err)
+	}
+	for _, topic := range response.Topics {
+		if err := kerr.ErrorForCode(topic.ErrorCode); err != nil {
+			return fmt.Errorf("%w: create the topic %s, and let this user write to it: %w", client.ErrInvalid, k.Topic, err)
+		}
+	}
+	return nil
+}
+
+type kafkaShard struct {
+	brokers *kgo.Client
+	hangUp  context.CancelFunc // fails every call in progress, even one whose outcome is then unknown
+	id      string             // of the transactions, and of the group
+	topic   string
+	era     uint64
+	next    ledger.Position // the topic has the shard's entries before this one
+
+	producer int64
+	epoch    int16
+}
+
+// Open is a [consumer.Opener].
+func (k Kafka) Open(ctx context.Context, lease consumer.Lease) (consumer.Sink, error) {
+	id := fmt.Sprintf("kestrel.%.16s.%s.%s.%d", k.Log.Genesis().ID().String(), k.Log.Hospital(), k.Name, lease.Shard)
+	life, hangUp := context.WithCancel(context.WithoutCancel(ctx))
+	brokers, err := kgo.NewClient(slices.Concat(k.Options, []kgo.Opt{
+		kgo.WithContext(life), kgo.TransactionalID(id), kgo.TransactionTimeout(answerTimeout), kgo.DefaultProduceTopic(k.Topic),
+		kgo.ProducerBatchMaxBytes(2 * ledger.MaxPayloadBytes),
+		kgo.MaxVersions(kversion.V3_7_0()), // later versions add a group to a transaction in another way than savePlace does
+	})...)
+	if err != nil {
+		hangUp()
+		return nil, err
+	}
+	s := &kafkaShard{brokers: brokers, hangUp: hangUp, id: id, topic: k.Topic, era: lease.Era}
+	place, err := s.fenceAndLoad(ctx)
+	s.next = place.Next
+	switch {
+	case err != nil:
+	case place.Era > lease.Era:
+		err = fmt.Errorf("the topic has entries of era %d, and these nodes are in era %d", place.Era, lease.Era)
+	case place.Era < lease.Era && place.Next > 0: // other entries may have those positions now
+		s.next, err = k.Log.Survived(ctx, place.Era, []client.Landmark{place.Landmark})
+	}
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// bounded returns a context for one exchange. If it ends first, so does the connection.
+func (s *kafkaShard) bounded(ctx context.Context) (_ context.Context, done func()) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	stop := context.AfterFunc(ctx, s.hangUp)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// fenceAndLoad ends any earlier holder's transaction, and only then reads the place, which can no longer move.
+func (s *kafkaShard) fenceAndLoad(ctx context.Context) (place kafkaPlace, err error) {
+	ctx, done := s.bounded(ctx)
+	defer done()
+	if s.producer, s.epoch, err = s.brokers.ProducerID(ctx); err != nil {
+		return place, fmt.Errorf("taking the transactional id %s: %w", s.id, err)
+	}
+	request := kmsg.NewPtrOffsetFetchRequest()
+	request.Group = s.id
+	request.RequireStable = true
+	request.Topics = []kmsg.OffsetFetchRequestTopic{{Topic: s.topic, Partitions: []int32{0}}}
+	response, err := request.RequestWith(ctx, s.brokers)
+	if err == nil {
+		place, err = placeIn(response)
+	}
+	if err != nil {
+		return place, fmt.Errorf("reading the offset of the group %s: %w", s.id, err)
+	}
+	return place, nil
+}
+
+func placeIn(response *kmsg.OffsetFetchResponse) (place kafkaPlace, _ error) {
+	switch err := kerr.ErrorForCode(response.ErrorCode); {
+	case errors.Is(err, kerr.GroupIDNotFound):
+		return place, nil
+	case err != nil:
+		return place, err
+	case len(response.Topics) != 1 || len(response.Topics[0].Partitions) != 1:
+		return place, errOtherPartitions
+	}
+	offset := response.Topics[0].Partitions[0]
+	if err := kerr.ErrorForCode(offset.ErrorCode); err != nil || offset.Offset < 0 {
+		return place, err
+	}
+	if offset.Metadata == nil || json.Unmarshal([]byte(*offset.Metadata), &place) != nil {
+		return place, errors.New("another program has changed it: delete the group")
+	}
+	return place, nil
+}
+
+// Deliver makes one transaction. After a failure the consumer opens a new sink, which learns whether it was committed.
+func (s *kafkaShard) Deliver(ctx context.Context, entries []client.Entry) (int, error) {
+	had := 0
+	for had < len(entries) && entries[had].Position < s.next {
+		had++
+	}
+	if had > 0 {
+		return had, nil
+	}
+	ctx, done := s.bounded(ctx)
+	defer done()
+	records := s.records(entries)
+	if err := s.brokers.BeginTransaction(); err != nil {
+		return 0, err
+	}
+	if err := s.brokers.ProduceSync(ctx, records...).FirstErr(); errors.Is(err, kerr.MessageTooLarge) {
+		return 0, fmt.Errorf("raise the topic's max.message.bytes to %d: %w", 2*ledger.MaxPayloadBytes, err)
+	} else if err != nil {
+		return 0, err
+	}
+	if err := s.savePlace(ctx, kafkaPlace{s.era, entries[len(records)-1].Landmark()}); err != nil {
+		return 0, fmt.Errorf("committing the offset of the group %s: %w", s.id, err)
+	}
+	return len(records), s.brokers.EndTransaction(ctx, kgo.TryCommit)
+}
+
+// records converts as many of the first entries as one transaction takes.
+func (s *kafkaShard) records(entries []client.Entry) (records []*kgo.Record) {
+	era := strconv.AppendUint(nil, s.era, 10)
+	size := 0
+	for i := range entries {
+		e := &entries[i]
+		size += recordBytes + len(e.Key) + len(e.Payload) + len(e.Origin) + len(e.System)
+		if size > maxTransactionBytes && i > 0 {
+			break
+		}
+		// An empty key is not a nil one, so entries with no key share a partition, and keep their order.
+		records = append(records, &kgo.Record{Key: []byte(e.Key), Value: e.Payload, Headers: []kgo.RecordHeader{
+			{Key: "id", Value: []byte(consumer.ID(e))},
+			{Key: "position", Value: strconv.AppendUint(nil, uint64(e.Position), 10)},
+			{Key: "time", Value: strconv.AppendInt(nil, e.Time.UnixMilli(), 10)},
+			{Key: "origin", Value: []byte(e.Origin)},
+			{Key: "system", Value: []byte(e.System)},
+			{Key: "era", Value: era},
+		}})
+	}
+	return records
+}
+
+// savePlace adds the place to the open transaction. It gives the epoch under which the last place was read,
+// so it fails if another holder has come between, even if the client has since taken a new epoch by itself.
+func (s *kafkaShard) savePlace(ctx context.Context, place kafkaPlace) error {
+	add := kmsg.AddOffsetsToTxnRequest{TransactionalID: s.id, ProducerID: s.producer, ProducerEpoch: s.epoch, Group: s.id}
+	added, err := add.RequestWith(ctx, s.brokers)
+	if err != nil {
+		return err
+	}
+	if err := kerr.ErrorForCode(added.ErrorCode); err != nil {
+		return err
+	}
+	metadata, _ := json.Marshal(place) // numbers and a hash cannot fail
+	offset := kmsg.NewTxnOffsetCommitRequestTopicPartition()
+	offset.Metadata = new(string(metadata))
+	commit := kmsg.NewPtrTxnOffsetCommitRequest()
+	commit.TransactionalID, commit.Group = s.id, s.id
+	commit.ProducerID, commit.ProducerEpoch = s.producer, s.epoch
+	commit.Topics = []kmsg.TxnOffsetCommitRequestTopic{{Topic: s.topic, Partitions: []kmsg.TxnOffsetCommitRequestTopicPartition{offset}}}
+	committed, err := commit.RequestWith(ctx, s.brokers)
+	if err != nil {
+		return err
+	}
+	if len(committed.Topics) != 1 || len(committed.Topics[0].Partitions) != 1 {
+		return errOtherPartitions
+	}
+	return kerr.ErrorForCode(committed.Topics[0].Partitions[0].ErrorCode)
+}
+
+func (s *kafkaShard) Close() {
+	s.hangUp()
+	s.brokers.Close()
+}

@@ -1,0 +1,94 @@
+// Package sink has the systems that `kestrel consume` delivers to: a webhook, and Kafka.
+package sink
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/consumer"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// answerTimeout is how long a receiver has for one request, or one transaction.
+	answerTimeout = 30 * time.Second
+	// maxAnswerBytes is how much of an answer is read, to keep its connection.
+	maxAnswerBytes = 64 << 10
+)
+
+// A Post is the body of one request to a webhook.
+type Post struct {
+	ID       string          `json:"id"`
+	Position ledger.Position `json:"position"`
+	Time     time.Time       `json:"time"`
+	Origin   string          `json:"origin"`
+	System   string          `json:"system"`
+	Key      string          `json:"key"`
+	Payload  []byte          `json:"payload"`
+	Era      uint64          `json:"era"`
+	Shard    int             `json:"shard"`
+	Fence    uint64          `json:"fence"`
+}
+
+// A Webhook takes each entry in a POST of its own.
+type Webhook struct {
+	URL   string
+	Token string      // if set, a bearer token
+	TLS   *tls.Config // nil for the system's roots
+}
+
+// Opener returns the webhook's sinks, which share their connections.
+func (w Webhook) Opener() consumer.Opener {
+	web := &http.Client{
+		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: w.TLS, MaxIdleConnsPerHost: consumer.MaxShards, IdleConnTimeout: answerTimeout},
+		Timeout:   answerTimeout,
+		// A redirect would turn the POST into a GET, whose success says nothing, or send a patient's data elsewhere.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	return consumer.Each(func(ctx context.Context, lease consumer.Lease, e *client.Entry) error {
+		return w.post(ctx, web, &Post{consumer.ID(e), e.Position, e.Time.UTC(), e.Origin, e.System, e.Key, e.Payload, lease.Era, lease.Shard, lease.Fence})
+	})
+}
+
+// post's errors quote neither the URL, which may hold a secret, nor the answer, which may name a patient.
+func (w Webhook) post(ctx context.Context, web *http.Client, post *Post) error {
+	body, err := json.Marshal(post)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, w.URL, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Idempotency-Key", post.ID)
+	if w.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+w.Token)
+	}
+	response, err := web.Do(request)
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		err = failed.Err
+	}
+	if err != nil {
+		return fmt.Errorf("the webhook did not answer: %w", err)
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, maxAnswerBytes)
+	switch status := response.StatusCode; {
+	case status >= http.StatusOK && status < http.StatusMultipleChoices:
+		return nil
+	case status == http.StatusTooManyRequests || status > http.StatusInternalServerError:
+		return fmt.Errorf("the webhook answered %d", status)
+	default:
+		return fmt.Errorf("%w: the webhook answered %d", consumer.ErrRefused, status)
+	}
+}
