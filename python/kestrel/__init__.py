@@ -5,12 +5,15 @@ structures and of the rules (C1, R3, P2) are those of docs/reference/formats.md.
 """
 
 from .client import Client, History, Writer
+from .consumer import Consumer
+from .consumer_instance import Delivery, Lag
+from .consumer_records import is_record
 from .encoding import Invalid
 from .errors import ConditionFailed, Error, NewEra, Refused, Unavailable
 from .structures import Entry, Mark, Proof, Receipt, Refusal
 from .verifier import Verifier
 
 __all__ = [
-    "Client", "ConditionFailed", "Entry", "Error", "History", "Invalid", "Mark", "NewEra", "Proof",
-    "Receipt", "Refusal", "Refused", "Unavailable", "Verifier", "Writer",
+    "Client", "ConditionFailed", "Consumer", "Delivery", "Entry", "Error", "History", "Invalid", "Lag", "Mark", "NewEra", "Proof",
+    "Receipt", "Refusal", "Refused", "Unavailable", "Verifier", "Writer", "is_record",
 ]

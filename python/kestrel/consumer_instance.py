@@ -1,0 +1,411 @@
+"""An instance of a consumer, by the rules of docs/use/consumers.md."""
+
+import copy
+import logging
+import math
+import re
+import secrets
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+from .client import Client, Writer
+from .consumer_records import (
+    MAX_SHARDS,
+    Member,
+    Record,
+    Shard,
+    Store,
+    filter_hash,
+    is_record,
+    shard_of,
+)
+from .errors import NewEra, Refused, Unavailable
+from .structures import tip_of
+
+DEFAULT_SHARDS = 16
+
+# Seconds that all instances rely on. The document says what each is for.
+BEAT, LEASE = 1, 2.5
+DEAD_AFTER, ANSWER_WITHIN = 3, 2
+SUSPECT_AFTER, NOTICE_WITHIN = 1.5, 0.5
+SAVE_EVERY, SAVE_EVERY_ENTRIES = 10, 10_000
+
+TICK, BUSY_POLL = 0.1, 0.5
+CALL_SECONDS = 5  # after which a call to the log is made again, unless the instance is stopping
+MAX_BACKLOG_BYTES = 64 << 20
+RECEIPT_BYTES = 2048  # in memory, beside its payload
+
+log = logging.getLogger(__name__)
+
+
+class Delivery(NamedTuple):
+    """One entry. Its id is the same whenever it is delivered. The fence rises whenever its shard changes hands."""
+
+    id: str
+    position: int
+    key: str
+    payload: bytes
+    origin: str
+    era: int
+    shard: int
+    fence: int
+    receipt: Any
+
+
+class Lag(NamedTuple):
+    """Every chosen entry before next_position is delivered, and the log has so many entries from there on."""
+
+    next_position: int
+    entries: int
+    shards: int  # that this instance holds
+
+
+@dataclass
+class _Held:
+    """A shard that this instance holds."""
+
+    inherited: Shard
+    added_to: int
+    queue: deque[Any] = field(default_factory=deque)  # its first receipt stays until it is delivered
+    owed: set[str] = field(default_factory=set)  # the keys that the last holder left waiting
+    draining: bool = False
+
+    def add(self, receipt: Any) -> bool:
+        """Takes the shard's next entry, unless it has had it, or the last holder has delivered it."""
+        if receipt.position < self.added_to:
+            return False
+        self.added_to = receipt.position + 1
+        if receipt.position in self.inherited.waiting:
+            self.owed.add(receipt.entry.key)
+        if receipt.position < self.inherited.next and receipt.entry.key not in self.owed:
+            return False
+        self.queue.append(receipt)
+        return True
+
+    def place(self, read_to: int) -> Shard:
+        position = self.queue[0].position if self.queue else max(read_to, self.added_to)
+        if position < self.inherited.next:
+            return copy.copy(self.inherited)
+        return Shard(self.inherited.holder, self.inherited.fence, position)
+
+    def holds(self, shard: Shard) -> bool:
+        return (shard.holder, shard.fence) == (self.inherited.holder, self.inherited.fence)
+
+
+@dataclass
+class _Peer:
+    """Another instance, with the times at which this one saw it change."""
+
+    member: Member
+    wrote_at: float
+    due_at: float
+    idle_at: float
+
+
+def _size(receipt: Any) -> int:
+    return RECEIPT_BYTES + len(receipt.entry.payload)
+
+
+class Instance:
+    """One instance, in one era. A thread reads the log, another writes the records, and the caller's delivers."""
+
+    def __init__(self, client: Client, name: str, origins: frozenset[str], keys: frozenset[str],
+                 shards: int, start: int, stopping: threading.Event) -> None:
+        self._client, self._name, self._shards, self._start = client, name, shards, start
+        self._origins, self._keys = origins, keys
+        self._filter = filter_hash(self._origins, self._keys)
+        self._id = secrets.token_hex(5)
+        self._store = Store(client, name)
+        self._writer: Writer | None = None
+        self._peers: dict[str, _Peer] = {}
+        self._era = 0
+        self._tried, self._tried_at = 0, -math.inf  # the last revision that it tried to write, and when it first did
+        self._stopping, self._stopped = stopping, threading.Event()
+        self._attention = threading.Event()  # there may be a record to read or to write
+        self._failure: Exception | None = None
+
+        self._changed = threading.Condition()  # guards the rest
+        self._record = Record()  # the one that _held follows
+        self._wrote_at = -math.inf
+        self._held: dict[int, _Held] = {}
+        self._handling: _Held | None = None
+        self._bytes = self._read_to = 0
+        self._reader: threading.Thread | None = None
+        # The position after the last entry read: of each shard, of any kind but a record, and of this consumer's records.
+        self._after_chosen = [0] * MAX_SHARDS
+        self._after_order = self._after_record = 0
+
+    def run(self, handle: Callable[[Delivery], object]) -> None:
+        """Returns when it is told to stop, or the log has begun a new era."""
+        while not self._began():
+            if self._stopping.is_set():
+                return
+        self._read_from(self._store.end)
+        coordinator = threading.Thread(target=self._persist, args=[self._coordinate], daemon=True)
+        coordinator.start()
+        try:
+            while not self._stopping.is_set() and not self._failure:
+                self._deliver_next(handle)
+        finally:
+            self._stopped.set()
+            coordinator.join()
+            if not self._failure:
+                self._leave()
+        if self._failure and not isinstance(self._failure, NewEra):
+            raise self._failure
+
+    def lag(self) -> Lag | None:
+        with self._changed:
+            places = []
+            for i, shard in enumerate(self._record.shards):
+                holder = self._record.member(shard.holder)
+                if i in self._held:
+                    places.append(self._held[i].place(self._read_to).first)
+                elif holder and not holder.due and self._after_chosen[i] <= shard.next:
+                    places.append(max(shard.next, self._read_to))
+                else:
+                    places.append(shard.first)
+            if not places:
+                return None
+            return Lag(min(places), max(self._store.end, self._read_to) - min(places), len(self._held))
+
+    def _began(self) -> bool:
+        try:
+            self._begin()
+        except (Unavailable, NewEra) as error:
+            log.warning("cannot reach the log: %s", error)
+            return False
+        return True
+
+    def _begin(self) -> None:
+        store = self._store
+        store.find()
+        if not store.current.revision:
+            if self._start > store.end:
+                raise ValueError(f"the consumer would begin at position {self._start}, and the log has only {store.end} entries")
+            if self._start < store.end:
+                next(self._client.follow(self._start, CALL_SECONDS))  # it may be discarded
+            shards = [Shard(next=self._start) for _ in range(self._shards or DEFAULT_SHARDS)]
+            store.current = Record(era=store.era, filter=self._filter, start=self._start, shards=shards)
+        if store.current.era < store.era:
+            log.warning("the log has been restored: entries that were delivered from position %d on may be lost",
+                        min(s.first for s in store.current.shards))
+        self._shards = self._shards or len(store.current.shards)
+        self._era = store.era
+        self._look()
+
+    def _persist(self, work: Callable[[], None]) -> None:
+        while not self._stopped.is_set():
+            try:
+                return work()
+            except Unavailable as error:
+                log.warning("cannot reach the log: %s", error)
+            except Exception as error:  # noqa: BLE001 - run raises it
+                if not self._stopped.is_set():
+                    self._failure = self._failure or error
+                return
+
+    def _deliver_next(self, handle: Callable[[Delivery], object]) -> None:
+        with self._changed:
+            ready = [(held.queue[0].position, i) for i, held in self._held.items() if held.queue and not held.draining]
+            if not ready or time.monotonic() >= self._wrote_at + LEASE:
+                if ready:
+                    self._attention.set()
+                self._changed.wait(TICK)
+                return
+            position, shard = min(ready)
+            held = self._handling = self._held[shard]
+            receipt = held.queue[0]
+        entry, block = receipt.entry, tip_of(receipt.commit.proposals[0].header).hash
+        handle(Delivery(f"{position}-{block[:8].hex()}", position, entry.key, entry.payload, entry.origin,
+                        self._era, shard, held.inherited.fence, receipt))
+        with self._changed:
+            self._handling = None
+            held.queue.popleft()
+            if self._held.get(shard) is held:
+                self._bytes -= _size(receipt)
+            self._changed.notify_all()
+
+    def _read_from(self, position: int) -> None:
+        """Starts a new reader. The last may be waiting for a page, and ends when it has it."""
+        self._read_to = position
+        self._reader = threading.Thread(target=self._persist, args=[self._read], daemon=True)
+        self._reader.start()
+
+    def _is_reader(self) -> bool:
+        return threading.current_thread() is self._reader and not self._stopped.is_set()
+
+    def _read(self) -> None:
+        position, last = self._read_to, None
+        while self._is_reader():
+            page = self._client._await_page(position, last, CALL_SECONDS * 2)
+            self._check_era(self._client._lineage.latest_era)
+            for last in page:
+                if not self._take(last):
+                    return
+                position += 1
+
+    def _check_era(self, era: int) -> None:
+        if era > self._era:
+            raise NewEra(0, era)
+
+    def _take(self, receipt: Any) -> bool:
+        entry, after = receipt.entry, receipt.position + 1
+        with self._changed:
+            while self._bytes >= MAX_BACKLOG_BYTES and self._is_reader():
+                self._changed.wait(TICK)
+            if not self._is_reader():
+                return False
+            self._read_to = after
+            if is_record(entry):
+                if (entry.key, entry.origin) == (self._store.key, self._store.hospital):
+                    self._after_record = max(self._after_record, after)
+                    self._attention.set()
+                return True
+            self._after_order = max(self._after_order, after)
+            if (not self._origins or entry.origin in self._origins) and (not self._keys or entry.key in self._keys):
+                shard = shard_of(entry.key, self._shards)
+                self._after_chosen[shard] = max(self._after_chosen[shard], after)
+                if shard in self._held and self._held[shard].add(receipt):
+                    self._bytes += _size(receipt)
+                    self._changed.notify_all()
+            return True
+
+    def _coordinate(self) -> None:
+        """Writes a record whenever one is called for. A lookup costs a block, so an idle instance makes none."""
+        looked_at = -math.inf
+        while not self._stopped.is_set():
+            self._attention.clear()
+            polling = any(m.due for m in self._record.instances) and time.monotonic() >= looked_at + BUSY_POLL
+            if polling or self._after_record > self._store.end or self._plan():
+                self._look()
+                while not self._stopped.is_set() and (record := self._plan()):
+                    self._append(record)
+                    self._look()
+                looked_at = time.monotonic()
+            self._attention.wait(TICK)
+
+    def _append(self, record: Record) -> None:
+        """An unknown outcome is not settled: a lookup shows which record is in force."""
+        if self._tried != record.revision:
+            self._tried, self._tried_at = record.revision, time.monotonic()
+        writer = self._writer or self._client.writer(timeout=CALL_SECONDS)
+        self._writer = None
+        try:
+            writer.append(record.encode(), self._store.key, timeout=CALL_SECONDS)
+        except Refused as refused:
+            if refused.reason in ("REASON_EXPIRED", "REASON_UNTRACEABLE"):
+                raise Unavailable(str(refused)) from refused
+            raise
+        self._writer = writer
+
+    def _look(self) -> None:
+        """Reads the new records, and acts on the one in force."""
+        self._store.refresh(CALL_SECONDS)
+        self._check_era(self._store.era)
+        record, now = self._store.current, time.monotonic()
+        if record.filter != self._filter or len(record.shards) != self._shards:
+            raise ValueError(f"the consumer {self._name} has other origins, keys or shards: give those that it began with, or use a new name")
+        before, self._peers = self._peers, {}
+        for member in record.instances:
+            peer = before.get(member.id)
+            if not peer or peer.member.wrote != member.wrote:
+                peer = _Peer(member, now, now, now)
+            elif peer.member.due != member.due:
+                peer.member, peer.due_at = member, now
+            if member.id != self._id:
+                self._peers[member.id] = peer
+        with self._changed:
+            self._hold(record)
+            me = record.member(self._id)
+            if me and me.wrote == self._tried:
+                self._wrote_at = self._tried_at
+            self._changed.notify_all()
+
+    def _hold(self, record: Record) -> None:
+        """Takes the shards that the record gives to this instance, and drains any beyond its share."""
+        self._record = record
+        for i, held in list(self._held.items()):
+            held.added_to = max(held.added_to, self._read_to)
+            if not held.holds(record.shards[i]):
+                self._bytes -= sum(map(_size, self._held.pop(i).queue))
+        for i, shard in enumerate(record.shards):
+            if shard.holder == self._id and i not in self._held:
+                self._held[i] = _Held(shard, shard.first)
+        needed_from = min((held.added_to for held in self._held.values()), default=self._read_to)
+        if needed_from < self._read_to:
+            self._read_from(needed_from)
+        me = record.member(self._id)
+        surplus = max(0, record.surplus(me)) if me else 0
+        for held in sorted(self._held.values(), key=lambda held: not held.draining)[:surplus]:
+            held.draining = True
+
+    def _successor(self) -> Record:
+        """Returns the next record, with this instance's places, and without the shards that it has drained."""
+        record = copy.deepcopy(self._record)
+        record.revision += 1
+        record.seen, record.era = self._store.end, self._era
+        for i, held in self._held.items():
+            record.shards[i] = held.place(self._read_to)
+            if held.draining and held is not self._handling:
+                record.shards[i].holder = ""
+        return record
+
+    def _plan(self) -> Record | None:
+        """Returns the record to write now, if any."""
+        with self._changed:
+            record = self._successor()
+            needed = self._judge_peers(record) or any(not record.shards[i].holder for i in self._held)
+            me = record.member(self._id)
+            if not me:
+                needed, me = True, Member(self._id)
+                for member in record.instances:  # this instance has not read what they may have left undone
+                    member.due = True
+                record.instances.append(me)
+            silent = time.monotonic() - self._wrote_at
+            pressing = me.due or self._bytes > 0 or self._has_work(self._id)
+            passed = any(self._after_order > self._record.shards[i].next for i in self._held)
+            if not (needed or (silent >= BEAT and pressing) or (silent >= SAVE_EVERY and passed)):
+                return None
+            me.wrote = record.revision
+            me.due = self._bytes > 0 or self._read_to < self._store.at
+            record.assign()
+            return record
+
+    def _has_work(self, id: str) -> bool:
+        return any(s.holder == id and (self._after_chosen[i] > s.next or self._read_to >= s.next + SAVE_EVERY_ENTRIES)
+                   for i, s in enumerate(self._record.shards))
+
+    def _judge_peers(self, record: Record) -> bool:
+        """Removes the dead from a record, and makes all silent peers due if any is suspect. Reports whether it changed the record."""
+        now, changed = time.monotonic(), False
+        for id, peer in self._peers.items():
+            if not self._has_work(id):
+                peer.idle_at = now
+        silent = {id: peer for id, peer in self._peers.items() if now - peer.wrote_at >= SUSPECT_AFTER}
+        suspicion = any(peer.member.due or now - peer.idle_at >= NOTICE_WITHIN for peer in silent.values())
+        for member in [m for m in record.instances if m.id in silent]:
+            peer = silent[member.id]
+            if member.due and now - peer.wrote_at >= DEAD_AFTER and now - peer.due_at >= ANSWER_WITHIN:
+                record.remove(member.id)
+                changed = True
+            elif suspicion and not member.due:
+                member.due = changed = True
+        return changed
+
+    def _leave(self) -> None:
+        try:
+            self._look()
+            while self._record.member(self._id):
+                with self._changed:
+                    record = self._successor()
+                record.remove(self._id)
+                record.assign()
+                self._append(record)
+                self._look()
+        except Unavailable as error:
+            log.warning("the place was not saved, so the last entries will be delivered again: %s", error)

@@ -1,0 +1,118 @@
+"""Consumers on a real cluster, alone and beside the Go program's."""
+
+import json
+import shutil
+import subprocess
+import threading
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import kestrel
+from kestrel.consumer_records import Store
+
+from .cluster import HANG_SECONDS, KESTREL, Cluster, needs_cluster, wait_until
+
+
+@needs_cluster
+class ConsumerTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.cluster = Cluster(cls.addClassCleanup)
+
+    def setUp(self):
+        self.client = self.enterContext(kestrel.Client(self.cluster.profile))
+        self.name = self.id().rpartition(".")[2][:60]
+        self.keys = [f"{self.name}-é{i}" for i in range(8)]
+        self.sent, self.got = [], {}  # keys and positions; those that were got are by id, in the order that they first came
+
+    def append(self):
+        writer = self.client.writer(timeout=HANG_SECONDS)
+        self.sent += [(key, writer.append(b"order", key, timeout=HANG_SECONDS).position) for key in self.keys]
+
+    def receive(self, delivery):
+        self.got.setdefault(delivery.id, (delivery.key, delivery.position))
+
+    def start(self, handle=None):
+        consumer = kestrel.Consumer(self.client, self.name, keys=self.keys, shards=4)
+        running = self.enterContext(ThreadPoolExecutor()).submit(consumer.run, handle or self.receive)
+        self.addCleanup(consumer.stop)
+        return consumer, running
+
+    def record(self):
+        store = Store(self.client, self.name)
+        store.find()
+        return store.current
+
+    def assert_all_in_order(self):
+        wait_until(lambda: len(self.got) >= len(self.sent))
+        for key in self.keys:
+            self.assertEqual([e for e in list(self.got.values()) if e[0] == key], [e for e in self.sent if e[0] == key])
+
+    def test_an_entry_comes_again_if_its_handler_fails(self):
+        def fail_at_the_third(delivery):
+            if len(self.got) == 2:
+                raise KeyError
+            self.receive(delivery)
+
+        self.append()
+        self.assertIsInstance(self.start(fail_at_the_third)[1].exception(HANG_SECONDS), KeyError)
+        consumer, _ = self.start()
+        self.assert_all_in_order()
+        wait_until(lambda: consumer.lag().entries == 0)
+        with self.assertRaisesRegex(ValueError, "other origins, keys or shards"):
+            kestrel.Consumer(self.client, self.name).run(self.fail)
+
+    def test_bad_settings_are_refused(self):
+        for name, settings in [("a b", {}), ("a", {"keys": "ann"}), ("a", {"origins": [""]}), ("a", {"shards": 0}), ("a", {"start": 1 << 40})]:
+            with self.subTest(settings), self.assertRaises(ValueError):
+                kestrel.Consumer(self.client, name, **settings).run(self.fail)
+
+    def test_it_shares_with_a_go_instance_and_takes_over_what_that_left_waiting(self):
+        test = self
+
+        class Webhook(BaseHTTPRequestHandler):
+            def do_POST(self):
+                post = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                taken = post["key"] in test.keys[:4]
+                if taken:
+                    test.got.setdefault(post["id"], (post["key"], post["position"]))
+                self.send_response_only(200 if taken else 422)
+                self.end_headers()
+
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Webhook))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.shutdown)
+        self.append()
+        go = self.enterContext(subprocess.Popen(
+            [KESTREL, "consume", self.name, "--profile", self.cluster.profile, "--shards", "4", "--timeout", "1m",
+             "--webhook", f"http://127.0.0.1:{server.server_port}", *(f"--key={key}" for key in self.keys)],
+            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+        self.addCleanup(go.kill)
+        wait_until(lambda: sum(len(s.waiting) for s in self.record().shards) == 4)
+        self.start()
+        wait_until(lambda: len({s.holder for s in self.record().shards}) == 2)
+        self.append()
+        go.kill()
+        self.append()
+        self.assert_all_in_order()
+
+    def test_it_goes_on_after_a_restore(self):
+        folders = [node["data_dir"] for node in json.loads(self.cluster.dev("status", "--json"))["nodes"]]
+        self.start()
+        self.append()
+        self.assert_all_in_order()
+        self.cluster.dev("down")
+        for folder in folders:
+            shutil.copytree(folder, folder + ".copy")
+        self.cluster.dev("up")
+        self.append()
+        self.assert_all_in_order()
+        self.cluster.dev("down")
+        for folder in folders:
+            shutil.rmtree(folder)
+            shutil.move(folder + ".copy", folder)
+        self.cluster.dev("restore")
+        self.cluster.dev("up")
+        self.append()
+        self.assert_all_in_order()
