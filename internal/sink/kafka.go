@@ -21,6 +21,8 @@ import (
 const (
 	// maxTransactionBytes is below a broker's default limit for one batch, so that only an entry too large by itself can meet that limit.
 	maxTransactionBytes = 960 << 10
+	// checkRetries lets a wrong address or password fail in seconds.
+	checkRetries = 3
 	// recordBytes is more than a record takes beside its key, payload, origin and system.
 	recordBytes = 160
 )
@@ -46,7 +48,7 @@ var errOtherPartitions = errors.New("the broker answered for other partitions th
 
 // Check requires that a broker answer, and have the topic.
 func (k Kafka) Check(ctx context.Context) error {
-	brokers, err := kgo.NewClient(k.Options...)
+	brokers, err := kgo.NewClient(append(slices.Clone(k.Options), kgo.RequestRetries(checkRetries))...)
 	if err != nil {
 		return fmt.Errorf("%w: %w", client.ErrInvalid, err)
 	}
