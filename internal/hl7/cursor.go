@@ -49,7 +49,7 @@ func (c *cursor) checkFilter(filter string) error {
 	if c.Filter == filter || c.Filter == "" || c.Next <= c.From {
 		return nil
 	}
-	return fmt.Errorf(`has passed positions %d to %d under another --hospital, --key or --type, so it may have skipped messages that these flags choose. `+
+	return fmt.Errorf(`has passed positions %d to %d under another --hospital, --key, --type or --addressee, so it may have skipped messages that these flags choose. `+
 		`Give the earlier flags, or edit the cursor: set "next_position" to %[1]d to go back for those messages, or "from" to %[3]d to go on without them`,
 		c.From, c.Next-1, c.Next)
 }
