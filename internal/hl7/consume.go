@@ -54,6 +54,8 @@ func (out Outbound) Consume(ctx context.Context, config consumer.Config) error {
 }
 
 func (c *consumption) send(ctx context.Context, lease consumer.Lease, e *client.Entry) error {
+	shard := delivery{Outbound: c.Outbound, byOrigin: c.byOrigin, cursor: cursor{Era: lease.Era, From: lease.From}}
+	text, _ := shard.choose(e) // the filter has chosen it already
 	var listener *listenerConn
 	select {
 	case listener = <-c.idle:
@@ -63,7 +65,7 @@ func (c *consumption) send(ctx context.Context, lease consumer.Lease, e *client.
 	if err := lease.Check(ctx); err != nil { // the wait may have been long
 		return err
 	}
-	err := listener.send(ctx, c.textOf(c.wanted(e), e, lease.Era, lease.From))
+	err := listener.send(ctx, text)
 	switch {
 	case err == nil:
 		c.delivered.Add(1)

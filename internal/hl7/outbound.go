@@ -270,10 +270,13 @@ func (d *delivery) follow(ctx context.Context) error {
 // choose returns the text to send for an entry, if it is wanted.
 func (d *delivery) choose(e *client.Entry) (text string, wanted bool) {
 	m := d.wanted(e)
-	if m == nil {
+	switch {
+	case m == nil:
 		return "", false
+	case d.Annotate:
+		return annotate(forDelivery(m, e), d.placeOf(m, e)), true
 	}
-	return d.textOf(m, e, d.cursor.Era, d.cursor.From), true
+	return forDelivery(m, e), true
 }
 
 // wanted returns an entry's message, or nil if it is not to be delivered.
@@ -306,17 +309,13 @@ func (m message) isAddressedTo(name string) bool {
 	})
 }
 
-// textOf returns a message as it is sent, to a listener that has been shown the log from the given position.
-// Its ZKR segment has no mark if a filter may have hidden some of the patient's messages.
-func (d *delivery) textOf(m message, e *client.Entry, era uint64, shownFrom ledger.Position) string {
-	if !d.Annotate {
-		return forDelivery(m, e)
-	}
+// placeOf returns a delivered message's ZKR segment. It has no mark if a filter may have hidden some of the patient's messages.
+func (d *delivery) placeOf(m message, e *client.Entry) string {
 	mark := ""
 	if d.Origin == "" && !d.byOrigin && len(d.Types)+len(d.Addressees) == 0 {
-		mark = condition{Mark: ledger.Mark{Era: era, Position: e.Position + 1}, delivered: true, shownFrom: shownFrom}.String()
+		mark = condition{Mark: ledger.Mark{Era: d.cursor.Era, Position: e.Position + 1}, delivered: true, shownFrom: d.cursor.From}.String()
 	}
-	return annotate(forDelivery(m, e), fmt.Sprintf("ZKR|%d|%s|%s|%s", e.Position, mark, escape(e.Origin), unmask(m.header(mshControlID))))
+	return fmt.Sprintf("ZKR|%d|%s|%s|%s", e.Position, mark, escape(e.Origin), unmask(m.header(mshControlID)))
 }
 
 // retryWaiting sends the waiting messages in order, or each patient's, as far as the first that must wait on.
