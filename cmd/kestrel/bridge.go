@@ -100,8 +100,6 @@ func (f *bridgeFlags) check(cmd *cobra.Command) error {
 		return cli.Usagef("--deliver goes together with --consumer or --cursor")
 	case f.consumer.Name == "" && (len(filter.Origins) > 1 || len(filter.Keys) > 1 || len(filter.Skip) > 0 || f.era > 0):
 		return cli.Usagef("--skip, --era, and a second --hospital or --key need --consumer")
-	case slices.Contains(slices.Concat(filter.Origins, filter.Keys, f.out.Addressees), ""):
-		return cli.Usagef("a --hospital, --key or --addressee is empty: give it a value, or leave it out")
 	case f.in.ResendWindow == 0:
 		return cli.Usagef("--resend-window must not be 0")
 	case f.out.Connections < 1 || f.out.Connections > hl7.MaxDeliveryConnections:

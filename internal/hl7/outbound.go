@@ -305,7 +305,7 @@ func (m message) isAddressedTo(name string) bool {
 	facility := m.header(mshReceivingFacility)
 	return slices.ContainsFunc([]string{piece(facility, "^", 0), piece(facility, "^", 1), facility}, func(part string) bool {
 		part = strings.TrimSpace(unmask(part))
-		return strings.EqualFold(part, name) || strings.EqualFold(part, escape(name))
+		return part != "" && (strings.EqualFold(part, name) || strings.EqualFold(part, escape(name)))
 	})
 }
 
