@@ -18,7 +18,7 @@ type program struct {
 	pkg          string // its folder, from the root of the tree
 	raced        bool
 	path         string
-	virtualClock bool     // it is under internal, and imports synctest
+	virtualClock bool     // it is the consumer or under internal, and imports synctest
 	tests        []string // with its examples, and its fuzz targets for their seeds
 }
 
@@ -41,7 +41,7 @@ func listPrograms(ctx context.Context, tools string) ([]*program, error) {
 				pkg:          filepath.Clean(fields[0]),
 				raced:        build == "race",
 				path:         filepath.Join(tools, build, fields[0], "test"),
-				virtualClock: strings.HasPrefix(fields[0], "./internal/") && slices.Contains(fields, "testing/synctest"),
+				virtualClock: (fields[0] == "./consumer" || strings.HasPrefix(fields[0], "./internal/")) && slices.Contains(fields, "testing/synctest"),
 			}
 			programs = append(programs, p)
 			group.Go(func() error { return p.list(ctx) })
