@@ -78,8 +78,9 @@ func (n *node) inBackoff() bool {
 type directory struct {
 	client    *Client
 	cacheFile string
-	seeds     []string     // addresses at which to look for members, and for nothing else
-	seedsFrom atomic.Int64 // where the next survey begins among them
+	seeds     []string                 // addresses at which to look for members, and for nothing else
+	seedsFrom atomic.Int64             // where the next survey begins among them
+	busy      atomic.Pointer[busyNode] // the latest
 
 	mu      sync.Mutex
 	nodes   map[ledger.Key]*node
@@ -207,6 +208,7 @@ func (d *directory) noteDistance(address string, roundTrip time.Duration) {
 // blame notes that a node failed, and returns err with the node's name.
 func (d *directory) blame(n *node, err error) error {
 	d.client.log.Warn("node failed", "node", n.name(), "err", err)
+	d.noteBusy(n, err)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if n.failedLately() {

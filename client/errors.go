@@ -16,6 +16,9 @@ import (
 var (
 	// ErrUnavailable reports that the cluster could not be reached, or made no progress.
 	ErrUnavailable = errors.New("the cluster is unavailable")
+	// ErrBusy reports that a node had no room for the request. The text names the limit.
+	// The client keeps trying until its time is up, so this comes with [ErrUnavailable] or the context's error.
+	ErrBusy = errors.New("busy")
 	// ErrOutcomeUnknown reports an append that may be in the log, now or later.
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 	// ErrGap reports an append whose writer has not yet appended the sequence number before it.
@@ -60,7 +63,7 @@ var ErrAlreadyApplied = errors.New("already applied")
 
 // Retryable reports whether the request that ended in err is worth repeating later.
 func Retryable(err error) bool {
-	return !final(err) && isAny(err, ErrUnavailable, ErrOutcomeUnknown, ErrGap)
+	return !final(err) && isAny(err, ErrUnavailable, ErrBusy, ErrOutcomeUnknown, ErrGap)
 }
 
 // final reports whether asking another node is of no use.
@@ -90,6 +93,7 @@ var reasons = map[api.Reason]error{
 	api.Reason_REASON_UNTRACEABLE: ErrUntraceable,
 	api.Reason_REASON_EXPIRED:     ErrExpired,
 	api.Reason_REASON_GAP:         ErrGap,
+	api.Reason_REASON_BUSY:        ErrBusy,
 }
 
 // A refusal is one of the errors above, in a node's words.

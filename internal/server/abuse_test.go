@@ -131,7 +131,7 @@ func TestOneHospitalCannotShutOutAnothersClient(t *testing.T) {
 }
 
 func TestRevokedKeysTakeNothingFromTheirHospital(t *testing.T) {
-	n := start(t)
+	n := start(t, server.FewPlaces)
 	for range 2 {
 		credentials := enroltest.Credentials(t, n.authority, enrol.Identity{Name: "thief", Hospital: "north", Writer: true})
 		n.revoke(credentials.Key)
@@ -154,7 +154,7 @@ func TestARefusedRequestThatNeverEndsIsCutOff(t *testing.T) {
 }
 
 func TestAProxiedHospitalCannotUseUpItsHostsStreamsAtTheAcceptor(t *testing.T) {
-	f := start(t).front()
+	f := start(t, server.FewPlaces).front(server.FewPlaces)
 	for range 2 {
 		visitor, _ := f.client("south")
 		for range server.HospitalStreams / 2 {

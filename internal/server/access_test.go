@@ -155,7 +155,7 @@ func (n *node) fills(limit int64, take func(*caller) bool) {
 }
 
 func TestConnectionsAreLimitedForEachClient(t *testing.T) {
-	n := start(t)
+	n := start(t, server.FewPlaces)
 	var first net.Conn
 	take := func(c *caller) bool {
 		conn := c.begin(postHead("Log/Members", 0))
@@ -170,7 +170,7 @@ func TestConnectionsAreLimitedForEachClient(t *testing.T) {
 }
 
 func TestStreamsAreLimitedForEachClient(t *testing.T) {
-	n := start(t)
+	n := start(t, server.FewPlaces)
 	n.fills(server.HospitalStreams, func(c *caller) bool {
 		_, err := c.dialPacks()
 		if err != nil {

@@ -12,13 +12,18 @@ import (
 	"example.com/kestrel/internal/peer/handshake"
 )
 
-// maxPendingHandshakes bounds the connections that have yet to say who they are.
-const maxPendingHandshakes = 1 << 11
+const (
+	// maxPendingHandshakes bounds the connections that have yet to say who they are.
+	maxPendingHandshakes = 1 << 11
+	// turnedAwayFor is how long a connection that has no place is kept, so that it can be told why.
+	turnedAwayFor = 5 * time.Second
+)
 
 // A connLimiter counts each connection against its client, from its first request.
 // Until then it waits among the pending handshakes.
 type connLimiter struct {
 	usages     *usages
+	places     *places
 	barred     func(enrol.Identity) bool
 	noisy      *budget.Noisy
 	handshakes *handshake.Pending
@@ -29,25 +34,34 @@ type connLimiter struct {
 
 // An entrant is whom a connection counts against.
 type entrant struct {
-	id    enrol.Identity
-	leave func() // when it has closed
+	id      enrol.Identity
+	place   *place // nil if it is turned away
+	refusal error  // why it is
+	leave   func() // when it has closed
 }
 
 // onState is an http.Server's ConnState.
 func (d *connLimiter) onState(conn net.Conn, state http.ConnState) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if e, ok := d.inside[conn]; ok {
-		if state == http.StateClosed {
-			delete(d.inside, conn)
-			e.leave()
-		}
-		return
-	}
-	if state == http.StateNew {
+	e, inside := d.inside[conn]
+	switch {
+	case state == http.StateNew:
 		d.handshakes.Enter(conn)
-	} else if d.handshakes.Leave(conn) && state != http.StateClosed && !d.admit(conn) {
-		hangUp(conn)
+	case !inside:
+		if d.handshakes.Leave(conn) && state != http.StateClosed && !d.admit(conn) {
+			hangUp(conn)
+		}
+	case state == http.StateClosed:
+		delete(d.inside, conn)
+		e.leave()
+	case e.place == nil:
+	case state == http.StateHijacked: // it is now a pack stream, which has a place of its own
+		d.places.leave(e.place)
+	case state == http.StateIdle:
+		e.place.markIdle()
+	default:
+		e.place.markUsed()
 	}
 }
 
@@ -61,28 +75,33 @@ func (d *connLimiter) admit(conn net.Conn) bool {
 	if d.barred(id) { // it is let in to be told so, but not at its hospital's cost
 		id = enrol.Identity{}
 	}
-	allowed := d.usages.allowance(id, connections)
-	if !allowed.try(1) {
-		if allowed.ownLacks(1) {
-			noteNoise(d.noisy, id, "connections")
+	lasts := time.Until(certificate.NotAfter)
+	place, refusal := d.places.enter(d.usages.allowance(id, connections), func() { hangUp(conn) })
+	release := func() { d.places.leave(place) }
+	if refusal != nil {
+		noteRefusal(d.noisy, id, refusal)
+		brief := d.usages.allowance(id, turnedAway)
+		if !brief.try(1) {
+			return false
 		}
-		return false
+		lasts = min(lasts, turnedAwayFor)
+		release = func() { brief.release(1) }
 	}
 	conn.(*tls.Conn).NetConn().(*handshake.Conn).Known()
-	expiry := time.AfterFunc(time.Until(certificate.NotAfter), func() { hangUp(conn) })
-	d.inside[conn] = entrant{id, func() {
+	expiry := time.AfterFunc(lasts, func() { hangUp(conn) })
+	d.inside[conn] = entrant{id, place, refusal, func() {
 		expiry.Stop()
-		allowed.release(1)
+		release()
 	}}
 	return true
 }
 
 // admitted reports whether a request's connection got in, and as whom. One that did not may have been read already.
-func (d *connLimiter) admitted(conn net.Conn) (enrol.Identity, bool) {
+func (d *connLimiter) admitted(conn net.Conn) (entrant, bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	e, ok := d.inside[conn]
-	return e.id, ok
+	return e, ok
 }
 
 // hangUp skips the TLS farewell, which could block.

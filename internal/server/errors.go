@@ -16,10 +16,15 @@ import (
 
 var (
 	errInvalid       = errors.New("invalid request")
-	errBusy          = errors.New("too much at once from this client or its hospital: try again shortly")
+	errBusy          = errors.New("busy") // always wrapped, with the reason
 	errReleased      = errors.New("this node has left the cluster: use another, and send unanswered appends again")
 	errOtherHospital = errors.New("this node is another hospital's, so it cannot sign your entries: use a node of your own hospital, or the Go client")
 	errNoQuorum      = errors.New("this node has not reached a leader and a quorum in time")
+)
+
+var (
+	errOverRate  = fmt.Errorf("%w: the key is over its rate at this node", errBusy)
+	errPagesHeld = fmt.Errorf("%w: this node holds too many pages that their readers have yet to take", errBusy)
 )
 
 func invalid(format string, args ...any) error {
@@ -54,7 +59,7 @@ func classify(err error) *api.Failure {
 	case isGone:
 		f.Reason = api.Reason_REASON_GONE
 		f.FirstPosition = uint64(gone.First)
-	case errors.Is(err, errBusy), errors.Is(err, errReadsWait), errors.Is(err, barrier.ErrFull):
+	case errors.Is(err, errBusy), errors.Is(err, barrier.ErrFull):
 		f.Reason = api.Reason_REASON_BUSY
 	case errors.Is(err, errAbandoned):
 		f.Reason = api.Reason_REASON_ABANDONED

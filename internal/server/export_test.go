@@ -7,6 +7,7 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/holder"
+	"example.com/kestrel/internal/peer/budget"
 	"example.com/kestrel/ledger"
 )
 
@@ -17,13 +18,29 @@ const (
 
 // The limits of one hospital.
 var (
-	HospitalConnections = hospitalLimits[connections]
-	HospitalStreams     = hospitalLimits[appendStreams]
 	HospitalBodyBytes   = hospitalLimits[bodyBytes]
 	HospitalRefusals    = hospitalLimits[refusals]
 	HospitalAnswerBytes = hospitalLimits[answerBytes]
 	HospitalPages       = hospitalLimits[heldPages]
 )
+
+// The limits of one hospital under FewPlaces.
+const (
+	HospitalConnections int64 = 1024
+	HospitalStreams     int64 = 128
+)
+
+// FewPlaces gives a hospital few enough connections and streams for a test to use them all. None counts as idle.
+func FewPlaces(c *Config) { c.SetPlaces(HospitalConnections, HospitalStreams, time.Hour) }
+
+// SetPlaces sets a hospital's limits, and how long a place must be idle before it is given up.
+func (c *Config) SetPlaces(conns, streams int64, yieldAfter time.Duration) {
+	c.usages = newUsages(budget.DefaultMemoryBytes)
+	c.usages.limits[connections] = conns
+	c.usages.limits[appendStreams] = streams
+	c.usages.limits[packStreams] = streams
+	c.yieldAfter = yieldAfter
+}
 
 // SetStallTimeout lets a test outwait it.
 func (c *Config) SetStallTimeout(d time.Duration) { c.stallTimeout = d }
@@ -43,9 +60,12 @@ func (r *Roster) Hear(from ledger.Key, members []*api.Member) { r.hear(from, mem
 func (r *Roster) Seat(block *ledger.Header) { r.seat(block) }
 
 // Usages lets a test see and take what callers have of a server's limits.
-type Usages struct{ usages usages }
+type Usages struct{ usages *usages }
 
-func (u *Usages) Watch(c *Config) { c.usages = &u.usages }
+func (u *Usages) Watch(c *Config) {
+	u.usages = newUsages(budget.DefaultMemoryBytes)
+	c.usages = u.usages
+}
 
 // LeaveBodyBytes takes all but some of a key's room for requests.
 func (u *Usages) LeaveBodyBytes(id enrol.Identity, left int64) (free func()) {

@@ -18,10 +18,25 @@ type streamQuota struct {
 	overLimit func()
 }
 
-// newFrameQuota returns a quota for the message that a stream is reading, or working on.
+// A frameQuota is for the message that a stream is reading, or working on. Between messages the stream is idle.
 // Quota for a whole message is taken before any of it is read, so streams that wait never hold any.
-func (s *server) newFrameQuota(ctx context.Context) *streamQuota {
-	return s.newStreamQuota(ctx, frameBytes, "messages of streams at once")
+type frameQuota struct {
+	bytes *streamQuota
+	place *place
+}
+
+func (s *server) newFrameQuota(ctx context.Context, p *place) frameQuota {
+	return frameQuota{s.newStreamQuota(ctx, frameBytes, "messages of streams at once"), p}
+}
+
+func (q frameQuota) take(bytes int64) error {
+	q.place.markUsed()
+	return q.bytes.take(bytes)
+}
+
+func (q frameQuota) free() {
+	q.bytes.free()
+	q.place.markIdle()
 }
 
 // newStreamQuota returns a quota that is freed when ctx ends. The status gives name for a key that has to wait.
@@ -63,20 +78,21 @@ const prefixBytes = 5
 
 // A framedBody takes quota for each message of a streaming request. It keeps that until the next message is asked for.
 type framedBody struct {
-	io.ReadCloser
-	quota  *streamQuota
+	io.Reader
+	io.Closer
+	quota  frameQuota
 	prefix []byte // of the next message, so far
 	left   int64  // of the present message
 }
 
 func (b *framedBody) Read(p []byte) (int, error) {
 	if b.left > 0 {
-		n, err := b.ReadCloser.Read(p[:min(int64(len(p)), b.left)])
+		n, err := b.Reader.Read(p[:min(int64(len(p)), b.left)])
 		b.left -= int64(n)
 		return n, err
 	}
 	b.quota.free()
-	n, err := b.ReadCloser.Read(p[:min(len(p), prefixBytes-len(b.prefix))])
+	n, err := b.Reader.Read(p[:min(len(p), prefixBytes-len(b.prefix))])
 	b.prefix = append(b.prefix, p[:n]...)
 	if len(b.prefix) < prefixBytes || err != nil {
 		return n, err

@@ -42,7 +42,7 @@ func rule(procedure string, c *call) (uses resource, right string, has bool) {
 	case api.LogAppendStreamProcedure:
 		return appendStreams, "a writer, on its own connection", id.Writer && !c.passedOn()
 	case packstream.Path:
-		return appendStreams, "a writer or a node", id.Writer || id.Node
+		return packStreams, "a writer or a node", id.Writer || id.Node
 	case api.LogTraceProcedure:
 		return appendCalls, "a writer or a node", id.Writer || id.Node
 	case api.LogLastSequenceProcedure:
@@ -95,8 +95,10 @@ func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.H
 		if r.ProtoMajor > 1 {
 			w.unread = r.Body
 		}
-		err := s.serve(mux, w, r)
-		if err == nil {
+		err := entrant.refusal
+		if err != nil {
+			w.Header().Set("Connection", "close")
+		} else if err = s.serve(mux, w, r); err == nil {
 			return
 		}
 		// HTTP/1.1 waits for the body before it answers. That wait must not use up the answer's time.
@@ -105,13 +107,13 @@ func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.H
 		if r.ProtoMajor > 1 || r.Header.Get("Expect") == "" {
 			_ = r.Body.Close()
 		}
-		turn := s.usages.allowance(entrant, refusals)
+		turn := s.usages.allowance(entrant.id, refusals)
 		if !turn.try(1) {
 			hangUp(conn)
 			return
 		}
 		defer turn.release(1)
-		_ = s.meters.calls.charge(r.Context(), entrant, 1) // or refusals would be free; if it fails, so will the write
+		_ = s.meters.calls.charge(r.Context(), entrant.id, 1) // or refusals would be free; if it fails, so will the write
 		_ = w.control.SetWriteDeadline(time.Now().Add(2 * s.stallTimeout))
 		_ = failures.Write(plain, r, wire(err))
 		w.finish(r)
@@ -143,45 +145,59 @@ func (s *server) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) erro
 	case r.ContentLength > api.MaxRequestBytes && uses != appendStreams:
 		return invalid("it has %d bytes, and may have %d; a payload may have 1 MiB", r.ContentLength, api.MaxRequestBytes)
 	}
+	r = r.WithContext(ctx)
+	if uses == appendStreams || uses == packStreams {
+		return s.serveStream(mux, w, r, uses)
+	}
+	return s.serveCall(mux, w, r, uses)
+}
+
+// refuse notes that a call has met a limit, and returns the refusal.
+func (s *server) refuse(c *call, refusal error) error {
+	if !c.passedOn() {
+		noteRefusal(s.noisy, c.sender, refusal)
+	}
+	return refusal
+}
+
+// serveCall answers any other request than a stream of entries or of packs, whose caller has the right to it.
+func (s *server) serveCall(mux *http.ServeMux, w *timedWriter, r *http.Request, uses resource) error {
+	ctx := r.Context()
+	c := callOf(ctx)
 	limit := s.allowance(ctx, uses)
-	if !limit.try(1) {
-		if !c.passedOn() && limit.ownLacks(1) {
-			noteNoise(s.noisy, c.sender, "calls at once")
-		}
-		return errBusy
+	if err := s.places.makeRoom(limit); err != nil {
+		return s.refuse(c, err)
 	}
 	defer limit.release(1)
-	r = r.WithContext(ctx)
 	var body *meteredBody
-	if uses != appendStreams && r.ContentLength != 0 {
+	if r.ContentLength != 0 {
 		body = &meteredBody{ReadCloser: r.Body, limit: s.allowance(ctx, bodyBytes)}
 		defer func() { body.limit.release(body.bytes) }()
 		r.Body = body
 	}
 	if m, cost := s.costOfCall(c); m.ChargeFraction(c.sender.Key, cost) > 0 {
 		if body != nil && r.ProtoMajor > 1 {
-			err = s.takeIn(w, r)
-		}
-		if err != nil {
-			return err
+			if err := s.takeIn(w, r); err != nil {
+				return err
+			}
 		}
 		if err := m.await(ctx, c.sender); err != nil {
 			return err
 		}
 	}
 
-	if r.URL.Path == packstream.Path {
-		return s.servePacks(w.ResponseWriter, r)
-	}
-	if uses == appendStreams {
-		w.unread = nil // it reads as it answers, and there are few of them
-		r.Body = &framedBody{ReadCloser: r.Body, quota: s.newFrameQuota(ctx)}
-	} else if body != nil {
+	if body != nil {
 		_ = w.control.SetReadDeadline(time.Now().Add(s.stallTimeout)) // both protocols have deadlines
 	}
 	if isReflection(r.URL.Path) {
 		w.unread = nil // it too reads as it answers, though only until the deadline
 	}
+	return s.handle(mux, w, r)
+}
+
+// handle runs a request's handler.
+func (s *server) handle(mux *http.ServeMux, w *timedWriter, r *http.Request) error {
+	ctx := r.Context()
 	w.check = func() error { return s.checkKey(ctx) }
 	w.answers = s.allowance(ctx, answerBytes)
 	mux.ServeHTTP(w, r)
@@ -210,7 +226,7 @@ func (s *server) costOfCall(c *call) (meter, float64) {
 // takeIn reads the body of a request that must wait, so that it is counted. HTTP/2 would take it in anyway, as far as a window.
 func (s *server) takeIn(w *timedWriter, r *http.Request) error {
 	if isReflection(r.URL.Path) {
-		return errBusy // its request has no end
+		return errOverRate // its request has no end
 	}
 	_ = w.control.SetReadDeadline(time.Now().Add(s.stallTimeout)) // HTTP/2 has deadlines
 	const envelopeBytes = 5                                       // of gRPC
@@ -231,8 +247,8 @@ type meteredBody struct {
 
 func (b *meteredBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	if !b.limit.try(int64(n)) {
-		return 0, wire(errBusy)
+	if full := b.limit.take(int64(n)); full != nil {
+		return 0, wire(full)
 	}
 	b.bytes += int64(n)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -273,15 +289,16 @@ func (w *timedWriter) Write(p []byte) (int, error) {
 		}
 		return 0, err
 	}
-	w.begin()
 	if held := min(int64(len(p)), maxCountedAnswerBytes); held > smallAnswerBytes {
-		if !w.answers.try(held) {
-			// The status may have gone already, so only a break can tell the client.
-			w.check = func() error { return errBusy }
-			return 0, cmp.Or(w.control.SetWriteDeadline(time.Unix(1, 0)), errBusy)
+		if full := w.answers.take(held); full != nil {
+			w.check = func() error { return full }
+			// Only a break can tell the client: the status may have gone, and "busy" would deny an append that has landed.
+			w.begin()
+			return 0, cmp.Or(w.control.SetWriteDeadline(time.Unix(1, 0)), error(full))
 		}
 		defer w.answers.release(held)
 	}
+	w.begin()
 	const renewals = 32 // at most, in each timeout, since each costs a timer
 	if now := time.Now(); now.Sub(w.renewed) > w.timeout/renewals {
 		w.renewed = now

@@ -2,11 +2,13 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/quota"
 	"example.com/kestrel/ledger"
 )
 
@@ -18,10 +20,13 @@ const (
 	connections resource = iota
 	appendCalls
 	appendStreams
+	packStreams
 	readCalls
 	otherCalls
 	bodyBytes        // of calls in progress, append streams aside
 	frameBytes       // of streams of entries or packs: the messages that are being read, or worked on
+	unreadBytes      // of streams of entries: what has arrived behind those messages
+	turnedAway       // connections that are kept only to be told that there is no place
 	answerBytes      // that are being written
 	owedAnswers      // to the entries of streams, until they have been written
 	refusals         // that are being written
@@ -39,19 +44,24 @@ const (
 // hospitalLimits keep one hospital from crowding out the others. Each of its
 // keys may use half, so that one system gone wrong does not shut out the rest.
 var hospitalLimits = [resources]int64{
-	connections: 1 << 10,
+	// One key can run 2,000 Go clients. Each has two connections and a stream at its hospital's node, or else one of each at every acceptor.
+	connections:   10 << 10,
+	appendStreams: 5 << 10,
+	packStreams:   5 << 10,
+	turnedAway:    256,
+
 	appendCalls: 1 << 14,
 	readCalls:   1 << 10,
 	otherCalls:  1 << 10,
 	bodyBytes:   64 << 20,
 	frameBytes:  32 << 20,
-	answerBytes: 256 << 20,
+	unreadBytes: 128 << 20,
+	answerBytes: 128 << 20,
 	owedAnswers: 2 * maxStreamFields, // so that a key has room for any one message
 	refusals:    1 << 11,
 	ownReads:    16,
 
 	// Each of these can hold some megabytes for as long as its client stalls.
-	appendStreams:    128,
 	duplicateLookups: 16,
 	heldPages:        64,
 	receipts:         32,
@@ -66,30 +76,100 @@ var hospitalLimits = [resources]int64{
 // relayShares is how many hospitals' limits one node may use for the calls that it passes on.
 const relayShares = 4
 
-// A usage is what is left of the limits of one hospital, or of one key.
-type usage [resources]*semaphore.Weighted
+// resourceNames has the resources for want of which a call is refused, as the refusal names them.
+var resourceNames = [resources]string{
+	connections:   "connections",
+	appendCalls:   "appends in progress",
+	appendStreams: "streams of entries",
+	packStreams:   "pack streams",
+	readCalls:     "reads in progress",
+	otherCalls:    "calls in progress",
+	bodyBytes:     "bytes of requests in progress",
+	unreadBytes:   "bytes that wait on streams",
+	answerBytes:   "bytes of unread answers",
+}
+
+// A scope says whose limit is reached.
+type scope int
+
+const (
+	ofKey scope = iota
+	ofHospital
+	ofNode // the node's memory, or the share of it that one key or hospital may have
+)
+
+// A limitError is a refusal for a limit. It wraps errBusy.
+type limitError struct {
+	resource resource
+	scope    scope
+}
+
+func (e *limitError) Unwrap() error { return errBusy }
+
+func (e *limitError) Error() string {
+	whose := [...]string{
+		ofKey:      "the key is at this node's limit on",
+		ofHospital: "the hospital is at this node's limit on",
+		ofNode:     "this node's limits.memory_bytes leaves the caller no room for more",
+	}
+	return fmt.Sprintf("%v: %s %s", errBusy, whose[e.scope], resourceNames[e.resource])
+}
+
+// A usage is what one hospital, or one key, has left of its limits, and what it holds of the node's memory.
+type usage struct {
+	left [resources]*semaphore.Weighted
+	held [parts]quota.Account
+}
 
 // usages holds a usage for each hospital and each key, and for each hospital
 // that a node has passed calls on for. Only the root key makes any of these.
-type usages struct{ sync.Map }
+type usages struct {
+	limits  [resources]int64 // of a hospital
+	pools   [parts]*quota.Pool
+	holders sync.Map
+}
+
+func newUsages(memoryBytes int64) *usages {
+	return &usages{limits: hospitalLimits, pools: newPools(memoryBytes)}
+}
+
+// nodesOf stands for a hospital's nodes. Their limits are apart from those of its clients, so that no client can keep a node's packer out.
+type nodesOf string
 
 func (us *usages) of(holder any, halves int64) *usage {
-	if u, ok := us.Load(holder); ok {
+	if u, ok := us.holders.Load(holder); ok {
 		return u.(*usage)
 	}
 	fresh := new(usage)
-	for r, limit := range hospitalLimits {
-		fresh[r] = semaphore.NewWeighted(limit * halves / 2)
+	for r, limit := range us.limits {
+		fresh.left[r] = semaphore.NewWeighted(limit * halves / 2)
 	}
-	u, _ := us.LoadOrStore(holder, fresh)
+	if _, nodes := holder.(nodesOf); nodes {
+		for p := range fresh.held {
+			fresh.held[p].Exempt = nodeExemptBytes
+		}
+	}
+	u, _ := us.holders.LoadOrStore(holder, fresh)
 	return u.(*usage)
 }
 
 // An allowance is one client's way to one resource.
-type allowance struct{ own, hospital *semaphore.Weighted }
+type allowance struct {
+	resource      resource
+	own, hospital *semaphore.Weighted
+	memory        quota.Claim
+}
 
 func (us *usages) allowance(id enrol.Identity, r resource) allowance {
-	return allowance{us.of(id.Key, 1)[r], us.of(id.Hospital, 2)[r]}
+	if id.Node {
+		return us.within(us.of(id.Key, 1), us.of(nodesOf(id.Hospital), 2), r)
+	}
+	return us.within(us.of(id.Key, 1), us.of(id.Hospital, 2), r)
+}
+
+func (us *usages) within(own, hospital *usage, r resource) allowance {
+	p := weights[r].part
+	return allowance{r, own.left[r], hospital.left[r], quota.Claim{Pool: us.pools[p], Member: &own.held[p], Group: &hospital.held[p]}}
 }
 
 // A proxiedHospital is a hospital whose calls a node passes on, or with no name, all of them.
@@ -106,20 +186,32 @@ func (s *server) allowance(ctx context.Context, r resource) allowance {
 	if id == via {
 		return s.usages.allowance(id, r)
 	}
-	return allowance{s.usages.of(proxiedHospital{via.Key, id.Hospital}, 2)[r], s.usages.of(proxiedHospital{node: via.Key}, 2*relayShares)[r]}
+	us := s.usages
+	return us.within(us.of(proxiedHospital{via.Key, id.Hospital}, 2), us.of(proxiedHospital{node: via.Key}, 2*relayShares), r)
 }
 
-// try takes n if both the client and its hospital have that much left.
-func (a allowance) try(n int64) bool {
+// weight is the memory that n count for. An answer that is larger than a key's share of a small node counts as that share.
+func (a allowance) weight(n int64) int64 {
+	return min(n*weights[a.resource].bytes, a.memory.Pool.Most())
+}
+
+// take takes n if the client, its hospital and the node all have that much left. Otherwise it says which has not.
+func (a allowance) take(n int64) *limitError {
 	if !a.own.TryAcquire(n) {
-		return false
+		return &limitError{a.resource, ofKey}
 	}
 	if !a.hospital.TryAcquire(n) {
 		a.own.Release(n)
-		return false
+		return &limitError{a.resource, ofHospital}
 	}
-	return true
+	if bytes := a.weight(n); bytes > 0 && !a.memory.Try(bytes) {
+		a.releaseCounts(n)
+		return &limitError{a.resource, ofNode}
+	}
+	return nil
 }
+
+func (a allowance) try(n int64) bool { return a.take(n) == nil }
 
 // ownLacks reports whether the client itself, whatever its hospital has, has less than n left.
 func (a allowance) ownLacks(n int64) bool {
@@ -141,6 +233,10 @@ func (a allowance) awaitMany(ctx context.Context, n int64) error {
 		a.own.Release(n)
 		return context.Cause(ctx)
 	}
+	if bytes := a.weight(n); bytes > 0 && a.memory.Take(ctx, bytes) != nil {
+		a.releaseCounts(n)
+		return context.Cause(ctx)
+	}
 	return nil
 }
 
@@ -154,6 +250,13 @@ func (a allowance) during(ctx context.Context, work func() error) error {
 }
 
 func (a allowance) release(n int64) {
+	if bytes := a.weight(n); bytes > 0 {
+		a.memory.Free(bytes)
+	}
+	a.releaseCounts(n)
+}
+
+func (a allowance) releaseCounts(n int64) {
 	a.hospital.Release(n)
 	a.own.Release(n)
 }

@@ -35,7 +35,7 @@ func (s *server) passBarrier(ctx context.Context) error {
 }
 
 // servePacks takes over the request's connection for a pack stream. If the stream fails, its last frame says why.
-func (s *server) servePacks(w http.ResponseWriter, r *http.Request) error {
+func (s *server) servePacks(w http.ResponseWriter, r *http.Request, quota frameQuota) error {
 	ctx := r.Context()
 	stream, err := packstream.Accept(w, r, s.stallTimeout)
 	if err != nil {
@@ -44,13 +44,18 @@ func (s *server) servePacks(w http.ResponseWriter, r *http.Request) error {
 	conn := ctx.Value(connKey{}).(net.Conn)
 	defer s.connLimiter.onState(conn, http.StateClosed) // the web server no longer watches it
 	defer stream.Close()
-	stop := context.AfterFunc(ctx, stream.Close)
+	stop := context.AfterFunc(ctx, func() {
+		if errors.Is(context.Cause(ctx), errYielded) {
+			time.AfterFunc(shutdownGrace, stream.Close) // the packer must hear why, or it would come straight back
+		} else {
+			stream.Close()
+		}
+	})
 	defer stop()
 
 	err = s.use(ctx, func(ctx context.Context) error {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
-		quota := s.newFrameQuota(ctx)
 		stream.Admit = quota.take
 		client := guardedPacks{stream, s, ctx, quota}
 		sender := callOf(ctx).sender

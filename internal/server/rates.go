@@ -41,14 +41,15 @@ type meter struct {
 	noisy *budget.Noisy
 }
 
-type meters struct{ appendBytes, readBytes, calls, packs meter }
+type meters struct{ appendBytes, nodeAppendBytes, readBytes, calls, packs meter }
 
 func newMeters(r budget.Rates, noisy *budget.Noisy) meters {
 	return meters{
-		appendBytes: meter{budget.New(cmp.Or(r.AppendBytes, budget.DefaultRates.AppendBytes)), "bytes appended a second", noisy},
-		readBytes:   meter{budget.New(cmp.Or(r.ReadBytes, budget.DefaultRates.ReadBytes)), "bytes read a second", noisy},
-		calls:       meter{budget.New(cmp.Or(r.Calls, budget.DefaultRates.Calls)), "calls a second", noisy},
-		packs:       meter{budget.New(cmp.Or(r.Packs, budget.DefaultRates.Packs)), "packs a second", noisy},
+		appendBytes:     meter{budget.New(cmp.Or(r.AppendBytes, budget.DefaultRates.AppendBytes)), "bytes appended a second", noisy},
+		nodeAppendBytes: meter{budget.New(cmp.Or(r.AppendBytes, budget.PeakAppendBytes)), "bytes appended a second", noisy},
+		readBytes:       meter{budget.New(cmp.Or(r.ReadBytes, budget.DefaultRates.ReadBytes)), "bytes read a second", noisy},
+		calls:           meter{budget.New(cmp.Or(r.Calls, budget.DefaultRates.Calls)), "calls a second", noisy},
+		packs:           meter{budget.New(cmp.Or(r.Packs, budget.DefaultRates.Packs)), "packs a second", noisy},
 	}
 }
 
@@ -84,6 +85,12 @@ func noteNoise(noisy *budget.Noisy, id enrol.Identity, limit string) {
 	}
 }
 
+func noteRefusal(noisy *budget.Noisy, id enrol.Identity, refusal error) {
+	if id.Name != "" {
+		noisy.NoteRefusal(id.Key, id.Name+" of "+id.Hospital, refusal)
+	}
+}
+
 func entriesCost(entries [][]byte) int {
 	cost := messageCostBytes + entryCostBytes*len(entries)
 	for _, e := range entries {
@@ -110,7 +117,7 @@ type guardedPacks struct {
 	*packstream.Server
 	server *server
 	ctx    context.Context
-	quota  *streamQuota
+	quota  frameQuota
 }
 
 // Receive has each pack paid for before it is unpacked, at the size that its header gives. It unpacks to that or is refused.
@@ -130,7 +137,11 @@ func (g guardedPacks) Receive() (*api.PackStreamRequest, error) {
 	if req.Forward {
 		cost += forwardedCopies * len(req.Body)
 	}
-	return req, cmp.Or(g.server.meters.packs.spend(g.ctx, 1), g.server.meters.appendBytes.spend(g.ctx, cost))
+	bytes := g.server.meters.appendBytes
+	if callOf(g.ctx).sender.Node {
+		bytes = g.server.meters.nodeAppendBytes
+	}
+	return req, cmp.Or(g.server.meters.packs.spend(g.ctx, 1), bytes.spend(g.ctx, cost))
 }
 
 func (g guardedPacks) Send(res *api.PackStreamResponse) error {

@@ -2,7 +2,7 @@ package server
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -34,7 +34,7 @@ const (
 	mostPrepaidBytes = filteredPageBytes + pageCost
 )
 
-var errReadsWait = errors.New("this acceptor has more readers than its appends leave room for: try again shortly, or use your hospital's own node")
+var errReadsWait = fmt.Errorf("%w: this acceptor has more readers than its appends leave room for: try again shortly, or use your hospital's own node", errBusy)
 
 // A readQueue lets the readers of a node that votes have only what its appends leave
 // spare. A replica's readers are its purpose, and do not pass through it.
@@ -95,7 +95,7 @@ func (s *server) inTurn(ctx context.Context, work func() error) error {
 // so its reader asks for the next no sooner.
 func (s *server) pay(ctx context.Context, span *ledger.Span) error {
 	if s.meters.readBytes.spend(ctx, spanCost(span)) != nil {
-		return errBusy
+		return errOverRate
 	}
 	q := s.reads
 	if !s.votes() || q.spare == nil {

@@ -15,7 +15,9 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-var withoutFrameQuota = plant.Edit{File: "internal/server/limits.go", Old: "frameBytes:  32 << 20,", New: "frameBytes: 32 << 30,"}
+var withoutFrameQuota = []plant.Edit{
+	{File: "internal/server/framequota.go", Old: "return q.bytes.take(bytes)", New: "return nil"},
+}
 
 func init() {
 	register(Attack{
@@ -26,26 +28,23 @@ func init() {
 		WithoutFix: withoutRates,
 	})
 	register(Attack{
-		Name:    "streams",
-		Story:   "a writer opens hundreds of streams to one acceptor, each on its own connection, and stuffs each with the largest messages",
-		Cluster: lowLimits,
-		Play:    playStreams,
-		WithoutFix: []plant.Edit{
-			{File: "internal/server/limits.go", Old: "appendStreams:    128,", New: "appendStreams: 1024,"},
-			withoutFrameQuota,
-		},
+		Name:       "streams",
+		Story:      "a writer opens hundreds of streams to one acceptor, each on its own connection, and stuffs each with the largest messages",
+		Cluster:    lowLimits,
+		Play:       playStreams,
+		WithoutFix: withoutFrameQuota,
 	})
 	register(Attack{
 		Name:       "stuff",
 		Story:      "a writer stuffs all the streams of entries that it may open at its own hospital's node with the largest messages",
 		Play:       func(ctx context.Context, s *Scene) error { return playStuff(ctx, s, false) },
-		WithoutFix: []plant.Edit{withoutFrameQuota},
+		WithoutFix: withoutFrameQuota,
 	})
 	register(Attack{
 		Name:       "stuff-vouched",
 		Story:      "the same as stuff, with a link of 0 for each entry, by which the writer vouches for those before",
 		Play:       func(ctx context.Context, s *Scene) error { return playStuff(ctx, s, true) },
-		WithoutFix: []plant.Edit{withoutFrameQuota},
+		WithoutFix: withoutFrameQuota,
 	})
 	register(Attack{
 		Name:  "sessions",

@@ -31,9 +31,18 @@ type Rates struct {
 	NodeFetchBytes int // of the outlines and evidence that it asks for
 }
 
-// DefaultRates let one key send the consortium's whole peak through one node, and catch up there as fast as a machine can read.
-// The peak is charged as about 175 MiB a second. The limit is half as much again, and under the default link.
-var DefaultRates = Rates{AppendBytes: 256 << 20, ReadBytes: 16 << 30, Calls: 5000, Packs: 4000, NodeMessages: 1000, NodeFetchBytes: 32 << 20}
+// PeakAppendBytes is the default for a node's key, so that one hospital can send the consortium's whole peak.
+// The peak is charged as about 175 MiB a second. This is half as much again, and under the default link.
+const PeakAppendBytes = 256 << 20
+
+// A node's limit on its memory. The least leaves room for the log's own queues, which do not shrink with it.
+const (
+	DefaultMemoryBytes = 4 << 30
+	LeastMemoryBytes   = 1 << 30
+)
+
+// DefaultRates hold one client's key to two fifths of the consortium's peak, and let it catch up as fast as a machine can read.
+var DefaultRates = Rates{AppendBytes: 64 << 20, ReadBytes: 16 << 30, Calls: 5000, Packs: 4000, NodeMessages: 1000, NodeFetchBytes: 32 << 20}
 
 // Accounts is safe for concurrent use. It keeps nothing about a key that has long been idle.
 type Accounts struct {

@@ -38,6 +38,29 @@ type noise struct {
 
 // Note records that a key has gone over its limit on something. Only the root key can add to the keys that there are.
 func (n *Noisy) Note(key ledger.Key, who, limit string) {
+	n.note(key, func() string {
+		n.warn("holding back a key that is over its limit", key, who, limit)
+		return fmt.Sprintf("%.90s is over its limit on %s; to stop it, run kestrel shut-out %x", who, limit, key[:])
+	})
+}
+
+// NoteRefusal records that a key has found no room for a connection or a call. The key may only have
+// many clients, and shutting it out would stop those that are served, so that is not advised.
+func (n *Noisy) NoteRefusal(key ledger.Key, who string, refusal error) {
+	n.note(key, func() string {
+		n.warn("telling a key that the node is busy", key, who, refusal.Error())
+		return fmt.Sprintf("%.90s has been told %q", who, refusal)
+	})
+}
+
+func (n *Noisy) warn(message string, key ledger.Key, who, limit string) {
+	if n.Logger != nil {
+		n.Logger.Warn(message, "who", who, "limit", limit, "key", fmt.Sprintf("%x", key[:]))
+	}
+}
+
+// note counts one more event for a key. Once in each WarnEvery it calls report, which returns the key's sentence.
+func (n *Noisy) note(key ledger.Key, report func() string) {
 	if key == n.Self {
 		return
 	}
@@ -55,10 +78,7 @@ func (n *Noisy) Note(key ledger.Key, who, limit string) {
 	k.lastAt = time.Now()
 	if k.lastAt.Sub(k.loggedAt) > WarnEvery {
 		k.loggedAt = k.lastAt
-		k.sentence = fmt.Sprintf("%.90s is over its limit on %s; to stop it, run kestrel shut-out %x", who, limit, key[:])
-		if n.Logger != nil {
-			n.Logger.Warn("holding back a key that is over its limit", "who", who, "limit", limit, "key", fmt.Sprintf("%x", key[:]))
-		}
+		k.sentence = report()
 	}
 }
 

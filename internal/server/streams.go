@@ -1,0 +1,47 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+)
+
+var errYielded = fmt.Errorf("%w: this stream was idle, and another needed its place: open a new one when there is more to send", errBusy)
+
+// serveStream answers a stream of entries or of packs, whose caller has the right to it.
+func (s *server) serveStream(mux *http.ServeMux, w *timedWriter, r *http.Request, uses resource) error {
+	ctx, end := context.WithCancelCause(r.Context())
+	defer end(nil)
+	r = r.WithContext(ctx)
+	c := callOf(ctx)
+	place, err := s.places.enter(s.allowance(ctx, uses), func() { end(errYielded) })
+	if err != nil {
+		return s.refuse(c, err)
+	}
+	defer s.places.leave(place)
+	socket := socketOf(ctx.Value(connKey{}).(net.Conn))
+	socket.endWhenDead()
+	quota := s.newFrameQuota(ctx, place)
+	if uses == appendStreams {
+		counted, done := socket.count(r.Body, s.allowance(ctx, unreadBytes), end)
+		defer done()
+		body := r.Body
+		context.AfterFunc(ctx, func() {
+			if r.ProtoMajor > 1 && errors.Is(context.Cause(ctx), errBusy) {
+				_ = body.Close() // this frees what has come, even if the client never reads the refusal; it cannot fail
+			}
+		})
+		r.Body = &framedBody{Reader: counted, Closer: body, quota: quota}
+	}
+	m, cost := s.costOfCall(c)
+	if err := m.charge(ctx, c.sender, cost); err != nil {
+		return err
+	}
+	if uses == packStreams {
+		return s.servePacks(w.ResponseWriter, r, quota)
+	}
+	w.unread = nil // it reads as it answers
+	return s.handle(mux, w, r)
+}
