@@ -77,7 +77,7 @@ func (u *upstream) ping(hospital string, to follow.Contact) bool {
 func (ts *tries[T]) startAt(live, silent follow.Contact) {
 	u := ts.upstream
 	a := u.reach(live)
-	ts.run(&try[T]{to: a, err: errBarred, adopt: func() {
+	ts.run(&try[T]{to: a, adopt: func() {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		if u.current == nil || u.current.Contact == silent {
