@@ -68,6 +68,11 @@ func (n *fakeNode) order(ctx context.Context) {
 }
 
 func (n *fakeNode) servePacks(w http.ResponseWriter, r *http.Request) {
+	var refusal error
+	if n.do(func() { refusal = n.packRefusal }); refusal != nil {
+		_ = connect.NewErrorWriter().Write(w, r, refusal)
+		return
+	}
 	var walled bool
 	if n.do(func() { walled = n.walled }); walled {
 		http.Error(w, "a firewall is in the way", http.StatusForbidden)

@@ -20,18 +20,18 @@ const (
 	parts
 )
 
-// partShares gives each part's size, and how much of that is in hospitals' reserves, in shares of the node's memory.
-var partShares = [parts]struct{ all, reserved int64 }{
-	openPart:    {32, 8},
-	requestPart: {10, 5},
-	unreadPart:  {4, 0},
-	pagePart:    {8, 4},
-	answerPart:  {8, 4},
-	refusalPart: {2, 1},
+// partSizes gives each part's reserves for all hospitals together, and its share of what the reserves leave.
+// The reserves do not shrink with the node: each must hold a hospital's page, or its largest entry in JSON.
+var partSizes = [parts]struct{ reservedBytes, shares int64 }{
+	openPart:    {256 << 20, 24},
+	requestPart: {160 << 20, 5},
+	unreadPart:  {0, 4},
+	pagePart:    {128 << 20, 4},
+	answerPart:  {128 << 20, 4},
+	refusalPart: {16 << 20, 1},
 }
 
 const (
-	memoryShares = 128
 	// nodeExemptBytes of each part are there for a hospital's nodes whatever clients hold. It covers two packers' largest frames.
 	nodeExemptBytes = 8 << 20
 )
@@ -59,9 +59,13 @@ var weights = [resources]struct {
 }
 
 func newPools(memoryBytes int64) (pools [parts]*quota.Pool) {
-	share := memoryBytes / memoryShares
-	for p, shares := range partShares {
-		pools[p] = quota.NewPool(shares.all*share, shares.reserved*share)
+	common, shares := memoryBytes/2, int64(0)
+	for _, size := range partSizes {
+		common -= size.reservedBytes
+		shares += size.shares
+	}
+	for p, size := range partSizes {
+		pools[p] = quota.NewPool(size.reservedBytes+common/shares*size.shares, size.reservedBytes)
 	}
 	return pools
 }

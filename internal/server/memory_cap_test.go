@@ -41,7 +41,7 @@ func TestANodesMemoryHasACap(t *testing.T) {
 }
 
 func TestAFloodByAllOthersLeavesAHospitalAndTheNodesRoom(t *testing.T) {
-	limits := newUsages(budget.DefaultMemoryBytes)
+	limits := newUsages(budget.LeastMemoryBytes)
 	hoard(limits, 59)
 	const largestJSON = ledger.MaxPayloadBytes * 3 / 2
 	for r, n := range map[resource]int64{connections: 16, packStreams: 16, appendCalls: 16, bodyBytes: largestJSON, heldPages: 1, answerBytes: largestJSON} {

@@ -29,6 +29,10 @@ type socket struct {
 	closed  bool
 }
 
+func newSocket(conn net.Conn) *socket {
+	return &socket{Conn: conn, changed: await.NewSignal(), streams: map[*countedBody]bool{}}
+}
+
 type socketListener struct{ net.Listener }
 
 func (l socketListener) Accept() (net.Conn, error) {
@@ -36,7 +40,7 @@ func (l socketListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &socket{Conn: conn, changed: await.NewSignal(), streams: map[*countedBody]bool{}}, nil
+	return newSocket(conn), nil
 }
 
 // socketOf takes a connection as the web server gives it.

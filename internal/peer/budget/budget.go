@@ -35,10 +35,10 @@ type Rates struct {
 // The peak is charged as about 175 MiB a second. This is half as much again, and under the default link.
 const PeakAppendBytes = 256 << 20
 
-// A node's limit on its memory. The least leaves room for the log's own queues, which do not shrink with it.
+// A node's limit on its memory. The least leaves room for hospitals' reserves and the log's own queues, which do not shrink with it.
 const (
 	DefaultMemoryBytes = 4 << 30
-	LeastMemoryBytes   = 1 << 30
+	LeastMemoryBytes   = 2 << 30
 )
 
 // DefaultRates hold one client's key to two fifths of the consortium's peak, and let it catch up as fast as a machine can read.
