@@ -113,7 +113,8 @@ func (ps *places) longestIdle(limit allowance, full scope) (longest *place) {
 		if since := p.idleSince.Load(); since != nil && since.Before(before) {
 			longest, before = p, *since
 		}
-		if sampled++; sampled == sampledPlaces {
+		sampled++
+		if sampled == sampledPlaces {
 			break
 		}
 	}
