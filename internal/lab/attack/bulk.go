@@ -15,9 +15,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-var withoutFrameQuota = []plant.Edit{
-	{File: "internal/server/framequota.go", Old: "return q.bytes.take(bytes)", New: "return nil"},
-}
+var withoutFrameQuota = plant.Edit{File: "internal/server/framequota.go", Old: "return q.bytes.take(bytes)", New: "return nil"}
 
 func init() {
 	register(Attack{
@@ -32,19 +30,19 @@ func init() {
 		Story:      "a writer opens hundreds of streams to one acceptor, each on its own connection, and stuffs each with the largest messages",
 		Cluster:    lowLimits,
 		Play:       playStreams,
-		WithoutFix: withoutFrameQuota,
+		WithoutFix: []plant.Edit{withoutFrameQuota},
 	})
 	register(Attack{
 		Name:       "stuff",
 		Story:      "a writer stuffs all the streams of entries that it may open at its own hospital's node with the largest messages",
 		Play:       func(ctx context.Context, s *Scene) error { return playStuff(ctx, s, false) },
-		WithoutFix: withoutFrameQuota,
+		WithoutFix: []plant.Edit{withoutFrameQuota},
 	})
 	register(Attack{
 		Name:       "stuff-vouched",
 		Story:      "the same as stuff, with a link of 0 for each entry, by which the writer vouches for those before",
 		Play:       func(ctx context.Context, s *Scene) error { return playStuff(ctx, s, true) },
-		WithoutFix: withoutFrameQuota,
+		WithoutFix: []plant.Edit{withoutFrameQuota},
 	})
 	register(Attack{
 		Name:  "sessions",
