@@ -74,7 +74,7 @@ func (a *Alarm) add(proofs ledger.Verdict) {
 	}
 }
 
-// Report takes evidence from anyone, and raises the alarm if it holds. Either part may be empty. An error means
+// Report takes evidence from anyone, and raises the alarm if it holds. Either part may be empty. An error other than [ErrBusy] means
 // that it was forged or malformed. It is verified before the lock is taken, so no sender can make another wait for long.
 func (w *Detector) Report(exhibit []byte, proofs ledger.Verdict) error {
 	return w.report(exhibit, proofs, nil)
@@ -94,6 +94,15 @@ func (w *Detector) report(exhibit []byte, proofs ledger.Verdict, descent []*ledg
 	if err != nil {
 		return err
 	}
+	w.judge(theirs, nil, fresh, descent)
+	if w.Alarm().Fork == nil && !w.compareCommitsLater(theirs) {
+		return ErrBusy
+	}
+	return nil
+}
+
+// judge changes the alarm by verified evidence. Any sealed commits are the log's own, and are not on this disk.
+func (w *Detector) judge(theirs, sealed []*ledger.Commit, fresh ledger.Verdict, descent []*ledger.Header) {
 	w.judging.Lock()
 	defer w.judging.Unlock()
 	old := w.Alarm()
@@ -101,7 +110,7 @@ func (w *Detector) report(exhibit []byte, proofs ledger.Verdict, descent []*ledg
 	next.add(fresh)
 	next.heardEra = max(next.heardEra, audit.Era(theirs...))
 	if next.Fork == nil {
-		w.halt(&next, w.findConflict(theirs, next.heardEra))
+		w.halt(&next, w.findConflict(theirs, next.heardEra, sealed...))
 	} else if audit.Era(theirs...) > next.Fork.Era() && w.isLatecomer(next.Fork) {
 		w.reconsider(&next, theirs, descent)
 	}
@@ -112,16 +121,15 @@ func (w *Detector) report(exhibit []byte, proofs ledger.Verdict, descent []*ledg
 	if news {
 		w.announce()
 	}
-	return nil
 }
 
 // findConflict looks for a conflict between their commits and the node's own blocks, which
 // matters even if the log has since been recovered. Failing that, it looks among their commits.
-func (w *Detector) findConflict(theirs []*ledger.Commit, heardEra uint64) *audit.Conflict {
+func (w *Detector) findConflict(theirs []*ledger.Commit, heardEra uint64, sealed ...*ledger.Commit) *audit.Conflict {
 	if len(theirs) == 0 {
 		return nil
 	}
-	own := w.headCommit()
+	own := append(w.headCommit(), sealed...)
 	for _, c := range theirs {
 		if h := &c.Proposals[0].Header; w.Differs(h.Height, h.Hash()) {
 			own = append(own, w.commitAt(h.Height)...)

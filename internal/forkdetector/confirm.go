@@ -143,25 +143,31 @@ func (w *Detector) header(height ledger.Height) *ledger.Header {
 // Descent returns the headers that link the given committed heights, from the highest down. It leaves
 // out those at the heights in known. It reports false if it stopped at a header that the node lacks.
 func (w *Detector) Descent(heights, known []ledger.Height) (headers []*ledger.Header, whole bool) {
-	heights = slices.Compact(slices.Sorted(slices.Values(heights)))
-	for i, stop := range slices.Backward(heights) {
-		way := []ledger.Height{stop}
-		if i+1 < len(heights) {
-			way = ledger.Descent(heights[i+1], stop)
+	for _, height := range Way(heights) {
+		if slices.Contains(known, height) {
+			continue
 		}
-		if len(headers)+len(way) > maxDescentHeaders {
-			break
+		h := w.header(height)
+		if h == nil {
+			return headers, false
 		}
-		for _, height := range way {
-			if slices.Contains(known, height) {
-				continue
-			}
-			h := w.header(height)
-			if h == nil {
-				return headers, false
-			}
-			headers = append(headers, h)
-		}
+		headers = append(headers, h)
 	}
 	return headers, true
+}
+
+// Way lists some heights from the highest down, with those that link each to the next. It ends where one answer would be full.
+func Way(stops []ledger.Height) (way []ledger.Height) {
+	stops = slices.Compact(slices.Sorted(slices.Values(stops)))
+	for i, stop := range slices.Backward(stops) {
+		leg := []ledger.Height{stop}
+		if i+1 < len(stops) {
+			leg = ledger.Descent(stops[i+1], stop)
+		}
+		if len(way)+len(leg) > maxDescentHeaders {
+			break
+		}
+		way = append(way, leg...)
+	}
+	return way
 }

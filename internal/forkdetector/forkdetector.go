@@ -12,6 +12,7 @@ package forkdetector
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -42,6 +43,7 @@ const (
 // Config is what a Detector needs of its node.
 type Config struct {
 	Store   *blockstore.Store
+	Log     Log
 	Lineage *ledger.Lineage
 	Status  func() *paxos.Status
 	Wake    func() // makes an idle node follow the log for a while
@@ -71,7 +73,8 @@ type Detector struct {
 	lineage *ledger.Lineage
 	unsaved bool // the alarm has yet to reach the disk
 
-	signed signedHeads
+	signed     signedHeads
+	uncompared uncompared
 
 	mu      sync.Mutex
 	callers map[ledger.Key]*caller
@@ -88,6 +91,9 @@ func New(c Config) (*Detector, error) {
 	w := &Detector{
 		config: c, news: await.NewSignal(),
 		lineage: c.Lineage.Branch(), callers: map[ledger.Key]*caller{},
+		uncompared: uncompared{
+			added: await.NewSignal(), gossip: map[ledger.Key]*Gossip{}, reported: map[ledger.Hash]*ledger.Commit{}, agreed: map[ledger.Hash]bool{},
+		},
 	}
 	w.alarm.Store(new(Alarm))
 	return w, w.load()
@@ -95,6 +101,9 @@ func New(c Config) (*Detector, error) {
 
 // Run sends head gossip until ctx ends. News goes out at once.
 func (w *Detector) Run(ctx context.Context) {
+	var comparing sync.WaitGroup
+	defer comparing.Wait()
+	comparing.Go(func() { w.compareSealed(ctx) })
 	timer := time.NewTimer(gossipEvery)
 	defer timer.Stop()
 	for turn := 0; ; turn++ {
@@ -150,7 +159,10 @@ func (w *Detector) Receive(from ledger.Key, frame []byte) error {
 			return nil // gossip will draw out again whatever it had to show
 		}
 		defer func(began time.Time) { w.charge(from, time.Since(began)) }(time.Now())
-		return w.report(m.Exhibit, m.Proofs, m.Descent)
+		if err := w.report(m.Exhibit, m.Proofs, m.Descent); !errors.Is(err, ErrBusy) {
+			return err
+		}
+		return nil
 	}
 	if m.Gossip.Revoked > uint64(len(w.config.Status().Membership.Revoked)) {
 		w.config.Wake() // an idle node must learn whom to refuse
@@ -161,6 +173,7 @@ func (w *Detector) Receive(from ledger.Key, frame []byte) error {
 			w.show(from, answer)
 		}
 	}
+	w.compareGossipLater(from, m.Gossip)
 	if !m.Gossip.Reply {
 		reply := w.gossip()
 		reply.Reply = true

@@ -20,12 +20,18 @@ import (
 
 // fakeArchiver releases the blocks below a height that the test sets.
 type fakeArchiver struct {
-	below atomic.Uint64
-	whole atomic.Bool
-	sound atomic.Bool
+	below        atomic.Uint64
+	headersBelow atomic.Uint64
+	failing      atomic.Bool
+	whole        atomic.Bool
+	sound        atomic.Bool
 }
 
-func (*fakeArchiver) Failing() bool { return false }
+func (f *fakeArchiver) Failing() bool { return f.failing.Load() }
+
+func (f *fakeArchiver) ReleaseEvidence(_ context.Context, heights blockstore.Range) ledger.Height {
+	return min(heights.High+1, ledger.Height(f.headersBelow.Load()))
+}
 
 func (f *fakeArchiver) Whole() bool { return f.whole.Load() }
 

@@ -28,7 +28,7 @@ func (h *History) givenUp(hole blockstore.Range) bool {
 	if vain == nil {
 		return false
 	}
-	s, sought := (*vain)[hole]
+	s, sought := (*vain)[hole.High]
 	return sought && hole.High < h.keepFrom() && !slices.ContainsFunc(s.unheard, h.awaitedLeaver)
 }
 
@@ -56,7 +56,7 @@ type search struct {
 
 // proveOrForgo is prove, except that it is no failure to lack what the node does without.
 func (b *backfill) proveOrForgo(ctx context.Context, hole blockstore.Range) (filled bool, err error) {
-	s, sought := b.searches[hole]
+	s, sought := b.searches[hole.High]
 	if b.excused(hole) && time.Since(s.last) < forgoneRetry {
 		return false, nil
 	}
@@ -71,14 +71,16 @@ func (b *backfill) proveOrForgo(ctx context.Context, hole blockstore.Range) (fil
 	}
 	s.last = time.Now()
 	proven := b.store.Inventory().Proven
-	maps.DeleteFunc(b.searches, func(r blockstore.Range, _ search) bool { return r == hole || proven.Has(r.High) })
+	maps.DeleteFunc(b.searches, func(top ledger.Height, _ search) bool {
+		return top == hole.High || proven.Has(top) || top < b.evidenceFrom()
+	})
 	if archive.Lacks(err) && b.declaredLost().Has(hole.High) {
-		b.searches[hole] = s
+		b.searches[hole.High] = s
 	}
-	vain := map[blockstore.Range]search{}
-	for r, s := range b.searches {
+	vain := map[ledger.Height]search{}
+	for top, s := range b.searches {
 		if s.last.Sub(s.first) >= follow.StuckAfter { // the peers may only have been busy
-			vain[r] = s
+			vain[top] = s
 		}
 	}
 	b.soughtInVain.Store(&vain)
@@ -96,7 +98,7 @@ func (h *History) findCutOff(ctx context.Context) time.Duration {
 	sound := h.config.Archiver != nil && h.config.Archiver.Sound()
 	gapped := false
 	var settings []string
-	for _, hole := range h.store.Inventory().Proven.Holes(blockstore.Range{Low: 1, High: h.keepFrom() - 1}) {
+	for _, hole := range h.store.Inventory().Proven.Holes(blockstore.Range{Low: h.evidenceFrom(), High: h.keepFrom() - 1}) {
 		if !sound || !lost.Has(hole.High) || !h.givenUp(hole) { // until then a leaver may yet give the headers
 			continue
 		}

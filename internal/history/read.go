@@ -237,7 +237,7 @@ func (h *History) Header(ctx context.Context, height ledger.Height) (*ledger.Hea
 	return &span.Blocks[0].Header, nil
 }
 
-// CommitFrom returns a commit that begins with a block. If the block cannot be read, as when it is discarded, this disk's evidence may have one.
+// CommitFrom returns a commit that begins with a block. If the block cannot be read, as when it is discarded, the evidence may have one.
 func (h *History) CommitFrom(ctx context.Context, height ledger.Height) (*ledger.Commit, error) {
 	span, unread := h.Outlines(ctx, height, 1)
 	if unread == nil {
@@ -245,6 +245,11 @@ func (h *History) CommitFrom(ctx context.Context, height ledger.Height) (*ledger
 	}
 	unread = h.explainEvidence(height, unread)
 	run, ok := h.store.Inventory().Proven.Around(height)
+	if !ok && height < h.evidenceFrom() {
+		if commit, err := h.sealedCommit(ctx, height); err == nil {
+			return commit, nil
+		}
+	}
 	if !ok {
 		return nil, unread
 	}

@@ -28,7 +28,7 @@ func (h *History) hashAt(height ledger.Height) (ledger.Hash, error) {
 
 // maxVerifiers bounds the cores that check signatures and hashes, which is most of
 // the work of copying evidence.
-const maxVerifiers = 4
+const maxVerifiers = 8
 
 // checkEvidence requires a signed chain within heights that ends in the block
 // with the given hash, and certificates, in order, of blocks in it. The hashes
@@ -63,16 +63,11 @@ func (h *History) checkEvidence(e *blockstore.Evidence, heights blockstore.Range
 	if len(certificates) > 0 {
 		return errors.New("it has a certificate that is out of order, or for none of its blocks")
 	}
-	return checkAll(checks, h.verifiers())
+	return checkAll(checks, verifiers())
 }
 
-// verifiers returns how many cores to check with. A node that votes leaves the others to the live log.
-func (h *History) verifiers() int {
-	if !h.config.Status().Relayed {
-		return 1
-	}
-	return min(maxVerifiers, runtime.GOMAXPROCS(0))
-}
+// verifiers returns how many cores to check with. At least half are left to the live log.
+func verifiers() int { return min(maxVerifiers, max(1, runtime.GOMAXPROCS(0)/2)) }
 
 // checkAll runs the checks on some cores.
 func checkAll(checks []func() error, cores int) error {

@@ -17,7 +17,7 @@ func (n *node) newForkDetector() (*forkdetector.Detector, error) {
 		Store: n.store, Lineage: n.lineage, Status: n.Status, Wake: n.Wake, Parents: n.replicator.Relay.Parents, Neighbours: n.replicator.Relay.Neighbours,
 		Send: func(to ledger.Key, frame []byte) { n.network.Send(to, peer.Gossip, frame) }, Learn: n.network.Learn,
 		Enrolment: *n.config.Credentials.Enrolment, Key: n.config.Credentials.PrivateKey,
-		FS: n.machine.FS, DataDir: n.config.DataDir, Logger: n.log,
+		Log: n.replicator.History, FS: n.machine.FS, DataDir: n.config.DataDir, Logger: n.log,
 	})
 }
 

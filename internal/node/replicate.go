@@ -130,6 +130,9 @@ func (n *node) Acceptors() []follow.Contact {
 func (n *node) holding() paxos.Holding {
 	progress := n.replicator.BodyFetcher.Progress()
 	h := n.withArchive(n.replicator.History.Holding())
+	if n.replicator.History.RestocksAtLeisure(h.ArchiveFault) {
+		h.Restocking, h.Lacking = h.Lacking, 0
+	}
 	outlines := h.Through
 	h.Reach = n.replicator.BodyFetcher.Reach()
 	if outlines == 0 {
@@ -143,7 +146,10 @@ func (n *node) holding() paxos.Holding {
 	}
 	h.Due = min(progress.Due, outlines)
 	h.Behind = progress.Behind
-	h.CopyTime = progress.Left + n.replicator.History.RestockTime() // they share the background rate
+	h.CopyTime = progress.Left
+	if h.Restocking == 0 {
+		h.CopyTime += n.replicator.History.RestockTime() // they share the background rate
+	}
 	return h
 }
 

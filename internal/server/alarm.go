@@ -84,7 +84,9 @@ func (s *server) Report(ctx context.Context, req *api.ReportRequest) (*api.Repor
 			return nil, wire(invalid("proof: %w", err))
 		}
 	}
-	if err := s.forkDetector.Report(req.Exhibit, proofs); err != nil {
+	if err := s.forkDetector.Report(req.Exhibit, proofs); errors.Is(err, forkdetector.ErrBusy) {
+		return nil, wire(err)
+	} else if err != nil {
 		return nil, wire(invalid("%w", err))
 	}
 	return &api.ReportResponse{}, nil

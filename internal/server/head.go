@@ -27,7 +27,17 @@ func (s *server) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadRespo
 		if err != nil {
 			return err
 		}
-		whole = s.addDescent(ctx, req, res, commit, seen) || s.addOldDescent(ctx, res, commit, seen)
+		stops := s.addHeads(ctx, req, res, commit, seen)
+		whole = s.addDescent(res, stops)
+		if s.anySealed(stops, seen) {
+			exhibit, err := s.addSealedDescent(ctx, res, commit, stops, seen)
+			whole = true
+			if exhibit != nil || err != nil {
+				res = &api.HeadResponse{Exhibit: exhibit}
+				return err
+			}
+		}
+		whole = whole || s.addOldDescent(ctx, res, commit, seen)
 		if req.Confirm == api.Confirm_CONFIRM_UNSPECIFIED { // or else the descent is to every header seen already
 			s.addGap(ctx, res, commit, seen)
 		}
@@ -72,8 +82,16 @@ func (s *server) headCommit(ctx context.Context, req *api.HeadRequest, res *api.
 	return commit, nil
 }
 
-// addDescent links the commit, and any signed heads, to what the caller has seen. It reports false if the node lacks a header.
-func (s *server) addDescent(ctx context.Context, req *api.HeadRequest, res *api.HeadResponse, commit *ledger.Commit, seen []ledger.Header) bool {
+// descentStops is the heights that the descent in one answer joins.
+type descentStops struct {
+	tops   []ledger.Height // of the commit, and then of any signed heads
+	theirs []ledger.Height // that the caller has seen
+}
+
+func (d descentStops) all() []ledger.Height { return slices.Concat(d.tops, d.theirs) }
+
+// addHeads adds the signed heads that the caller asks for, and returns what the descent must join.
+func (s *server) addHeads(ctx context.Context, req *api.HeadRequest, res *api.HeadResponse, commit *ledger.Commit, seen []ledger.Header) descentStops {
 	tops := []ledger.Height{commit.Certificate.Tip.Height}
 	theirs := []ledger.Height{}
 	for i := range seen {
@@ -82,7 +100,7 @@ func (s *server) addDescent(ctx context.Context, req *api.HeadRequest, res *api.
 		}
 	}
 	if len(theirs) == 0 {
-		return true
+		return descentStops{}
 	}
 	highest := slices.Max(theirs)
 	if req.Confirm == api.Confirm_CONFIRM_UNSPECIFIED {
@@ -98,7 +116,15 @@ func (s *server) addDescent(ctx context.Context, req *api.HeadRequest, res *api.
 	}
 	top := slices.Max(tops)
 	theirs = slices.DeleteFunc(theirs, func(h ledger.Height) bool { return h > top })
-	headers, whole := s.forkDetector.Descent(slices.Concat(tops, theirs), append(theirs, tops[0]))
+	return descentStops{tops, theirs}
+}
+
+// addDescent links the commit, and any signed heads, to what the caller has seen. It reports false if the node lacks a header.
+func (s *server) addDescent(res *api.HeadResponse, stops descentStops) bool {
+	if len(stops.tops) == 0 {
+		return true
+	}
+	headers, whole := s.forkDetector.Descent(stops.all(), slices.Concat(stops.theirs, stops.tops[:1]))
 	for _, h := range headers {
 		res.Descent = append(res.Descent, ledger.Marshal(h))
 	}

@@ -126,6 +126,9 @@ func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 	if s.archive != nil {
 		res.Archive = s.archive(status)
 	}
+	if res.Archive != nil {
+		res.Archive.Caveats = append(res.Archive.Caveats, restockingNotes(status)...)
+	}
 	last := status.Committed
 	if head.Height > 0 {
 		last = head.Header

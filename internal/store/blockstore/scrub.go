@@ -114,13 +114,25 @@ func (s *Store) Scrub(from ledger.Height, maxBytes int) (next ledger.Height, byt
 			}
 		}
 	}
-	next = heights.Low - 1
+	next = s.nextToScrub(heights.Low - 1)
 	if next == 0 {
 		err = s.withFiles(s.mendSmallFiles)
 	} else {
 		err = s.withFiles(func() error { s.scrubCharters(); return nil })
 	}
 	return next, bytes + heights.Len()*proposalBytes, err
+}
+
+// nextToScrub passes over the pages, from a height down, of which the disk has nothing. So a pass does not grow with the log's age.
+func (s *Store) nextToScrub(from ledger.Height) (next ledger.Height) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, run := range slices.Concat(s.Held, s.Proven, s.unreadProven) {
+		if pageOf(run.Low) <= pageOf(from) {
+			next = max(next, min(from, pageOf(run.High).heights().High))
+		}
+	}
+	return next
 }
 
 func (s *Store) scrubBlocks(heights Range, maxBytes int) (low ledger.Height, bytes int, err error) {

@@ -14,8 +14,8 @@ const (
 	evidenceInterval = 256
 
 	maxBareBlocks = ledger.MaxSpanBlocks
-	// Evidence has the last certificate of each interval, which may be anywhere in it.
-	maxBareEvidence = 2 * evidenceInterval
+	// MaxBareEvidence is how far evidence may go without a certificate. It has the last certificate of each interval, which may be anywhere in it.
+	MaxBareEvidence = 2 * evidenceInterval
 	// A round's last blocks have no certificate of their own if its leader failed.
 	maxBareRoundEnd = ledger.MaxSpanBlocks / 4
 
@@ -84,7 +84,7 @@ func (c *Chain) marks() []blockMark {
 }
 
 // Bare reports whether consecutive proposals, taken alone, have too few certificates.
-func (e *Evidence) Bare() bool { return bare(e.marks(), maxBareEvidence) }
+func (e *Evidence) Bare() bool { return bare(e.marks(), MaxBareEvidence) }
 
 // BareSpan reports whether a span is too long for its one certificate.
 func BareSpan(span *ledger.Span) bool {
@@ -99,7 +99,7 @@ func (s *Store) BareChain(chain *Chain) bool {
 
 // BareEvidence is BareChain for FillEvidence.
 func (s *Store) BareEvidence(e *Evidence) bool {
-	return bareAmong(s.evidenceMarks, heightsOf(e.Proposals), e.marks(), maxBareEvidence)
+	return bareAmong(s.evidenceMarks, heightsOf(e.Proposals), e.marks(), MaxBareEvidence)
 }
 
 // HoldsBare reports whether this disk has the given blocks, and has them with too few certificates.
@@ -115,7 +115,7 @@ func (s *Store) UncertifiedBlocks(beside Range) Ranges {
 
 // UncertifiedEvidence is UncertifiedBlocks for the evidence.
 func (s *Store) UncertifiedEvidence(beside Range) Ranges {
-	return uncertified(s.evidenceMarks, beside, maxBareEvidence)
+	return uncertified(s.evidenceMarks, beside, MaxBareEvidence)
 }
 
 // A markReader returns the marks of the unbroken run that has the given height, within the given range.

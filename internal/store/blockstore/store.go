@@ -16,6 +16,7 @@
 //	era.go                            handing over the pending blocks that a recovery gives up
 //	spacing.go                        how far apart certificates may be
 //	fill.go, retain.go, scrub.go      adding old blocks, dropping them, and finding damage
+//	dropevidence.go                   dropping the headers that the archive has sealed
 package blockstore
 
 import (

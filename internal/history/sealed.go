@@ -1,0 +1,199 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/follow"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/ledger"
+)
+
+// The rule: a member owes the headers from EvidenceFrom, and no others. Only the log raises that, once the headers below are sealed
+// in the archive. So what a newcomer copies does not depend on the log's age, nor on how the archive is today.
+
+// evidenceFrom returns the lowest height whose header this node owes. It is 1 before protocol version 7.
+func (h *History) evidenceFrom() ledger.Height {
+	return h.config.Status().Membership.Custody.EvidenceFrom
+}
+
+// dropEvidence frees the sealed headers that the node's retention has passed, by whole tiles.
+func (h *History) dropEvidence(ctx context.Context) time.Duration {
+	below := min(h.evidenceFrom(), ledger.Height(h.stock.from.Load()))
+	if held := h.Held(); len(held) > 0 {
+		below = min(below, held[0].Low)
+	}
+	due := blockstore.Range{Low: 1, High: archive.TileOf(below).Low - 1}
+	for _, run := range h.store.Inventory().Runs() {
+		part := run.Overlap(due)
+		if part.Len() == 0 || !h.onOwnChain(ctx, run) {
+			continue
+		}
+		released := h.config.Archiver.ReleaseEvidence(ctx, part)
+		if released > part.Low {
+			part.High = min(part.High, released-1)
+			_ = h.store.DropEvidence(part) // it reports its own failure
+		}
+	}
+	return follow.IdleRest
+}
+
+// onOwnChain reports whether a run of this disk's headers is shown to be of the log.
+// One below a hole may be of another branch. The archive has not sealed that, and it may be the only evidence of the fork.
+func (h *History) onOwnChain(ctx context.Context, run blockstore.Range) bool {
+	if h.store.Unbroken().Has(run.Low) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
+	defer cancel()
+	last, err := h.store.Header(run.High)
+	if err != nil {
+		return false
+	}
+	own, err := h.committed(ctx, run.High)
+	return err == nil && *own == *last
+}
+
+// sealedHash is hashAt for a block whose header this node does not owe.
+func (h *History) sealedHash(ctx context.Context, height ledger.Height) (ledger.Hash, error) {
+	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
+	defer cancel()
+	own, err := h.committed(ctx, height)
+	if err != nil {
+		return ledger.Hash{}, err
+	}
+	return own.Hash(), nil
+}
+
+// sealedProposals is [archive.Reader.Proposals] for a step of a descent, from a sealed tile.
+func (h *History) sealedProposals(ctx context.Context, s descentStep) (proposals []ledger.Proposal, _ error) {
+	err := h.findTile(ctx, s.height, s.hash, func(tile *blockstore.Evidence) error {
+		low := tile.Proposals[0].Height
+		for _, height := range s.way() {
+			if height >= low {
+				proposals = append(proposals, tile.Proposals[height-low])
+			}
+		}
+		return nil
+	})
+	return proposals, err
+}
+
+// findTile calls use with each sealed object that has the given block, until it returns nil. It must not change the object.
+func (h *History) findTile(ctx context.Context, height ledger.Height, hash ledger.Hash, use func(*blockstore.Evidence) error) error {
+	serves := func(tile *blockstore.Evidence) bool {
+		i := slices.IndexFunc(tile.Proposals, func(p ledger.Proposal) bool { return p.Height == height })
+		return i >= 0 && tile.Proposals[i].Hash() == hash && use(tile) == nil
+	}
+	if last := h.lastTile.Load(); last != nil && serves(last) {
+		return nil
+	}
+	failure := archive.ErrNotArchived
+	for name, err := range h.config.Archive.SealedAt(ctx, height) {
+		if err != nil {
+			return err
+		}
+		tile, err := h.config.Archive.GetSealed(ctx, name)
+		if err == nil && serves(tile) {
+			h.lastTile.Store(tile)
+			return nil
+		} else if err != nil && !archive.Lacks(err) {
+			failure = err
+		}
+	}
+	return failure
+}
+
+// segmentOrTile reads headers from an archive segment, which is small. If that is lost or withheld, a sealed tile may have them.
+func segmentOrTile[T any](h *History, height ledger.Height, fromSegment, fromTile func() (T, error)) (T, error) {
+	found, err := fromSegment()
+	if !archive.Unusable(err) || height >= h.evidenceFrom() {
+		return found, err
+	}
+	found, tileErr := fromTile()
+	if archive.Lacks(tileErr) {
+		return found, err
+	}
+	return found, tileErr
+}
+
+// archivedProposals returns a step's header, and some of those that the next steps need.
+func (h *History) archivedProposals(ctx context.Context, s descentStep) ([]ledger.Proposal, error) {
+	return segmentOrTile(h, s.height,
+		func() ([]ledger.Proposal, error) { return h.archive.Proposals(ctx, s.hash, s.way()) },
+		func() ([]ledger.Proposal, error) { return h.sealedProposals(ctx, s) })
+}
+
+// archivedEvidence returns, verified, the evidence of the top of some heights. The last block has the given hash.
+func (h *History) archivedEvidence(ctx context.Context, heights blockstore.Range, hash ledger.Hash) (*blockstore.Evidence, error) {
+	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
+	defer cancel()
+	e := new(blockstore.Evidence)
+	take := func(all *blockstore.Evidence) error {
+		e.Proposals = slices.DeleteFunc(slices.Clone(all.Proposals), func(p ledger.Proposal) bool { return !heights.Has(p.Height) })
+		e.Certificates = slices.DeleteFunc(slices.Clone(all.Certificates), func(c ledger.Certificate) bool { return !heights.Has(c.Tip.Height) })
+		return h.checkEvidence(e, heights, hash)
+	}
+	return segmentOrTile(h, heights.High,
+		func() (*blockstore.Evidence, error) {
+			segment, err := h.archive.Find(ctx, heights.High, archive.EvidenceOnly)
+			if err != nil {
+				return nil, err
+			}
+			return e, take(&segment.Evidence)
+		},
+		func() (*blockstore.Evidence, error) { return e, h.findTile(ctx, heights.High, hash, take) })
+}
+
+// sealedCommit returns a commit that begins with a block whose header this node does not owe. It needs no outline.
+func (h *History) sealedCommit(ctx context.Context, height ledger.Height) (*ledger.Commit, error) {
+	rest := blockstore.Range{Low: height, High: h.store.Unbroken().High}.Bottom(blockstore.MaxBareEvidence)
+	top, err := h.committed(ctx, rest.High)
+	if err != nil {
+		return nil, err
+	}
+	var commit ledger.Commit
+	for hash := top.Hash(); rest.Len() > 0; {
+		e, err := h.evidenceAnywhere(ctx, rest, hash)
+		if err != nil {
+			return nil, err
+		}
+		commit.Proposals = slices.Concat(e.Proposals, commit.Proposals)
+		if len(e.Certificates) > 0 {
+			commit.Certificate = e.Certificates[0]
+		}
+		rest.High = e.Proposals[0].Height - 1
+		hash = e.Proposals[0].Parent
+	}
+	if len(commit.Certificate.Votes) == 0 {
+		return nil, fmt.Errorf("block %d: %w", height, errBare)
+	}
+	commit.Proposals = commit.Proposals[:commit.Certificate.Tip.Height-height+1]
+	return &commit, nil
+}
+
+// evidenceAnywhere is archivedEvidence, from this disk, the archive or a peer.
+func (h *History) evidenceAnywhere(ctx context.Context, heights blockstore.Range, hash ledger.Hash) (*blockstore.Evidence, error) {
+	if proven, ok := h.store.Inventory().Proven.Around(heights.High); ok {
+		if own, err := h.store.Evidence(heights.Overlap(proven)); err == nil && h.checkEvidence(own, heights, hash) == nil {
+			return own, nil
+		}
+	}
+	var archiveErr error
+	if h.archive != nil {
+		archived, err := h.archivedEvidence(ctx, heights, hash)
+		if err == nil {
+			return archived, nil
+		}
+		archiveErr = err
+	}
+	e, err := (&backfill{History: h}).askEvidence(ctx, heights, hash)
+	if err != nil {
+		return nil, errors.Join(archiveErr, err)
+	}
+	return e, nil
+}
