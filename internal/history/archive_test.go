@@ -42,6 +42,7 @@ func (f *fakeArchiver) Release(_ context.Context, heights blockstore.Range) ledg
 }
 
 // archived returns the settings of a node whose archive has the blocks up to a height, in segments of ten.
+// From version 7, the log declares the gaps that the address names.
 func (c *historyCluster) archived(address string, through ledger.Height) Config {
 	a, err := archive.Open(address, c.log.ID)
 	c.must(err)
@@ -50,6 +51,15 @@ func (c *historyCluster) archived(address string, through ledger.Height) Config 
 	for h := ledger.Height(10); h <= through; h += 10 {
 		_, err := a.Put(c.Context(), marker, c.log.Lineage, archive.Spans{*c.log.Span(h-9, h-5), *c.log.Span(h-4, h)})
 		c.must(err)
+	}
+	if c.log.Protocol >= ledger.Protocol7 && through > 0 {
+		c.log.State.Membership.Archive = marker
+		c.record(func(custody *state.Custody) {
+			custody.Lost = a.Lost.With(blockstore.Range{Low: 1, High: max(a.From, 1) - 1})
+			if a.Expire > 0 {
+				custody.ExpiredBelow = through + 1
+			}
+		})
 	}
 	return Config{Archive: a, Archiver: new(fakeArchiver)}
 }
@@ -69,7 +79,7 @@ func TestNewcomerLivesOffTheArchive(t *testing.T) {
 
 func TestMissingEntriesAreGoneOnlyIfTheyMayExpire(t *testing.T) {
 	for setting, want := range map[string]bool{"": false, "?expire=1h": true, "?from=11": true} {
-		simulate(t, 30, func(c *historyCluster) {
+		simulateEach(t, 30, func(c *historyCluster) {
 			dir := c.TempDir()
 			config := c.archived("file://"+dir+setting, 20)
 			bodies, err := filepath.Glob(dir + "/*/bodies/*/*/*/010-*")
@@ -101,7 +111,7 @@ func TestNothingIsDroppedThatTheArchiverDoesNotRelease(t *testing.T) {
 }
 
 func TestOnlyAWholeArchiveStandsInForEvidence(t *testing.T) {
-	simulate(t, 30, func(c *historyCluster) {
+	simulateAt(t, ledger.FirstProtocol, 30, func(c *historyCluster) {
 		config := c.archived("file://"+c.TempDir(), 0)
 		c.keepFrom.Store(21)
 		n := c.start(0, config).follow(21, 30)
@@ -131,7 +141,7 @@ func TestADiscardedReadNamesTheEndOfTheDeclaredGap(t *testing.T) {
 		"all has expired":                  {"?expire=1h", []string{"010", "020", "030", "040"}, 41},
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, 50, func(c *historyCluster) {
+			simulateEach(t, 50, func(c *historyCluster) {
 				dir := c.TempDir()
 				config := c.archived("file://"+dir+story.setting, 40)
 				for _, high := range story.lost {

@@ -44,7 +44,7 @@ func TestANodeThatLacksTheEvidenceDoesNotCallATimeDiscarded(t *testing.T) {
 
 // No node will ever have it, so the reader must not be told to ask again.
 func TestEvidenceThatIsWrittenOffIsGone(t *testing.T) {
-	simulate(t, 126, func(c *historyCluster) {
+	simulateEach(t, 126, func(c *historyCluster) {
 		n := c.start(0, c.gapped("?lost=31-50", 50)).follow(121, 126)
 		_, commitErr := n.CommitFrom(c.Context(), 50)
 		_, headerErr := n.Header(c.Context(), 45)

@@ -52,7 +52,7 @@ func TestANodeDoesWithoutOnlyTheEvidenceThatIsWrittenOff(t *testing.T) {
 		"with everything that is old": {settings: "?from=51", unsound: true, covers: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, 126, func(c *historyCluster) {
+			simulateEach(t, 126, func(c *historyCluster) {
 				config := c.gapped(story.settings, 50)
 				config.Archiver.(*fakeArchiver).sound.Store(!story.unsound)
 				c.log.State.Membership.ArchivedFrom = story.archivedFrom
@@ -70,7 +70,7 @@ func TestANodeDoesWithoutOnlyTheEvidenceThatIsWrittenOff(t *testing.T) {
 }
 
 func TestAReplicaIsContentWithAGapThatIsWrittenOff(t *testing.T) {
-	simulate(t, 126, func(c *historyCluster) {
+	simulateEach(t, 126, func(c *historyCluster) {
 		config := c.gapped("?lost=31-50", 50)
 		config.Archiver.(*fakeArchiver).sound.Store(false) // it does not watch the archive
 		c.replica.Store(true)
@@ -82,7 +82,7 @@ func TestAReplicaIsContentWithAGapThatIsWrittenOff(t *testing.T) {
 }
 
 func TestEvidenceThatIsWrittenOffIsStillCopiedFromAPeerThatHasIt(t *testing.T) {
-	simulate(t, 126, func(c *historyCluster) {
+	simulateEach(t, 126, func(c *historyCluster) {
 		config := c.gapped("?lost=41-50", 50)
 		early := c.start(0, config).follow(121, 126)
 		early.awaitCovers(126)
@@ -100,7 +100,7 @@ func TestEvidenceThatIsWrittenOffIsStillCopiedFromAPeerThatHasIt(t *testing.T) {
 
 func TestTheLastGapIsGoneOnlyIfItIsWrittenOff(t *testing.T) {
 	for settings, resumes := range map[string]ledger.Height{"": 0, "?lost=11-20": 21, "?lost=41-50": 51, "?lost=25-65": 66, "?from=51": 51} {
-		simulate(t, 126, func(c *historyCluster) {
+		simulateEach(t, 126, func(c *historyCluster) {
 			config := c.gapped(settings, 50)
 			above := c.log.Block(51).First
 			acceptor := c.start(0, config).follow(121, 126)
@@ -119,7 +119,7 @@ func TestTheLastGapIsGoneOnlyIfItIsWrittenOff(t *testing.T) {
 
 func TestAReadAtAGapWithoutHeadersIsToldThatOnlyWhatIsWrittenOffIsGone(t *testing.T) {
 	for settings, resumes := range map[string]ledger.Height{"": 0, "?lost=41-50": 0, "?lost=31-40": 0, "?lost=31-50": 51, "?lost=25-65": 66, "?from=51": 51} {
-		simulate(t, 126, func(c *historyCluster) {
+		simulateEach(t, 126, func(c *historyCluster) {
 			n := c.start(0, c.gapped(settings, 50)).follow(121, 126)
 			time.Sleep(timeout)
 			_, readErr := n.Read(c.Context(), 35, 1)
@@ -138,7 +138,7 @@ func TestAReadAtAGapWithoutHeadersIsToldThatOnlyWhatIsWrittenOffIsGone(t *testin
 
 // The search for a position begins in blocks 61 to 70, which only the lost segment above them could link.
 func TestTwoLostSegmentsDoNotHideTheEntriesBetweenThem(t *testing.T) {
-	simulate(t, 126, func(c *historyCluster) {
+	simulateEach(t, 126, func(c *historyCluster) {
 		n := c.start(3, c.gapped("", 80, 120)).follow(121, 126)
 		n.wantLog(81, 90)
 		n.wantLog(1, 60)
@@ -149,7 +149,7 @@ func TestTwoLostSegmentsDoNotHideTheEntriesBetweenThem(t *testing.T) {
 func TestANodeDoesNotDoWithoutEvidenceThatASilentLeaverMayHave(t *testing.T) {
 	for name, waived := range map[string]bool{"awaited": false, "waived": true} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, 126, func(c *historyCluster) {
+			simulateEach(t, 126, func(c *historyCluster) {
 				config := c.gapped("?lost=41-50", 50)
 				leaver := &c.log.State.Membership.Members[1]
 				leaver.Standing = state.Leaving
@@ -169,7 +169,7 @@ func TestANodeDoesNotDoWithoutEvidenceThatASilentLeaverMayHave(t *testing.T) {
 }
 
 func TestAMemberThatWasSilentBeforeItLeftIsWaitedFor(t *testing.T) {
-	simulate(t, 126, func(c *historyCluster) {
+	simulateEach(t, 126, func(c *historyCluster) {
 		n := c.start(0, c.gapped("?lost=41-50", 50)).follow(121, 126)
 		n.awaitCovers(126)
 		synctest.Wait()
@@ -181,7 +181,7 @@ func TestAMemberThatWasSilentBeforeItLeftIsWaitedFor(t *testing.T) {
 }
 
 func TestALeaverThatAnswersWithoutTheEvidenceIsNotWaitedFor(t *testing.T) {
-	simulate(t, 126, func(c *historyCluster) {
+	simulateEach(t, 126, func(c *historyCluster) {
 		config := c.gapped("?lost=41-50", 50)
 		c.log.State.Membership.Members[1].Standing = state.Leaving
 		c.start(1, config).follow(121, 126)
@@ -191,7 +191,7 @@ func TestALeaverThatAnswersWithoutTheEvidenceIsNotWaitedFor(t *testing.T) {
 
 // The leaver has given the headers that lead through the gap, and no evidence. Then no disk has them.
 func TestHeadersInMemoryDoNotHideWhatAGapCutsOff(t *testing.T) {
-	simulate(t, 126, func(c *historyCluster) {
+	simulateEach(t, 126, func(c *historyCluster) {
 		config := c.gapped("?lost=41-50", 50)
 		member := &c.log.State.Membership.Members[1]
 		member.Standing = state.Leaving
@@ -218,7 +218,7 @@ func TestHeadersInMemoryDoNotHideWhatAGapCutsOff(t *testing.T) {
 
 // Every peer is silent, as a dead leaver is. A new index begins with such a search, and lookups wait for it.
 func TestAHeaderThatIsWrittenOffIsNotWaitedForOverAndOver(t *testing.T) {
-	simulate(t, 126, func(c *historyCluster) {
+	simulateEach(t, 126, func(c *historyCluster) {
 		config := c.gapped("?lost=41-50", 50)
 		n := c.start(3, config).follow(121, 126) // a spare fills no holes
 		if _, err := n.Ancestor(c.Context(), 40); !errors.Is(err, errHeadersLost) {

@@ -12,7 +12,7 @@ import (
 
 // Of blocks 1 to 40, a peer has 21 whole, and only the pack of 30.
 func TestAStrayInsideADeclaredGapIsServedAndDoesNotMoveItsEnd(t *testing.T) {
-	simulate(t, 50, func(c *historyCluster) {
+	simulateEach(t, 50, func(c *historyCluster) {
 		c.keepFrom.Store(41)
 		config := Config{Discard: true}
 		n := c.start(0, config).followOutlines(1, 40, false).followOutlines(41, 50, true)
@@ -44,7 +44,7 @@ func TestASilentPeerNeverChangesWhatIsGone(t *testing.T) {
 }
 
 func TestAMissingEntryOutsideADeclaredGapIsUnavailable(t *testing.T) {
-	simulate(t, 50, func(c *historyCluster) {
+	simulateEach(t, 50, func(c *historyCluster) {
 		c.keepFrom.Store(31)
 		n := c.start(0, Config{Discard: true}).followOutlines(1, 40, false).followOutlines(41, 50, true)
 		if _, err := n.Read(c.Context(), 31, 1); err == nil || errors.As(err, new(*GoneError)) {
@@ -55,7 +55,7 @@ func TestAMissingEntryOutsideADeclaredGapIsUnavailable(t *testing.T) {
 
 // Blocks are a millisecond apart, and a tenth of the time is allowed for clocks.
 func TestTheDeclaredGapsAreWhatIsWrittenOffOrOldEnoughToExpire(t *testing.T) {
-	simulate(t, 50, func(c *historyCluster) {
+	simulateAt(t, ledger.FirstProtocol, 50, func(c *historyCluster) {
 		config := c.archived("file://"+c.TempDir()+"?expire=10h&lost=30-35", 0)
 		time.Sleep(time.Until(time.UnixMilli(int64(c.log.Block(1).Time)).Add(9*time.Hour - time.Second)))
 		n := c.start(0, config).follow(1, 50)

@@ -17,6 +17,7 @@ import (
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/peer/budget"
@@ -37,7 +38,8 @@ type historyCluster struct {
 	log      *ledgertest.Log
 	nodes    []*historyNode
 	keepFrom atomic.Uint64
-	replica  atomic.Bool // the last node is one
+	custody  atomic.Pointer[state.Custody] // if set, what the log has recorded
+	replica  atomic.Bool                   // the last node is one
 
 	mu      sync.Mutex
 	running map[ledger.Key]*historyNode
@@ -57,8 +59,20 @@ type historyNode struct {
 
 // simulate runs a test on a log of the given height, with a change of round at block 15.
 func simulate(t *testing.T, height int, test func(c *historyCluster)) {
+	simulateAt(t, ledger.LatestProtocol, height, test)
+}
+
+// simulateEach is simulate at each protocol version.
+func simulateEach(t *testing.T, height int, test func(c *historyCluster)) {
+	for protocol := ledger.FirstProtocol; protocol <= ledger.LatestProtocol; protocol++ {
+		t.Log("at protocol version", protocol)
+		simulateAt(t, protocol, height, test)
+	}
+}
+
+func simulateAt(t *testing.T, protocol ledger.Protocol, height int, test func(c *historyCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &historyCluster{T: t, log: ledgertest.New(1, 3, 2), running: map[ledger.Key]*historyNode{}, tamper: map[ledger.Key]func([]byte) []byte{}}
+		c := &historyCluster{T: t, log: ledgertest.NewAt(protocol, 1, 3, 2), running: map[ledger.Key]*historyNode{}, tamper: map[ledger.Key]func([]byte) []byte{}}
 		c.keepFrom.Store(1)
 		for h := 2; h <= height; h++ {
 			if h == 15 {
@@ -129,6 +143,9 @@ func (c *historyCluster) start(i int, config Config) *historyNode {
 func (n *historyNode) status() *paxos.Status {
 	membership := *n.cluster.log.State.Membership
 	membership.KeepFrom = ledger.Height(n.cluster.keepFrom.Load())
+	if custody := n.cluster.custody.Load(); custody != nil {
+		membership.Custody = *custody
+	}
 	membership.Members = slices.Clone(membership.Members)
 	membership.Members[len(membership.Members)-1].Replica = n.cluster.replica.Load()
 	status := &paxos.Status{Following: true, Relayed: membership.Member(n.key).Relayed(), Membership: &membership, Committed: *n.committed.Load()}

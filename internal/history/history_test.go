@@ -74,7 +74,7 @@ func TestBackfillKeepsToTheBackgroundRateAndUsesIt(t *testing.T) {
 	const height, lacking, perSecond = 70, 30, 10
 	const due, slack = lacking / perSecond * time.Second, 500 * time.Millisecond
 	simulate(t, height, func(c *historyCluster) {
-		link := budget.NewLink(280<<20, perSecond*leastBlockBytes)
+		link := budget.NewLink(280<<20, perSecond*int64(ledger.Size(c.log.Span(height/2+1, height/2+lacking))/lacking))
 		newcomer := c.start(2, Config{Link: link}).follow(lacking+1, height/2).follow(height/2+lacking+1, height)
 		c.start(0, Config{}).follow(1, height)
 		c.await("it has filled the upper hole", func() bool { return newcomer.store.Inventory().Held.Has(height/2 + 1) })

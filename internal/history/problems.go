@@ -16,6 +16,7 @@ const (
 	holes
 	unstocked
 	unreachable
+	unlinked
 	topics
 )
 

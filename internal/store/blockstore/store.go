@@ -14,6 +14,7 @@
 //	unread.go                         what the disk would not read, which is never taken for damage
 //	salvage.go                        reading around damage, in a folder that may be the last
 //	era.go                            handing over the pending blocks that a recovery gives up
+//	linked.go                         which blocks below holes are known to be of the log
 //	spacing.go                        how far apart certificates may be
 //	fill.go, retain.go, scrub.go      adding old blocks, dropping them, and finding damage
 //	dropevidence.go                   dropping the headers that the archive has sealed
