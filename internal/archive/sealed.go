@@ -43,8 +43,15 @@ func (a *Archive) PutSealed(ctx context.Context, marker ledger.Hash, e *blocksto
 
 // SealedAt yields the names of the sealed objects that claim a height, of every era and branch. Any may be false.
 func (a *Archive) SealedAt(ctx context.Context, h ledger.Height) iter.Seq2[Name, error] {
+	return a.SealedIn(ctx, disk.Range{Low: h, High: h})
+}
+
+// SealedIn is SealedAt for any of some heights.
+func (a *Archive) SealedIn(ctx context.Context, heights disk.Range) iter.Seq2[Name, error] {
 	return func(yield func(Name, error) bool) {
-		err := a.each(ctx, Headers, h, func(n Name) bool { return n.High <= TileOf(h).High && (!n.Has(h) || yield(n, nil)) })
+		err := a.each(ctx, Headers, heights.Low, func(n Name) bool {
+			return n.High <= TileOf(heights.High).High && (n.Overlap(heights).Len() == 0 || yield(n, nil))
+		})
 		if err != nil {
 			yield(Name{}, err)
 		}

@@ -375,13 +375,17 @@ func TestDamageIsFoundBeforeADropAndMended(t *testing.T) {
 		for _, kind := range []archive.Kind{archive.Evidence, archive.Outlines, archive.Bodies} {
 			t.Run(name+" "+string(kind), func(t *testing.T) {
 				simulate(t, 3, 0, func(c *cluster) {
+					var held atomic.Int64 // keeps another node from mending the damage before this one has heard of it
+					c.readTime = func(int) time.Duration { return time.Duration(held.Load()) }
 					c.start()
 					c.grow(4)
 					c.awaitArchived()
+					held.Store(int64(choreEvery))
 					harm(c, c.objects(kind)[2])
 					if lost := c.firstLost(1); lost == 0 || c.releases(2, c.top()) || !c.nodes[2].says("the archive has lost") {
 						c.Fatalf("block %d is lost, and the node says %v", lost, c.nodes[2].Problems())
 					}
+					held.Store(0)
 					c.await("it is mended", func() bool { return c.releases(2, c.top()) && len(c.nodes[2].Problems()) == 0 })
 					if lost := c.firstLost(1); lost != 0 || len(c.objects(archive.Bodies)) > 7 {
 						c.Errorf("block %d is still lost, after %d uploads", lost, len(c.objects(archive.Bodies)))

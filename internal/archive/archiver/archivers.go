@@ -27,6 +27,7 @@ type archivers struct {
 	acceptors []ledger.Key
 	hospitals map[ledger.Key]string // of them all, and of leavers
 	sole      string                // the hospital of every acceptor, if there is one
+	enough    bool                  // those who take turns are of enoughHospitals
 }
 
 func newArchivers(status *paxos.Status) *archivers {
@@ -66,6 +67,11 @@ func newArchivers(status *paxos.Status) *archivers {
 	} else {
 		c.reserves = append(followers, c.reserves...)
 	}
+	working := map[string]bool{}
+	for _, node := range c.order(0) {
+		working[c.hospitals[node]] = true
+	}
+	c.enough = len(working) >= enoughHospitals
 	return c
 }
 

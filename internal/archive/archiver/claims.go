@@ -30,7 +30,7 @@ const (
 	maxClaimSignatures = 2
 )
 
-// A notice is the one message. It says whether its sender can do its share, and passes on signatures.
+// A notice is the first message between keepers. It says whether its sender can do its share, and passes on signatures.
 type notice struct {
 	Ready  bool
 	Claims []signed
@@ -124,6 +124,9 @@ func (k *Keeper) colleague(node ledger.Key) *colleague {
 
 // Receive takes a frame from another node's Keeper.
 func (k *Keeper) Receive(from ledger.Key, frame []byte) error {
+	if len(frame) > 0 && frame[0] == wordTag {
+		return k.receiveWord(from, frame)
+	}
 	keepFrom := k.workFrom(k.config.Status())
 	now := time.Now()
 	k.mu.Lock()
@@ -138,6 +141,9 @@ func (k *Keeper) Receive(from ledger.Key, frame []byte) error {
 	sender := k.colleague(from)
 	sender.heardAt = now
 	sender.ready = n.Ready
+	if s := k.speakers[from]; s != nil && n.Ready {
+		s.unanswered = time.Time{}
+	}
 	k.keepEnd(from, n.End)
 	for _, s := range n.Claims {
 		c := &s.Attestation

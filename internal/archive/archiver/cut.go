@@ -56,6 +56,7 @@ type cutter struct {
 	segments []*segment // from KeepFrom up; all but the last are closed
 	last     ledger.Header
 	next     ledger.Height
+	grown    int64 // the bytes cut since its owner last took this
 
 	// These are of the last segment as the log alone would cut it, with no flush.
 	number     uint64
@@ -99,8 +100,7 @@ func (c *cutter) add(b *ledger.Block, now time.Time) {
 		// Between seams the segments go round in turn. Each seam starts the numbers at a place of its own.
 		c.number++
 		if seam {
-			hash := sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(b.Height)))
-			c.number = uint64(binary.BigEndian.Uint32(hash[:]))
+			c.number = scatter(b.Height)
 		}
 		c.bytes = 0
 		c.hasEntries = false
@@ -114,7 +114,9 @@ func (c *cutter) add(b *ledger.Block, now time.Time) {
 		c.segments = append(c.segments, p)
 	}
 	p.High = b.Height
-	c.bytes += blockstore.WholeBytes(b.Outline())
+	bytes := blockstore.WholeBytes(b.Outline())
+	c.bytes += bytes
+	c.grown += int64(bytes)
 	c.hasEntries = c.hasEntries || len(b.Packs) > 0
 	if p.seenAt.IsZero() && (len(b.Packs) > 0 || changesMembers(b)) {
 		p.time = b.Time
@@ -122,6 +124,12 @@ func (c *cutter) add(b *ledger.Block, now time.Time) {
 	}
 	c.last = b.Header
 	c.next = b.Height + 1
+}
+
+// scatter returns a place in a rota that follows from a height, with no pattern.
+func scatter(h ledger.Height) uint64 {
+	hash := sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(h)))
+	return uint64(binary.BigEndian.Uint32(hash[:]))
 }
 
 // changesMembers reports whether a block has an operator's request, such as a revocation, or a step of a replacement.

@@ -27,15 +27,15 @@ type lostEvidence struct {
 func (k *Keeper) keepEvidence(ctx context.Context) time.Duration {
 	const pause = 5 * disk.LeastScrubPause
 	status, watching := k.watching()
-	if len(k.archive.Lost) == 0 {
-		return disk.LongestScrubPause // the address changes only with a restart
+	if len(k.lost(status)) == 0 {
+		return choreEvery
 	} else if !watching {
 		return k.rest(status)
 	}
 	s := &k.lostEvidence
 	owed := k.owed(status, archive.Evidence)
 	owed.Low = max(owed.Low, s.next)
-	left := within(k.archive.Lost, owed)
+	left := within(k.lost(status), owed)
 	if len(left) == 0 {
 		s.next = 0
 		return pause

@@ -24,6 +24,13 @@ func (c *cluster) archiveWithGap() {
 	put(7, c.top())
 }
 
+// declareLost has the log record the settings' gaps, as running acceptors would from version 7.
+func (c *cluster) declareLost() {
+	if c.membership.Protocol >= ledger.Protocol7 {
+		c.membership.Custody.Lost = c.open().Lost
+	}
+}
+
 // The nodes have the gap's headers, and no longer its bodies. A restore would need those headers to link the blocks before the gap.
 func TestAWrittenOffGapsEvidenceIsPutBackInTheArchive(t *testing.T) {
 	simulate(t, 3, 0, func(c *cluster) {
@@ -78,6 +85,7 @@ func TestAsMuchOfALongGapsEvidenceAsTheNodesHaveIsPutBack(t *testing.T) {
 			c.must(err)
 		}
 		c.evidenceFrom = 10
+		c.declareLost()
 		k := c.keeper(0)
 		c.must(k.checkMarker(c.Context(), marker, false))
 		for range 10 {
@@ -101,6 +109,7 @@ func TestTheScrubFindsRotInBlocksThatAGapCutsOff(t *testing.T) {
 		c.settings = "?lost=4-6"
 		c.grow(3)
 		c.archiveWithGap()
+		c.declareLost()
 		c.flipBit(c.bodiesOf(rotten)[0])
 		scrub := func(headersFrom ledger.Height) error {
 			k := c.keeper(0)
@@ -113,10 +122,10 @@ func TestTheScrubFindsRotInBlocksThatAGapCutsOff(t *testing.T) {
 			c.must(k.checkMarker(c.Context(), c.marker(), false))
 			k.scrub.readBegan = time.Now() // so that it begins at the first block
 			for range c.top() {
-				k.readAll(c.Context())
+				time.Sleep(k.readAll(c.Context()))
 			}
-			if !k.scrub.gaps.Has(rotten) {
-				return fmt.Errorf("block %d has rotted, and the scrub has found only %v", rotten, k.scrub.gaps)
+			if !k.damage.gaps.Has(rotten) {
+				return fmt.Errorf("block %d has rotted, and the scrub has found only %v", rotten, k.damage.gaps)
 			}
 			return nil
 		}
@@ -134,6 +143,7 @@ func TestABackupMendsBlocksThatAGapCutsOffUnlessTheNodeHoldsThem(t *testing.T) {
 				c.settings = "?lost=4-6"
 				c.grow(3)
 				c.archiveWithGap()
+				c.declareLost()
 				c.dropped = 7
 				k := c.keeper(0)
 				k.config.Held = func() disk.Ranges { return disk.Ranges{{Low: heldFrom, High: c.top()}} }
@@ -147,7 +157,7 @@ func TestABackupMendsBlocksThatAGapCutsOffUnlessTheNodeHoldsThem(t *testing.T) {
 				k.scrub.readBegan = time.Now() // so that it begins at the first block
 				complains := func() bool {
 					for range c.top() {
-						k.readAll(c.Context())
+						time.Sleep(k.readAll(c.Context()))
 						k.mend(c.Context())
 					}
 					return len(k.Problems()) > 0

@@ -34,8 +34,9 @@ type protection struct {
 
 // A finding is the outcome of a probe.
 type finding struct {
-	flaw  error // nil if the store is protected
-	until time.Time
+	flaw    error // nil if the store is protected
+	until   time.Time
+	unknown bool // the probe got no verdict
 }
 
 // onlyBackup reports whether the store was last found to allow deletes, and the operator has not accepted that.
@@ -54,11 +55,11 @@ func (k *Keeper) checkProtection(ctx context.Context, recorded bool) error {
 		case err != nil && !flawed && !k.config.Deletable:
 			return fmt.Errorf("its probe: %w", err)
 		case err != nil && !flawed:
-			found = &finding{nil, time.Now().Add(probeEvery)}
-		case k.config.Deletable: // nothing rests on the answer, and in a versioned bucket each delete leaves a marker
-			found = &finding{err, time.Now().Add(disk.LongestScrubPause)}
+			found = &finding{until: time.Now().Add(probeEvery), unknown: true}
+		case flawed && k.config.Deletable: // nothing rests on the answer, and in a versioned bucket each delete leaves a marker
+			found = &finding{flaw: err, until: time.Now().Add(disk.LongestScrubPause)}
 		default:
-			found = &finding{err, time.Now().Add(probeEvery)}
+			found = &finding{flaw: err, until: time.Now().Add(probeEvery)}
 		}
 		if before := k.protection.found.Swap(found); k.onlyBackup() && (before == nil || before.flaw == nil) {
 			k.reports.logger.Warn("no entry will leave this disk: give the store the runbook's policy, or set history.deletable_archive", "why", err)

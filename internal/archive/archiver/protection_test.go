@@ -74,7 +74,7 @@ func TestNothingMoreIsDroppedToAnArchiveThatAllowsDeletes(t *testing.T) {
 func inBucket(t *testing.T, refusal func(*http.Request) string) (*cluster, *Keeper) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
-	c := &cluster{T: t, log: ledgertest.New(1, 3, 0), acceptors: 3, dir: t.TempDir(), strict: true}
+	c := &cluster{T: t, log: ledgertest.NewAt(ledger.FirstProtocol, 1, 3, 0), acceptors: 3, dir: t.TempDir(), strict: true}
 	c.grow(1)
 	marker := ledger.Hash{1}
 	c.membership = new(*c.log.State.Membership)
@@ -170,7 +170,7 @@ func TestBlocksInColdStorageAreKeptAndAreNotCalledLost(t *testing.T) {
 }
 
 func TestTheRestOfASegmentIsReadAgainIfItComesDueMuchLater(t *testing.T) {
-	simulate(t, 3, 0, func(c *cluster) {
+	simulateAlone(t, 3, 0, func(c *cluster) {
 		c.start()
 		c.grow(1)
 		c.awaitArchived()

@@ -52,7 +52,7 @@ func (k *Keeper) keepSnapshots(ctx context.Context) time.Duration {
 		k.kept = kept{era: era}
 	}
 	if s := status.Snapshot; s != nil {
-		if oldest := k.oldestUseful(status); k.kept.snapshot < oldest {
+		if oldest := k.oldestUseful(ctx, status); k.kept.snapshot < oldest {
 			k.kept.snapshot = k.keepSnapshot(ctx, marker, era, s, oldest)
 			k.kept.until = time.Time{}
 		}
@@ -66,17 +66,17 @@ func (k *Keeper) keepSnapshots(ctx context.Context) time.Duration {
 
 // oldestUseful returns the height of the oldest snapshot that will do. A restore replays every block from its snapshot
 // on, so none of those may be lost, written off, or ageing. The node's own is the best that there is.
-func (k *Keeper) oldestUseful(status *paxos.Status) ledger.Height {
+func (k *Keeper) oldestUseful(ctx context.Context, status *paxos.Status) ledger.Height {
 	own := status.Snapshot.Height
-	oldest := max(max(own, snapshotBlocks)-snapshotBlocks+1, status.Membership.ArchivedFrom, k.archive.From)
-	for _, gap := range slices.Concat(k.gaps(status), k.archive.Lost) {
+	oldest := max(max(own, snapshotBlocks)-snapshotBlocks+1, k.owedFrom(status))
+	for _, gap := range slices.Concat(k.gaps(status), k.lost(status)) {
 		oldest = max(oldest, gap.High+1)
 	}
 	if k.archive.Expire > 0 {
 		heights := disk.Range{Low: oldest, High: own}
 		oldest += ledger.Height(sort.Search(heights.Len(), func(i int) bool { //nolint:gosec // not negative
-			p, err := k.config.Proposal(heights.Low + ledger.Height(i)) //nolint:gosec // not negative
-			return err == nil && !k.ageing(&p.Header)
+			header, err := k.dated(ctx, heights.Low+ledger.Height(i)) //nolint:gosec // not negative
+			return err == nil && !k.ageing(header)
 		}))
 	}
 	return min(oldest, own)
@@ -96,7 +96,7 @@ func (k *Keeper) keepOutlines(ctx context.Context, status *paxos.Status) {
 		h = max(h, status.Snapshot.Height)
 	}
 	for k.archive.Expire > 0 && h < status.Membership.KeepFrom {
-		if p, err := k.config.Proposal(h); err != nil || !k.ageing(&p.Header) {
+		if header, err := k.dated(ctx, h); err != nil || !k.ageing(header) {
 			return // another acceptor has a header that this one lacks
 		}
 		through, err := k.reader.KeepOutlines(ctx, status.Membership.Archive, h)

@@ -1,0 +1,97 @@
+package archiver
+
+import (
+	"context"
+	"time"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/ledger"
+)
+
+// At protocol version 6, and with too few hospitals to share the work, each node reads back all that it drops.
+
+// readsAlone is what such a node remembers between drops.
+type readsAlone struct {
+	cleared       ledger.Height // the last block that it last let go
+	inspectedAt   time.Time     // when it last listed all that was due
+	inspectedFrom ledger.Height // and where that began
+	read          disk.Ranges   // it has read these blocks back, or has noted their gaps
+	readAt        time.Time     // when it last read any
+	asked         ledger.Height // the last block that was last due
+}
+
+// lookAlone reads the marker, and reads back and lists the blocks that are due.
+func (k *Keeper) lookAlone(ctx context.Context, status *paxos.Status, g *grounds) {
+	s := &k.drops.alone
+	owed := k.owed(status, archive.Evidence).Overlap(g.due)
+	// A segment is read whole, and on a quiet log its later blocks come due long after. It may have rotted by then.
+	if time.Since(s.readAt) > listingLasts {
+		s.read = within(s.read, disk.Range{Low: 1, High: s.asked})
+	}
+	s.asked = g.due.High
+	switch {
+	case g.due.High == s.cleared && len(without(g.held, s.read)) == 0 && len(k.Problems()) == 0:
+		k.noteUnread(nil)
+		g.present, g.checked, g.listed = true, s.read, s.read
+		return
+	case time.Since(k.drops.refusedAt) < choreEvery:
+		return
+	}
+	unlisted := owed
+	lasts := s.cleared > 0 && owed.Low >= s.inspectedFrom && time.Since(s.inspectedAt) < listingLasts
+	if lasts && len(k.Problems()) == 0 {
+		unlisted.Low = max(owed.Low, s.cleared+1)
+	} else {
+		s.inspectedAt = time.Now()
+		s.inspectedFrom = owed.Low
+	}
+	g.present = k.inspect(ctx, status, g.held, unlisted) == nil
+	g.checked, g.listed, g.gaps = s.read, s.read, k.gaps(status)
+	s.cleared = g.due.High
+	if droppable(*g) <= g.due.High {
+		s.cleared = 0
+		k.drops.refusedAt = time.Now()
+	}
+}
+
+// inspect looks for gaps among blocks that are about to be dropped, as far as it gets with reading them. An error means that it could not tell.
+func (k *Keeper) inspect(ctx context.Context, status *paxos.Status, held disk.Ranges, unlisted disk.Range) error {
+	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
+	defer cancel()
+	if err := k.checkReliable(ctx, status); err != nil {
+		return err
+	}
+	err := k.readBack(ctx, status, held)
+	rest := without(held, k.drops.alone.read)
+	k.noteUnread(rest)
+	if len(rest) > 0 {
+		unlisted.High = min(unlisted.High, rest[0].Low-1)
+	}
+	for _, run := range within(held, unlisted) {
+		if err == nil {
+			err = k.list(ctx, status, run)
+		}
+	}
+	return err
+}
+
+// readBack reads the blocks, since a listing cannot tell rot or a false object from the true one.
+// It stops after a time, so that those which it has read can be dropped meanwhile.
+func (k *Keeper) readBack(ctx context.Context, status *paxos.Status, held disk.Ranges) error {
+	s := &k.drops.alone
+	for began := time.Now(); time.Since(began) < checkTimeout; {
+		rest := without(held, s.read)
+		if len(rest) == 0 {
+			break
+		}
+		next, err := k.readSome(ctx, status, rest[0])
+		if err != nil {
+			return err
+		}
+		s.read = s.read.With(disk.Range{Low: rest[0].Low, High: next - 1})
+		s.readAt = time.Now()
+	}
+	return nil
+}
