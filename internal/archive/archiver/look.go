@@ -77,11 +77,12 @@ func (k *Keeper) gapFrom(ctx context.Context, status *paxos.Status, h ledger.Hei
 	return gap, nil
 }
 
-// find reads as much of a segment as the archive must still have. This node may lack the header that tells, so the segment's own has the last word.
+// find reads as much of a segment as the archive must still have.
+// At version 6 this node may lack the header that tells, so the segment's own has the last word.
 func (k *Keeper) find(ctx context.Context, reader *archive.Reader, status *paxos.Status, h ledger.Height) (*archive.Segment, error) {
 	depth := k.depth(status, h)
 	p, err := reader.Find(ctx, h, depth)
-	if err == nil && depth < archive.WithBodies && !k.archive.MayHaveExpired(&p.Proposal(p.Name.High).Header) {
+	if err == nil && depth < archive.WithBodies && !inCustody(status) && !k.archive.MayHaveExpired(&p.Proposal(p.Name.High).Header) {
 		return reader.Find(ctx, h, archive.WithBodies)
 	}
 	return p, err

@@ -6,23 +6,18 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/internal/store/disk"
 )
 
 // At protocol version 6 each acceptor scrubs by itself, and the log records nothing of it.
 
-// listAll lists the whole archive, over and over. That finds what has been deleted or cut short.
-func (k *Keeper) listAll(ctx context.Context) time.Duration {
-	status, watching := k.watching()
+// listAlone lists the whole archive, over and over. That finds what has been deleted or cut short.
+func (k *Keeper) listAlone(ctx context.Context, status *paxos.Status) time.Duration {
 	s := &k.scrub
 	owed := k.owed(status, archive.Evidence)
 	began := time.Now()
-	if !watching || owed.Len() == 0 {
-		return k.rest(status)
-	} else if inCustody(status) {
-		return k.listShare(ctx, status)
-	}
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
 	heights := disk.Range{Low: max(s.listNext, owed.Low), High: owed.High}.Bottom(listBlocks)
@@ -38,16 +33,10 @@ func (k *Keeper) listAll(ctx context.Context) time.Duration {
 	return max(busyTick, restFactor*time.Since(began))
 }
 
-// readAll reads and verifies the whole archive, over and over. A large one takes long, so each node begins at a place of its own.
-func (k *Keeper) readAll(ctx context.Context) time.Duration {
-	status, watching := k.watching()
+// readAlone reads and verifies the whole archive, over and over. A large one takes long, so each node begins at a place of its own.
+func (k *Keeper) readAlone(ctx context.Context, status *paxos.Status) time.Duration {
 	s := &k.scrub
 	owed := k.owed(status, archive.Evidence)
-	if !watching || owed.Len() == 0 {
-		return k.rest(status)
-	} else if inCustody(status) {
-		return k.readShare(ctx, status)
-	}
 	if s.readBegan.IsZero() {
 		s.readBegan = time.Now()
 		s.readNext = owed.Low + rand.N(owed.High-owed.Low+1) //nolint:gosec // any place will do
