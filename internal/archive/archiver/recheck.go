@@ -19,8 +19,12 @@ import (
 //
 // Each acceptor follows the turns for itself, and believes only a node that it has asked.
 
-// maxLotsAsked bounds the lots that one node's ask sets going at once.
-const maxLotsAsked = maxReplicas
+const (
+	// maxLotsAsked bounds the lots that one node's ask sets going at once.
+	maxLotsAsked = maxReplicas
+	// A node that reads back turnBlocks in a turn keeps its lot. That is a tenth of the peak, and the next in the rota has a lot of its own.
+	turnBlocks = segmentBlocks / 4
+)
 
 // lotOf returns the run of heights, of a given length, that has a block.
 func lotOf(h, blocks ledger.Height) disk.Range {
@@ -90,11 +94,12 @@ func (k *Keeper) assignLots(status *paxos.Status, doubted []disk.Range, now time
 	}
 }
 
-// follow ends a turn in which the log has not recorded all that was wanted when it began. The next node goes on from there.
+// follow ends a turn in which the log has recorded neither all that was wanted when it began, nor turnBlocks of that.
+// The next node goes on from there.
 // Turns grow longer while none gets anywhere, since the store may be slow for all.
 func (l *lot) follow(wanted disk.Range, now time.Time) {
 	switch {
-	case wanted.Low > l.goal.High:
+	case wanted.Low > l.goal.Bottom(turnBlocks).High:
 		l.idle = 0
 	case now.Sub(l.since) <= min(blindTurn*time.Duration(1+l.idle), archive.ReadTimeout):
 		return
