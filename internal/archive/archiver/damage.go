@@ -83,7 +83,7 @@ func (k *Keeper) examine(ctx context.Context, status *paxos.Status, heights disk
 			return false, err
 		}
 	}
-	next, _, err := k.lookAt(ctx, status, heights.Low)
+	next, _, unlinked, err := k.lookAt(ctx, status, heights.Low)
 	if err == nil {
 		err = k.checkMarker(ctx, status.Membership.Archive, false)
 	}
@@ -93,6 +93,10 @@ func (k *Keeper) examine(ctx context.Context, status *paxos.Status, heights disk
 	read := disk.Range{Low: heights.Low, High: next - 1}.Overlap(heights).Overlap(tile)
 	if wanting, _ := k.wanting(status); wanting.Overlaps(read) {
 		return false, k.list(ctx, status, heights.Bottom(listBlocks))
+	} else if unlinked {
+		if _, err := k.findCutOff(ctx, status, heights.Low); err != nil {
+			return false, err
+		}
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()

@@ -59,6 +59,14 @@ func (k *Keeper) owed(status *paxos.Status, kind archive.Kind) disk.Range {
 	return owed
 }
 
+// expired reports whether the archive need no longer have a block's entries.
+func (k *Keeper) expired(status *paxos.Status, block *ledger.Header) bool {
+	if inCustody(status) {
+		return block.Height < status.Membership.Custody.ExpiredBelow
+	}
+	return k.archive.MayHaveExpired(block)
+}
+
 // expiry is the heights below which this acceptor has found that entries may have expired.
 type expiry struct {
 	latest ledger.Height

@@ -39,16 +39,16 @@ func (k *Keeper) readSome(ctx context.Context, status *paxos.Status, heights dis
 }
 
 // lookAt is readAt for those who look for damage, and not for leave to drop. It passes over what was never left to the archive, or is written off in the log.
-func (k *Keeper) lookAt(ctx context.Context, status *paxos.Status, h ledger.Height) (next ledger.Height, bytes int, err error) {
+func (k *Keeper) lookAt(ctx context.Context, status *paxos.Status, h ledger.Height) (next ledger.Height, bytes int, unlinked bool, err error) {
 	if run, ok := status.Membership.Custody.Lost.With(disk.Range{Low: 1, High: k.owedFrom(status) - 1}).Around(h); ok {
-		return run.High + 1, 0, nil
+		return run.High + 1, 0, false, nil
 	}
 	next, bytes, err = k.readAt(ctx, k.reader, status, h)
-	if isRefusal(err) && ctx.Err() == nil {
+	if unlinked = isRefusal(err) && ctx.Err() == nil; unlinked {
 		// Just below a gap nothing may ever link a segment to the log. That must hide neither its own rot nor that of the others.
-		return k.readAt(ctx, k.unlinked, status, h)
+		next, bytes, err = k.readAt(ctx, k.unlinked, status, h)
 	}
-	return next, bytes, err
+	return next, bytes, unlinked, err
 }
 
 // readAt verifies the segment that has a block, or notes a gap. It returns the next block to read.
@@ -78,11 +78,11 @@ func (k *Keeper) gapFrom(ctx context.Context, status *paxos.Status, h ledger.Hei
 }
 
 // find reads as much of a segment as the archive must still have.
-// At version 6 this node may lack the header that tells, so the segment's own has the last word.
+// That goes by its last block, whose header this node may lack.
 func (k *Keeper) find(ctx context.Context, reader *archive.Reader, status *paxos.Status, h ledger.Height) (*archive.Segment, error) {
 	depth := k.depth(status, h)
 	p, err := reader.Find(ctx, h, depth)
-	if err == nil && depth < archive.WithBodies && !inCustody(status) && !k.archive.MayHaveExpired(&p.Proposal(p.Name.High).Header) {
+	if err == nil && depth < archive.WithBodies && !k.expired(status, &p.Proposal(p.Name.High).Header) {
 		return reader.Find(ctx, h, archive.WithBodies)
 	}
 	return p, err

@@ -373,3 +373,30 @@ func TestDropsKeepUpWithSixteenSegmentsASecond(t *testing.T) {
 		}
 	})
 }
+
+func TestASegmentThatHasOnlyPartlyExpiredIsReadWhole(t *testing.T) {
+	simulateAt(t, ledger.Protocol7, 3, 0, func(c *cluster) {
+		c.archiveQuietly(10)
+		c.membership.Custody.ExpiredBelow = 5
+		c.flipBit(c.objects(archive.Bodies)[0])
+		k := c.keeper(0)
+		c.must(k.readForAll(c.Context(), c.status(0), disk.Range{Low: 1, High: 10}))
+		if read := k.read.since(0, time.Now()); read.Has(5) {
+			c.Errorf("the node vouches for %v", read)
+		}
+	})
+}
+
+// The segment may be of another branch, and nodes would drop their blocks on the strength of that finding.
+func TestASegmentThatCannotBeLinkedEndsNoDamage(t *testing.T) {
+	simulateAt(t, ledger.Protocol7, 3, 0, func(c *cluster) {
+		c.archiveQuietly(10)
+		all := disk.Range{Low: 1, High: 10}
+		c.membership.Custody.Damaged = disk.Ranges{all}
+		k := c.keeper(0)
+		k.config.Proposal = func(ledger.Height) (*ledger.Proposal, error) { return nil, errMissing }
+		if sound, _ := k.examine(c.Context(), c.status(0), all); sound || len(k.mended) > 0 {
+			c.Errorf("the node would witness %v", k.mended)
+		}
+	})
+}

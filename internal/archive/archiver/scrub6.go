@@ -46,7 +46,7 @@ func (k *Keeper) readAlone(ctx context.Context, status *paxos.Status) time.Durat
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
 	at := max(s.readNext, owed.Low)
-	next, bytes, err := k.lookAt(ctx, status, at)
+	next, bytes, _, err := k.lookAt(ctx, status, at)
 	s.readNext = next
 	if err != nil {
 		return disk.LeastScrubPause

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/kestrel/internal/archive"
@@ -54,9 +53,15 @@ func (k *Keeper) ReleaseEvidence(ctx context.Context, heights disk.Range) ledger
 		g.listed = without(g.held, holes)
 		g.held = without(g.held, without(k.lost(status), k.config.Proven()))
 		g.gaps = k.brokenSeals(status)
-		// This node was not asked, or was away, when the others did without a gap's headers.
-		if last := without(g.held, slices.Concat(g.listed, g.gaps)); len(last) > 0 && g.present {
-			_ = k.mendTile(ctx, status, archive.TileOf(last[0].Low), last) // the next listing tells
+		// No one need have read back a gap's headers, since this node may have been away when the others did without them.
+		// So it reads those itself, a tile at a time, and seals what is missing.
+		if own := without(g.held, without(g.held, k.lost(status))); len(own) > 0 && g.present {
+			tile := archive.TileOf(own[0].Low)
+			holes, err := k.mendTile(ctx, status, tile, own)
+			g.checked = without(g.held, own)
+			if err == nil {
+				g.checked = without(g.checked.With(tile), holes)
+			}
 		}
 	}
 	below := droppable(g)
@@ -235,8 +240,8 @@ func (k *Keeper) hasLineage(status *paxos.Status) bool {
 	return true
 }
 
-// mendTile reads a tile back. Where it lacks headers among the given ones, it seals what can be had of them, and reads that back too.
-func (k *Keeper) mendTile(ctx context.Context, status *paxos.Status, heights disk.Range, among disk.Ranges) error {
+// mendTile is readTile, but where the tile lacks headers among the given ones, it seals what can be had of them, and reads that back too.
+func (k *Keeper) mendTile(ctx context.Context, status *paxos.Status, heights disk.Range, among disk.Ranges) (disk.Ranges, error) {
 	holes, err := k.readTile(ctx, status, heights)
 	stored := false
 	for _, hole := range holes {
@@ -246,9 +251,9 @@ func (k *Keeper) mendTile(ctx context.Context, status *paxos.Status, heights dis
 		}
 	}
 	if stored {
-		_, err = k.readTile(ctx, status, heights)
+		return k.readTile(ctx, status, heights)
 	}
-	return err
+	return holes, err
 }
 
 // mendSeals seals again the headers whose objects are damaged. The nodes come to that one after another.
@@ -261,7 +266,7 @@ func (k *Keeper) mendSeals(ctx context.Context) time.Duration {
 	for broken := k.brokenSeals(status); len(broken) > 0 && ctx.Err() == nil; {
 		heights := archive.TileOf(broken[0].Low)
 		bounded, cancel := context.WithTimeout(ctx, taskTimeout)
-		_ = k.mendTile(bounded, k.config.Status(), heights, disk.Ranges{heights}) // the damage stays reported
+		_, _ = k.mendTile(bounded, k.config.Status(), heights, disk.Ranges{heights}) // the damage stays reported
 		cancel()
 		broken = broken.Without(heights)
 	}

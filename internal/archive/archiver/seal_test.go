@@ -221,7 +221,12 @@ func TestAGapsHeadersAreSealedIfAnyNodeHasThem(t *testing.T) {
 				}
 				c.locked(func() { c.commit(state.Finding{Fact: state.Lost, Blocks: gap}) })
 				c.awaitSealed()
-				if story.away {
+				if story.away { // and a false object claims them
+					e, err := c.evidence(gap)
+					c.must(err)
+					e.Proposals[0].Signature[0] ^= 1
+					_, err = c.open().PutSealed(c.Context(), c.marker(), e)
+					c.must(err)
 					c.start(3)
 				}
 				if holes := c.unsealed(); (len(holes) == 0) != (story.has && !story.away) {
