@@ -227,7 +227,7 @@ func (h *History) fetchHeader(ctx context.Context, s descentStep) (*ledger.Heade
 			silence = errors.As(err, new(*silentError))
 			return proposals, err
 		},
-		func(ctx context.Context) ([]ledger.Proposal, error) { return h.archivedProposals(ctx, s) })
+		func(ctx context.Context) ([]ledger.Proposal, error) { return h.archive.Proposals(ctx, s.hash, s.way()) })
 	if silence && archive.Lacks(err) && h.declaredLost().Has(s.height) {
 		// One search for a position leads into a gap many times, and each time it would wait for a dead peer.
 		memory.noteMiss(s.hash, err)

@@ -69,84 +69,31 @@ func (h *History) sealedHash(ctx context.Context, height ledger.Height) (ledger.
 	return own.Hash(), nil
 }
 
-// sealedProposals is [archive.Reader.Proposals] for a step of a descent, from a sealed tile.
-func (h *History) sealedProposals(ctx context.Context, s descentStep) (proposals []ledger.Proposal, _ error) {
-	err := h.findTile(ctx, s.height, s.hash, func(tile *blockstore.Evidence) error {
-		low := tile.Proposals[0].Height
-		for _, height := range s.way() {
-			if height >= low {
-				proposals = append(proposals, tile.Proposals[height-low])
-			}
-		}
-		return nil
-	})
-	return proposals, err
-}
-
-// findTile calls use with each sealed object that has the given block, until it returns nil. It must not change the object.
-func (h *History) findTile(ctx context.Context, height ledger.Height, hash ledger.Hash, use func(*blockstore.Evidence) error) error {
-	serves := func(tile *blockstore.Evidence) bool {
-		i := slices.IndexFunc(tile.Proposals, func(p ledger.Proposal) bool { return p.Height == height })
-		return i >= 0 && tile.Proposals[i].Hash() == hash && use(tile) == nil
-	}
-	if last := h.lastTile.Load(); last != nil && serves(last) {
-		return nil
-	}
-	failure := archive.ErrNotArchived
-	for name, err := range h.config.Archive.SealedAt(ctx, height) {
-		if err != nil {
-			return err
-		}
-		tile, err := h.config.Archive.GetSealed(ctx, name)
-		if err == nil && serves(tile) {
-			h.lastTile.Store(tile)
-			return nil
-		} else if err != nil && !archive.Lacks(err) {
-			failure = err
-		}
-	}
-	return failure
-}
-
-// segmentOrTile reads headers from an archive segment, which is small. If that is lost or withheld, a sealed tile may have them.
-func segmentOrTile[T any](h *History, height ledger.Height, fromSegment, fromTile func() (T, error)) (T, error) {
-	found, err := fromSegment()
-	if !archive.Unusable(err) || height >= h.evidenceFrom() {
-		return found, err
-	}
-	found, tileErr := fromTile()
-	if archive.Lacks(tileErr) {
-		return found, err
-	}
-	return found, tileErr
-}
-
-// archivedProposals returns a step's header, and some of those that the next steps need.
-func (h *History) archivedProposals(ctx context.Context, s descentStep) ([]ledger.Proposal, error) {
-	return segmentOrTile(h, s.height,
-		func() ([]ledger.Proposal, error) { return h.archive.Proposals(ctx, s.hash, s.way()) },
-		func() ([]ledger.Proposal, error) { return h.sealedProposals(ctx, s) })
-}
-
 // archivedEvidence returns, verified, the evidence of the top of some heights. The last block has the given hash.
+// It reads an archive segment, which is small. If that is lost or withheld, a sealed tile may have the headers.
 func (h *History) archivedEvidence(ctx context.Context, heights blockstore.Range, hash ledger.Hash) (*blockstore.Evidence, error) {
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
-	e := new(blockstore.Evidence)
-	take := func(all *blockstore.Evidence) error {
-		e.Proposals = slices.DeleteFunc(slices.Clone(all.Proposals), func(p ledger.Proposal) bool { return !heights.Has(p.Height) })
-		e.Certificates = slices.DeleteFunc(slices.Clone(all.Certificates), func(c ledger.Certificate) bool { return !heights.Has(c.Tip.Height) })
+	narrowAndCheck := func(e *blockstore.Evidence) error {
+		e.Proposals = slices.DeleteFunc(e.Proposals, func(p ledger.Proposal) bool { return !heights.Has(p.Height) })
+		e.Certificates = slices.DeleteFunc(e.Certificates, func(c ledger.Certificate) bool { return !heights.Has(c.Tip.Height) })
 		return h.checkEvidence(e, heights, hash)
 	}
-	return segmentOrTile(h, heights.High,
-		func() (*blockstore.Evidence, error) {
-			segment, err := h.archive.Find(ctx, heights.High, archive.EvidenceOnly)
-			if err != nil {
-				return nil, err
-			}
-			return e, take(&segment.Evidence)
-		},
-		func() (*blockstore.Evidence, error) { return e, h.findTile(ctx, heights.High, hash, take) })
+	segment, segmentErr := h.archive.Find(ctx, heights.High, archive.EvidenceOnly)
+	if segmentErr == nil {
+		return &segment.Evidence, narrowAndCheck(&segment.Evidence)
+	} else if !archive.Unusable(segmentErr) || heights.High >= h.evidenceFrom() {
+		return nil, segmentErr
+	}
+	for name, err := range h.config.Archive.SealedAt(ctx, heights.High) {
+		if err != nil {
+			return nil, err
+		}
+		if tile, err := h.config.Archive.GetSealed(ctx, name); err == nil && narrowAndCheck(tile) == nil {
+			return tile, nil
+		}
+	}
+	return nil, segmentErr
 }
 
 // sealedCommit returns a commit that begins with a block whose header this node does not owe. It needs no outline.
