@@ -108,11 +108,11 @@ func (c *cluster) drainRate(backlog string) float64 {
 const newcomerRate = 6 * mb // the background rate
 
 // The first spare has room for all the history, and the second only for a part.
+// With a limit on their retention they would restock at leisure, and the status would give no time.
 func limitNewcomers(c *cluster) {
-	for i, retain := range []int64{256 * mb, 96 * mb} {
-		spare := c.seats[acceptors+i].config
-		spare.BackgroundBytes = newcomerRate
-		spare.RetainBytes = retain
+	for _, spare := range c.seats[acceptors:] {
+		spare.config.BackgroundBytes = newcomerRate
+		spare.config.RetainBytes = 0
 	}
 }
 
