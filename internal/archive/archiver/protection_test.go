@@ -170,7 +170,7 @@ func TestBlocksInColdStorageAreKeptAndAreNotCalledLost(t *testing.T) {
 }
 
 func TestTheRestOfASegmentIsReadAgainIfItComesDueMuchLater(t *testing.T) {
-	simulateAlone(t, 3, 0, func(c *cluster) {
+	simulateAlone(t, 0, func(c *cluster) {
 		c.start()
 		c.grow(1)
 		c.awaitArchived()

@@ -207,7 +207,7 @@ func (v *vault) judgeMended() {
 	a, err := archive.OpenThrough(dialer(v.network.Add("reader")), h.config.Archive, v.genesis.ID())
 	v.must(err)
 	reader := archive.NewReader(a, ledger.NewLineage(v.genesis))
-	for next, end := ledger.Height(1), ledger.Height(v.archiveStatus().KeepFrom); next < end; {
+	for next, end := ledger.Height(1), v.archiveStatus().KeepFrom; next < end; {
 		p, err := reader.Find(ctx, next, archive.WithBodies)
 		if err != nil {
 			v.t.Errorf("%s%s: after %d of %d entries, the archive lacks what the nodes have dropped: %v", broken, custody, read, confirmed, err)
