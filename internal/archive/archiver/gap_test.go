@@ -65,7 +65,7 @@ func (c *cluster) wantEvidence(low, high ledger.Height) {
 	reader := archive.NewReader(c.open(), ledger.NewLineage(c.log.Genesis))
 	for h := low; h <= high; h++ {
 		p, err := reader.Find(c.Context(), h, archive.EvidenceOnly)
-		if err != nil || p.Proposal(h).Header != c.log.Block(h).Header {
+		if own, _ := c.proposal(h); err != nil || p.Proposal(h).Header != own.Header {
 			c.Fatalf("the archive lacks the evidence of block %d: %v", h, err)
 		}
 	}

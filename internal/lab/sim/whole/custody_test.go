@@ -14,7 +14,6 @@ import (
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
-	"example.com/kestrel/client"
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/ledger"
 )
@@ -198,8 +197,19 @@ func (v *vault) newestBodies() string {
 	return bodies[len(bodies)-1]
 }
 
+func (v *vault) healthy() bool {
+	status, err := v.operator.Status(v.ctx)
+	v.must(err)
+	return status.Healthy
+}
+
 // judgeMended requires that a rotten object's blocks have been stored again.
+// If the damage is known it waits, since a replica's turn to mend comes after those of all the acceptors.
 func (v *vault) judgeMended() {
+	const lastTurn = 45 * time.Second
+	for began := time.Now(); !v.healthy() && time.Since(began) < lastTurn; {
+		time.Sleep(time.Second)
+	}
 	h := v.hospitals[1]
 	confirmed, read := v.counts().committed, 0
 	ctx, cancel := context.WithTimeout(v.ctx, awaitTimeout)
@@ -227,17 +237,17 @@ func (v *vault) rotBeforeADrop() {
 
 // oneKeepsMore gives one replica the last copy of each block, for longer than a check is fresh. Its operator alone has written everything off.
 func oneKeepsMore(v *vault) {
-	v.hospitals[0].config.RetainBytes = 176 * mb
+	v.hospitals[0].config.RetainBytes = 144 * mb
 	v.hospitals[0].config.Archive += "&lost=1-1000000"
 }
 
 // The story is long enough for a whole tile, which must not be sealed in a store that allows deletes.
 func (v *vault) rotAfterACheck() {
-	time.Sleep(24 * time.Second)
+	time.Sleep(10 * time.Second)
 	path := v.newestBodies()
 	time.Sleep(15 * time.Second)
 	v.setRotten(path, true)
-	time.Sleep(50 * time.Second)
+	time.Sleep(40 * time.Second)
 	v.judgeMended()
 	v.awaitTile()
 	v.atMost(custody, "the objects sealed where a liar could delete them", float64(len(v.objects(archive.Headers))), 0)
@@ -251,12 +261,7 @@ func (v *vault) lastingDamage() {
 	for _, path := range old {
 		v.setRotten(path, true)
 	}
-	status := func() *client.Status {
-		s, err := v.operator.Status(v.ctx)
-		v.must(err)
-		return s
-	}
-	v.await(custody, "the scrub to find the damage", func() bool { return !status().Healthy })
+	v.await(custody, "the scrub to find the damage", func() bool { return !v.healthy() })
 	time.Sleep(mostKept / logRate * time.Second)
 	for _, h := range v.hospitals {
 		v.atMost(custody, "the megabytes that "+h.Name+" has dropped meanwhile, at least", float64(mostKept-h.kept())/mb, 0)
@@ -264,7 +269,7 @@ func (v *vault) lastingDamage() {
 	for _, path := range old {
 		v.setRotten(path, false)
 	}
-	v.await(archived, "the drops to go on", func() bool { return status().Healthy && v.hospitals[0].kept() < mostKept })
+	v.await(archived, "the drops to go on", func() bool { return v.healthy() && v.hospitals[0].kept() < mostKept })
 	panic(cutShort{}) // the bounds on costs are for a sound archive: while it is damaged, every acceptor fetches every pack
 }
 
