@@ -37,8 +37,9 @@ func evidenceOf(log *ledgertest.Log, low, high ledger.Height) *blockstore.Eviden
 	return e
 }
 
-// sealed is archived for a log that has left its blocks to the archive, headers and all, up to a height.
-func (c *historyCluster) sealed(dir string, through ledger.Height) Config {
+// sealed is archived for a log that has left its first sixty blocks to the archive, headers and all.
+func (c *historyCluster) sealed(dir string) Config {
+	const through = 60
 	config := c.archived("file://"+dir, through)
 	c.seal(config, through)
 	return config
@@ -62,7 +63,7 @@ func (n *historyNode) wantProven(want ...blockstore.Range) {
 func TestANewcomerOwesTheHeadersFromEvidenceFromAndNoOthers(t *testing.T) {
 	simulate(t, 100, func(c *historyCluster) {
 		dir := c.TempDir()
-		config := c.sealed(dir, 60)
+		config := c.sealed(dir)
 		config.Archiver.(*fakeArchiver).whole.Store(true)
 		c.keepFrom.Store(91)
 		c.must(os.RemoveAll(dir))
@@ -81,7 +82,7 @@ func TestANewcomerOwesTheHeadersFromEvidenceFromAndNoOthers(t *testing.T) {
 func TestANewcomerOwesTheWholeLineage(t *testing.T) {
 	simulate(t, 70, func(c *historyCluster) {
 		dir := c.TempDir()
-		config := c.sealed(dir, 60)
+		config := c.sealed(dir)
 		c.must(os.RemoveAll(dir))
 		anchored := config
 		anchored.Lineage = ledger.NewLineage(c.log.Genesis)
@@ -145,7 +146,7 @@ func TestASealedTileLeadsThroughALostSegment(t *testing.T) {
 func TestSealedBlocksAreUnavailableWhileTheArchiveIsAway(t *testing.T) {
 	simulate(t, 70, func(c *historyCluster) {
 		dir := c.TempDir() + "/archive"
-		n := c.start(0, c.sealed(dir, 60)).follow(61, 70)
+		n := c.start(0, c.sealed(dir)).follow(61, 70)
 		c.must(os.Rename(dir, dir+"-away"))
 		_, readErr := n.Read(c.Context(), 5, 1)
 		_, headerErr := n.Header(c.Context(), 5)
@@ -235,7 +236,7 @@ func TestHeadersAreDroppedOnlyOnceSealedReleasedAndBeyondRetention(t *testing.T)
 func TestASkipOverSealedBlocksNeedsTheArchiveOnlyOnce(t *testing.T) {
 	simulate(t, 70, func(c *historyCluster) {
 		dir := c.TempDir() + "/archive"
-		config := c.sealed(dir, 60)
+		config := c.sealed(dir)
 		c.must(os.Rename(dir, dir+"-away"))
 		n := c.start(0, config).follow(1, 4).follow(61, 70)
 		n.wantWithheld(errUnlinked)
