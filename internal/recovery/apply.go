@@ -206,7 +206,8 @@ func (p *Plan) names(block ledger.Tip) bool {
 
 // extends reports whether all that a disk has committed is shown to be on the kept branch.
 func (p *Plan) extends(disk blockstore.Inventory) bool {
-	whole := len(disk.Proven.Holes(blockstore.Range{Low: 1, High: disk.Top.Height})) == 0 // a hole can hide a change of branch
+	// A hole can hide a change of branch. Headers that were left to the archive make none, since the disk has nothing below them.
+	whole := len(disk.Proven) == 1 && disk.Proven.Has(disk.Top.Height) && slices.Equal(disk.Runs(), disk.Proven)
 	return disk.Top.Height == 0 || whole && p.names(disk.Top)
 }
 
