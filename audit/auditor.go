@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
@@ -29,7 +30,8 @@ type Auditor struct {
 	blocks       []*block
 	byHash       map[ledger.Hash]*block
 	certificates []*ledger.Certificate
-	carried      map[*ledger.Certificate]bool // by valid charters, for their bases
+	carried      map[*ledger.Certificate]bool          // by valid charters, for their bases
+	lastVotes    map[*ledger.Certificate][]ledger.Seat // of forgotten blocks, with the seats whose highest votes they hold
 
 	statements []*statement
 	heard      map[ledger.Hash]*statement // by the hash of its encoding; nil for a forgery
@@ -50,6 +52,14 @@ type block struct {
 	forged      bool                // meaningful once checked
 	committed   bool                // set by terms
 	linked      bool                // set by breaks
+	certified   bool                // a certificate of its own has been verified
+	base        bool                // set by terms: a committed round goes on from it
+
+	given     bool     // it was held at a call of Pin
+	fetched   bool     // it came only because the auditor wanted its height
+	pinned    bool     // Thin keeps it
+	forgotten bool     // Thin has dropped it
+	ends      []*block // ancestors to which only forgotten blocks lead
 }
 
 func (b *block) tip() ledger.Tip { return ledger.Tip{Round: b.Round, Height: b.Height, Hash: b.hash} }
@@ -69,7 +79,7 @@ func New(lineage *ledger.Lineage) *Auditor {
 		charters: map[ledger.Hash]bool{}, invalid: map[ledger.Hash]bool{}, waiting: map[ledger.Hash][]*ledger.Charter{},
 		enrolments: map[enrolled]ledger.Enrolment{},
 		byHash:     map[ledger.Hash]*block{}, heard: map[ledger.Hash]*statement{},
-		carried: map[*ledger.Certificate]bool{},
+		carried: map[*ledger.Certificate]bool{}, lastVotes: map[*ledger.Certificate][]ledger.Seat{},
 	}
 	for _, f := range lineage.Genesis().Founders {
 		a.AddEnrolment(f.Enrolment)
@@ -105,7 +115,7 @@ func (a *Auditor) AddCommit(c *ledger.Commit) {
 	for i := range c.Proposals {
 		a.AddProposal(&c.Proposals[i])
 	}
-	a.AddCertificate(&c.Certificate)
+	a.AddCertificate(new(c.Certificate)) // a copy, so that it does not keep the proposals in memory
 }
 
 // AddCharter adds a charter. What was really signed in it counts even if the
@@ -136,6 +146,7 @@ func (a *Auditor) AddCharter(c *ledger.Charter) {
 	}
 	if c.Base.Height > 0 {
 		a.AddProposal(&c.Base)
+		a.byHash[c.Base.Hash()].pinned = true
 	}
 	for _, q := range append(c.Quorums(), ledger.Quorum{Statements: c.Yields}) {
 		for i := range q.Statements {
@@ -285,7 +296,12 @@ func (a *Auditor) hear(s *ledger.Statement) *statement {
 
 // sort puts blocks and certificates in the order of their tips.
 func (a *Auditor) sort() {
-	slices.SortFunc(a.blocks, func(x, y *block) int { return compareTips(x.tip(), y.tip()) })
+	slices.SortFunc(a.blocks, func(x, y *block) int {
+		if order := compareTips(x.tip(), y.tip()); order != 0 {
+			return order
+		}
+		return bytes.Compare(x.hash[:], y.hash[:]) // so that a report does not depend on the order of the evidence
+	})
 	slices.SortFunc(a.certificates, func(x, y *ledger.Certificate) int { return compareTips(x.Tip, y.Tip) })
 }
 

@@ -16,6 +16,7 @@
 //	report.go, finding.go    what comes out, and the same in words
 //	fork.go                  what is committed, and where it parts
 //	undecided.go             what the evidence leaves open
+//	wanted.go, thin.go       which heights to fetch, and which blocks to forget, on a long log
 //	blame.go, lost.go        the search for statements that contradict each other
 //	bundle.go                evidence as a file
 //	exhibit.go, conflict.go  how running nodes and clients show each other a fork

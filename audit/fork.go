@@ -38,10 +38,12 @@ func (t *term) top() *block { return t.blocks[len(t.blocks)-1] }
 func (a *Auditor) terms() []*term {
 	for _, b := range a.blocks {
 		b.committed = false // a gap below it may have been filled since an earlier report
+		b.base = false
 	}
 	for _, c := range slices.Backward(a.certificates) {
 		b := a.byHash[c.Tip.Hash]
-		if b != nil && !b.committed && a.lineage.CheckCertificate(c, &b.Header) == nil {
+		if b != nil && !b.committed && (b.certified || a.lineage.CheckCertificate(c, &b.Header) == nil) {
+			b.certified = true
 			a.commit(b)
 		}
 	}
@@ -56,7 +58,10 @@ func (a *Auditor) terms() []*term {
 			t = &term{Charter: a.lineage.Charter(b.Charter), hash: b.Charter}
 			byCharter[b.Charter] = t
 			terms = append(terms, t)
-			a.commit(a.byHash[t.Base.Hash()]) // which does nothing at a gap
+			if base := a.byHash[t.Base.Hash()]; base != nil {
+				base.base = true
+				a.commit(base) // which does nothing at a gap
+			}
 		}
 		t.blocks = append(t.blocks, b)
 	}
@@ -71,6 +76,9 @@ func (a *Auditor) terms() []*term {
 func (a *Auditor) commit(b *block) {
 	for ; b != nil && !b.committed && a.lineage.CheckPlace(&b.Header) == nil; b = a.parent(b) {
 		b.committed = true
+		for _, end := range b.ends {
+			a.commit(end)
+		}
 	}
 }
 
@@ -125,9 +133,13 @@ func (a *Auditor) fork(terms []*term) (first *Fork, gaps []Gap) {
 
 // excludes is Header.Excludes, without hashing again in the usual case.
 func excludes(low, high *block) bool {
-	follows := high.Parent == low.hash && high.Height == low.Height+1 && high.Charter == low.Charter &&
+	return !follows(low, high) && low.Excludes(&high.Header)
+}
+
+// follows reports whether high is low's child under the same charter.
+func follows(low, high *block) bool {
+	return high.Parent == low.hash && high.Height == low.Height+1 && high.Charter == low.Charter &&
 		high.First == low.End() && high.First >= low.First
-	return !follows && low.Excludes(&high.Header)
 }
 
 // lastShared follows two blocks' lineages down to their common charter, and

@@ -40,7 +40,7 @@ func (a *Auditor) Report() *Report {
 	r.Fork, r.Gaps = a.fork(terms)
 	for _, t := range terms {
 		r.Head = t.top().Header
-		r.Committed += len(t.blocks)
+		r.Committed += len(t.blocks) + t.forgotten()
 		if t.Recovery == nil {
 			continue
 		}
@@ -58,7 +58,11 @@ func (a *Auditor) Report() *Report {
 			r.Verdict = append(r.Verdict, p)
 		}
 	}
-	r.Unproven = len(a.blocks) - r.Committed
+	for _, b := range a.blocks {
+		if !b.committed && !b.fetched { // the rest of a fetched block's commit was not asked for
+			r.Unproven++
+		}
+	}
 	for _, waiting := range a.waiting {
 		r.Orphans += len(waiting)
 	}

@@ -27,6 +27,9 @@ func (a *Auditor) breaks() (breaks []Break) {
 			}
 			b.linked = true // what lies below it is not reported again
 			above = b
+			for _, end := range b.ends {
+				end.linked = true
+			}
 		}
 		for _, hash := range []ledger.Hash{b.Parent, b.Skip} {
 			if ancestor := a.byHash[hash]; ancestor != nil && b.linked {
@@ -47,7 +50,7 @@ func (a *Auditor) unjudged() (tips []ledger.Tip) {
 	listed := map[ledger.Hash]bool{}
 	for _, c := range a.certificates {
 		switch b := a.byHash[c.Tip.Hash]; {
-		case listed[c.Tip.Hash] || a.carried[c]:
+		case listed[c.Tip.Hash] || a.carried[c] || a.lastVotes[c] != nil:
 		case b == nil && slices.ContainsFunc(acceptors[c.Tip.Round], func(g ledger.Group) bool { return a.hasMajority(c, g) }):
 			listed[c.Tip.Hash] = true
 			tips = append(tips, c.Tip)

@@ -5,14 +5,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/longaudit"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/ranges"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
@@ -20,14 +22,17 @@ import (
 func auditCommand() *cobra.Command {
 	var genesisPath, out string
 	var flags clientFlags
-	var blocks heights
-	var bound nodeBound
+	var blocks ranges.Range
+	var nodeTimeout time.Duration
+	var quick, whole bool
 	cmd := &cobra.Command{
 		Use:   "audit --genesis FILE --out PROOF SOURCE...",
 		Short: "Look for a fork in evidence, and prove who caused it",
 		Long: "Look for a fork in evidence, and prove who caused it. No source has to be trusted.\n" +
 			"The exit code is 3 if there is a fork or a proven lie. It is 1 if the evidence leaves that open, and the audit\n" +
-			"then says what to add. With a profile, it first asks the cluster for the charters and headers that it lacks.\n\n" + sourcesHelp,
+			"then says what to add. With a profile, it first asks the cluster for the charters and headers that it lacks.\n\n" +
+			"Receipts and other commits are checked first, against only the headers that they need. If that names who caused\n" +
+			"a fork, the audit ends. Otherwise it reads every source whole.\n\n" + sourcesHelp,
 		Example: "  kestrel audit --genesis genesis.json --out proof.json north/17.json south/17.json\n" +
 			"  kestrel audit --genesis genesis.json --out proof.json ward.evidence /var/lib/kestrel node:n3",
 		Args: cobra.MinimumNArgs(1),
@@ -37,61 +42,60 @@ func auditCommand() *cobra.Command {
 				return cli.Exit(cli.ExitUsage, err)
 			}
 			auditor := audit.New(ledger.NewLineage(genesis))
-			each := func(r audit.Record) {
-				r = blocks.cut(r)
-				if r.Commit == nil || len(r.Commit.Proposals)+len(r.Commit.Certificate.Votes) > 0 {
-					bound.taken += ledger.Size(&r)
-				}
-				auditor.AddRecord(r)
+			heights := ranges.Range{Low: blocks.Low, High: cmp.Or(blocks.High, blockstore.EveryHeight.High)}.Overlap(blockstore.EveryHeight)
+			from := sources{cmd: cmd, flags: &flags, log: genesis.ID(), proofs: auditor.AddProofs, stores: &stores{genesis: genesis, nodeTimeout: nodeTimeout}}
+			from.each = auditor.AddRecord
+			if blocks != (ranges.Range{}) {
+				from.each = func(r audit.Record) { auditor.AddRecord(longaudit.Cut(r, ranges.Ranges{heights})) }
 			}
-			from := sources{cmd: cmd, flags: &flags, log: genesis.ID(), each: each, proofs: auditor.AddProofs, bound: &bound}
 			from.read(liveLast(args))
-			judge := func() *audit.Report {
-				r := auditor.Report()
-				r.Breaks = blocks.within(r.Breaks)
-				return r
+
+			extent := longaudit.UntilProved
+			switch {
+			case quick && !from.given:
+				return cmp.Or(from.failed, cli.Usagef("--quick needs a receipt, a refusal, a short bundle or a kept folder to check"))
+			case quick:
+				extent = longaudit.Quick
+			case whole || !from.given:
+				extent = longaudit.Whole
 			}
-			return conclude(cmd, from.complete(judge), out, cmp.Or(from.failed, from.damaged))
+			run := longaudit.Audit{Auditor: auditor, Stores: from.stores.all, Heights: heights, BeforeWhole: func(r *audit.Report) { announceWhole(cmd, r) }}
+			report, readWhole, err := run.Run(extent)
+			for _, store := range run.Stores {
+				from.note(store.Name, store.Err)
+			}
+			return conclude(cmd, from.complete(report, run.Report), readWhole, out, cmp.Or(from.failed, from.damaged, err))
 		},
 	}
 	cmd.Flags().StringVar(&genesisPath, "genesis", "", "the log's genesis `FILE`")
 	cmd.Flags().StringVar(&out, "out", "", "write the proof, if there is one, to the file `PROOF`")
-	cmd.Flags().Uint64Var((*uint64)(&blocks.from), "from-block", 0, "leave out blocks below this `HEIGHT`; an audit needs about 1 GB of memory a million")
-	cmd.Flags().Uint64Var((*uint64)(&blocks.to), "to-block", 0, "leave out blocks above this `HEIGHT`; 0 is no limit")
-	cmd.Flags().DurationVar(&bound.time, "source-timeout", 10*time.Minute, "how long one live node may take over all its evidence; 0 is no limit")
+	cmd.Flags().Uint64Var((*uint64)(&blocks.Low), "from-block", 0, "leave out blocks below this `HEIGHT`")
+	cmd.Flags().Uint64Var((*uint64)(&blocks.High), "to-block", 0, "leave out blocks above this `HEIGHT`; 0 is no limit")
+	cmd.Flags().DurationVar(&nodeTimeout, "source-timeout", 10*time.Minute, "how long one live node may take over all its evidence; 0 is no limit")
+	cmd.Flags().BoolVar(&quick, "quick", false, "read only what shows whether the given receipts and commits are in the log")
+	cmd.Flags().BoolVar(&whole, "whole", false, "read every source whole, even once a fork is proved")
+	cmd.MarkFlagsMutuallyExclusive("quick", "whole")
 	flags.add(cmd)
 	cli.Require(cmd, "genesis")
 	return cmd
 }
 
-// heights is the part of a long log that one audit takes in.
-type heights struct{ from, to ledger.Height }
-
-// cut drops the proposals and the certificate that are outside the heights. It leaves
-// charters alone, because an audit of any part needs all of them.
-func (h heights) cut(r audit.Record) audit.Record {
-	outside := func(height ledger.Height) bool { return height < h.from || h.to > 0 && height > h.to }
-	if c := r.Commit; c != nil {
-		c.Proposals = slices.DeleteFunc(c.Proposals, func(p ledger.Proposal) bool { return outside(p.Height) })
-		if outside(c.Certificate.Tip.Height) {
-			c.Certificate = ledger.Certificate{}
-		}
+// announceWhole says what the given commits have shown, since the rest may take long.
+func announceWhole(cmd *cobra.Command, r *audit.Report) {
+	shown := "Fetching by height has not settled the given commits."
+	if r.Fork == nil && r.Decided() {
+		shown = "The given commits show no fork so far."
 	}
-	return r
-}
-
-// within leaves out the break that the cut has made: that below a charter's base which is above the heights.
-func (h heights) within(breaks []audit.Break) []audit.Break {
-	return slices.DeleteFunc(breaks, func(b audit.Break) bool { return h.to > 0 && b.High.Height > h.to })
+	cli.Progress(cmd, "%s Reading every source whole, up to block %d; --quick stops here.", shown, r.Head.Height)
 }
 
 // conclude prints the report, saves any proof, and picks the exit code. A fork outranks a
 // source that could not be read, but with such a source the audit is never clean.
-func conclude(cmd *cobra.Command, r *audit.Report, out string, unread error) error {
+func conclude(cmd *cobra.Command, r *audit.Report, whole bool, out string, unread error) error {
 	named := audit.Findings(r.Verdict)
 	decided := r.Fork != nil || r.Decided() && unread == nil && r.Committed > 0
 	result := map[string]any{
-		"fork": nil, "unjudged": len(r.Unjudged), "breaks": len(r.Breaks), "named": named, "recoveries": len(r.Recoveries),
+		"fork": nil, "whole": whole && unread == nil, "unjudged": len(r.Unjudged), "breaks": len(r.Breaks), "named": named, "recoveries": len(r.Recoveries),
 		"blocks": r.Committed, "next_position": r.Head.End(), "unproven": r.Unproven, "orphans": r.Orphans, "rejected": r.Rejected, "gaps": len(r.Gaps),
 	}
 	if decided { // null otherwise, since false would say that there is none
@@ -100,7 +104,7 @@ func conclude(cmd *cobra.Command, r *audit.Report, out string, unread error) err
 	if r.Fork != nil {
 		result["position"], result["height"], result["recovered"] = r.Fork.Position, r.Fork.Height, r.Fork.Recovered
 	}
-	if err := cli.Print(cmd, result, "%s", describeReport(r, named, decided)); err != nil {
+	if err := cli.Print(cmd, result, "%s", describeReport(r, named, decided, whole)); err != nil {
 		return err
 	}
 	if len(named) > 0 && out != "" {
@@ -125,7 +129,7 @@ func conclude(cmd *cobra.Command, r *audit.Report, out string, unread error) err
 	return unread
 }
 
-func describeReport(r *audit.Report, named []audit.Finding, decided bool) string {
+func describeReport(r *audit.Report, named []audit.Finding, decided, whole bool) string {
 	var text strings.Builder
 	say := func(format string, args ...any) { fmt.Fprintf(&text, format, args...) }
 	switch {
@@ -135,6 +139,8 @@ func describeReport(r *audit.Report, named []audit.Finding, decided bool) string
 		say("NOT DECIDED: the evidence lacks headers that would join its %d committed blocks.", r.Committed)
 	case !decided:
 		say("NOT DECIDED: %d committed blocks fit one history, but some evidence could not be read or judged, or there is none.", r.Committed)
+	case r.Fork == nil && !whole:
+		say("No fork in what was read: the given commits and the sources' last blocks fit one history.")
 	case r.Fork == nil:
 		say("No fork: the %d committed blocks in the evidence fit one history, of %d entries.", r.Committed, r.Head.End())
 	default:
@@ -167,6 +173,9 @@ func describeReport(r *audit.Report, named []audit.Finding, decided bool) string
 	if r.Unproven+r.Orphans+r.Rejected > 0 {
 		say("\nLeft aside: %d blocks not shown to be committed, %d charters that lack their lineage, and %d forged or foreign items.",
 			r.Unproven, r.Orphans, r.Rejected)
+	}
+	if !whole {
+		say("\nNot read: all of the log that the given commits did not need. --whole looks for forks there too.")
 	}
 	return text.String()
 }

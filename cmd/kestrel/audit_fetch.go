@@ -10,10 +10,9 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// complete judges the evidence. If that leaves something open, and there is a profile, it asks the cluster for
+// complete returns the last report. If r leaves something open, and there is a profile, it asks the cluster for
 // what is missing and judges again. Nobody named the cluster as a source, so it is no failure if that does not help.
-func (s *sources) complete(judge func() *audit.Report) *audit.Report {
-	r := judge()
+func (s *sources) complete(r *audit.Report, judge func() *audit.Report) *audit.Report {
 	if len(r.Verdict) > 0 || len(r.Gaps)+len(r.Breaks) == 0 {
 		return r
 	}
