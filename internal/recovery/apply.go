@@ -61,6 +61,7 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir, keyDir strin
 	if err != nil {
 		return Outcome{}, err
 	}
+	own.evidenceFrom = membership.Custody.EvidenceFrom
 	outcome, err := p.apply(genesis, node, own, named && free, m, history)
 	if err == nil {
 		err = m.finish()
@@ -133,7 +134,7 @@ func (p *Plan) apply(genesis *ledger.Genesis, node ledger.Key, own examined, sea
 		return Outcome{Already: true, Uncopied: uncopied, HasRun: hasRun}, errors.Join(err, f.Close())
 	}
 	outcome.Seated = seated
-	if !p.extends(f.Inventory()) {
+	if !p.extends(f.Inventory(), own.evidenceFrom) {
 		if err := f.Close(); err != nil {
 			return outcome, err
 		}
@@ -205,8 +206,13 @@ func (p *Plan) names(block ledger.Tip) bool {
 }
 
 // extends reports whether all that a disk has committed is shown to be on the kept branch.
-func (p *Plan) extends(disk blockstore.Inventory) bool {
-	whole := len(disk.Proven.Holes(blockstore.Range{Low: 1, High: disk.Top.Height})) == 0 // a hole can hide a change of branch
+// A hole can hide a change of branch. But the disk may have dropped its oldest headers, below evidenceFrom, and then it has nothing under that hole.
+func (p *Plan) extends(disk blockstore.Inventory, evidenceFrom ledger.Height) bool {
+	needed := blockstore.Range{Low: 1, High: disk.Top.Height}
+	if runs := disk.Runs(); len(runs) > 0 {
+		needed.Low = min(runs[0].Low, evidenceFrom)
+	}
+	whole := len(disk.Proven.Holes(needed)) == 0
 	return disk.Top.Height == 0 || whole && p.names(disk.Top)
 }
 

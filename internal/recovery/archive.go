@@ -57,11 +57,12 @@ func (a *archived) last(ctx context.Context) (*ledger.Header, error) {
 	if err != nil || last == nil {
 		return nil, err
 	}
-	return last, a.reader.LearnLine(ctx, last, 1)
+	return last, a.reader.LearnWholeLine(ctx, last)
 }
 
-func (a *archived) starts(ctx context.Context) (starts []start, err error) {
-	names, err := a.reader.Snapshots(ctx)
+// starts lists the snapshots from a height up.
+func (a *archived) starts(ctx context.Context, from ledger.Height) (starts []start, err error) {
+	names, err := a.reader.SnapshotsFrom(ctx, from)
 	for _, name := range names {
 		starts = append(starts, start{name.High, func() (*state.Snapshot, error) { return a.reader.Snapshot(ctx, name) }})
 	}

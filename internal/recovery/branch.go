@@ -27,7 +27,7 @@ func (s *Survivors) chooseBranch(ctx context.Context) error {
 		return nil
 	}
 	s.linker.Reader = s.archive.reader
-	if err := s.archive.reader.LearnLine(ctx, &s.last, 1); err != nil {
+	if err := s.archive.reader.LearnWholeLine(ctx, &s.last); err != nil {
 		return err
 	}
 	highest, err := s.archive.last(ctx)

@@ -30,12 +30,11 @@ func (s *Survivors) Members(ctx context.Context, d *Draft) ([]state.Member, erro
 	if s.Top.Height <= d.Base().Height {
 		return members, nil
 	}
-	starts, err := s.snapshots(ctx)
-	if err != nil {
-		return nil, err
-	}
 	s.declaring = true // outlines are enough
-	for _, start := range starts {
+	for start, err := range s.starts(ctx) {
+		if err != nil {
+			return nil, err
+		}
 		end, err := s.replay(ctx, start)
 		if err != nil {
 			return nil, err

@@ -22,6 +22,8 @@ type examined struct {
 	rotten   blockstore.Ranges // claimed, and not sound
 	salvaged bool              // it has blocks that its node could not read, and that a copy of it will have
 	unkept   givenup.Blocks
+
+	evidenceFrom ledger.Height // the lowest header that the folder owes at the base
 }
 
 // examine reads back some heights of a folder that has yet to be recovered, and changes nothing.

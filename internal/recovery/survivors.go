@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync/atomic"
 
@@ -266,15 +267,13 @@ func (e errHole) Error() string { return fmt.Sprintf("no survivor has all of blo
 // salvage returns a plan that lacks only its recovery. The base is the highest block up to which nothing that must
 // be kept is missing. The state there has to be replayed from a snapshot at or below it, so the newest is tried first.
 func (s *Survivors) salvage(ctx context.Context) (*Plan, *base, error) {
-	starts, err := s.snapshots(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
 	hole := errHole{at: 1 << 62}
 	why := s.noStart()
 	var best *base
-	for _, start := range starts {
-		if start.height >= hole.at {
+	for start, err := range s.starts(ctx) {
+		if err != nil {
+			return nil, nil, err
+		} else if start.height >= hole.at {
 			continue
 		}
 		if best, err = s.replay(ctx, start); err != nil {
@@ -307,8 +306,40 @@ type withheldStart struct {
 	why    error
 }
 
-// snapshots lists the starts, newest first. The last is genesis.
-func (s *Survivors) snapshots(ctx context.Context) (starts []start, _ error) {
+// recentBlocks is several times the distance between the archive's snapshots.
+const recentBlocks = 1 << 19
+
+// starts yields the starts, newest first. The last is genesis.
+// An old archive has a million snapshots, so the older ones are listed only if no recent one will do.
+func (s *Survivors) starts(ctx context.Context) iter.Seq2[start, error] {
+	return func(yield func(start, error) bool) {
+		held, err := s.heldStarts()
+		recent := max(s.last.Height, recentBlocks) - recentBlocks + 1
+		for _, heights := range []blockstore.Range{{Low: recent, High: blockstore.EveryHeight.High}, {Low: 1, High: recent - 1}} {
+			var archived []start
+			if err == nil && s.archive != nil && heights.Len() > 0 {
+				if archived, err = s.archive.starts(ctx, heights.Low); err != nil {
+					err = fmt.Errorf("the archive: %w", err)
+				}
+			}
+			if err != nil {
+				yield(start{}, err)
+				return
+			}
+			all := slices.Concat(held, archived)
+			slices.SortStableFunc(all, func(a, b start) int { return cmp.Compare(b.height, a.height) })
+			for _, from := range all {
+				if heights.Has(from.height) && !yield(from, nil) {
+					return
+				}
+			}
+		}
+		yield(start{1, func() (*state.Snapshot, error) { return nil, nil }}, nil)
+	}
+}
+
+// heldStarts returns the folders' snapshots.
+func (s *Survivors) heldStarts() (starts []start, _ error) {
 	var held []*state.Snapshot
 	for _, f := range s.folders {
 		held = append(held, f.found.Snapshot)
@@ -322,15 +353,7 @@ func (s *Survivors) snapshots(ctx context.Context) (starts []start, _ error) {
 			starts = append(starts, start{snapshot.Height, func() (*state.Snapshot, error) { return snapshot, nil }})
 		}
 	}
-	if s.archive != nil {
-		archived, err := s.archive.starts(ctx)
-		if err != nil {
-			return nil, fmt.Errorf("the archive: %w", err)
-		}
-		starts = append(starts, archived...)
-	}
-	slices.SortStableFunc(starts, func(a, b start) int { return cmp.Compare(b.height, a.height) })
-	return append(starts, start{1, func() (*state.Snapshot, error) { return nil, nil }}), nil
+	return starts, nil
 }
 
 // replay goes from a start for as long as blocks survive whole. It stays at height 0 if the start is of no use.
