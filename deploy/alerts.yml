@@ -100,3 +100,9 @@ groups:
         annotations:
           summary: More than ten rounds were opened in 15 minutes.
           action: Look for a member that keeps restarting, or a link that keeps failing.
+      - alert: KestrelAnchorOverdue
+        expr: kestrel_unanchored_charters >= 100 and kestrel_leading == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: A hundred charters have no anchor, so receipts are large.
+          action: Check the registrar's timer. See "Anchors" in the runbook.

@@ -143,6 +143,9 @@ func describeReport(r *audit.Report, named []audit.Finding, decided, whole bool)
 		say("No fork in what was read: the given commits and the sources' last blocks fit one history.")
 	case r.Fork == nil:
 		say("No fork: the %d committed blocks in the evidence fit one history, of %d entries.", r.Committed, r.Head.End())
+		if unread := (ranges.Range{Low: 1, High: r.Head.Height}).Len() - r.Committed; unread > 0 {
+			say("\nThe evidence does not hold the log's other %d blocks.", unread)
+		}
 	default:
 		say("FORK: two committed histories part at position %d, in block %d.", r.Fork.Position, r.Fork.Height)
 		if r.Fork.Recovered {
