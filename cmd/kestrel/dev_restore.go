@@ -27,6 +27,9 @@ func (f *devFlags) restoreCommand() *cobra.Command {
 			if len(losses.evidence) > 0 && !cmd.Flags().Changed("give-up") {
 				r.GiveUp = 0
 			}
+			if !cmd.Flags().Changed("timeout") { // the default is for starting nodes, and an old archive alone is read for a minute
+				ctx = cmd.Context()
+			}
 			restored, err := cluster.RestoreWith(ctx, r)
 			if err != nil {
 				return err

@@ -105,7 +105,8 @@ func (r *evidenceRead) read(ctx context.Context) error {
 			c.after = heightPath(kind, 0, r.heights[0].Low)
 		}
 		more, err := r.advance(ctx, c)
-		if failed = cmp.Or(failed, err); more {
+		failed = cmp.Or(failed, err)
+		if more {
 			cursors = append(cursors, c)
 		}
 	}
@@ -119,7 +120,8 @@ func (r *evidenceRead) read(ctx context.Context) error {
 		} else if err == nil {
 			more, err = r.advance(ctx, c)
 		}
-		if failed = cmp.Or(failed, err); !more {
+		failed = cmp.Or(failed, err)
+		if !more {
 			cursors = slices.DeleteFunc(cursors, func(other *cursor) bool { return other == c })
 		}
 	}

@@ -98,7 +98,8 @@ func (a *Audit) isLong() bool {
 	found := errors.New("found")
 	return len(far) > 0 && slices.ContainsFunc(a.Stores, func(s *Store) bool {
 		err := s.Read(&blockstore.Selection{Heights: far}, func(r audit.Record) error {
-			if r = Cut(r, far); r.Commit != nil && len(r.Commit.Proposals) > 0 {
+			r = Cut(r, far)
+			if r.Commit != nil && len(r.Commit.Proposals) > 0 {
 				return found
 			}
 			return nil
@@ -203,7 +204,8 @@ func toCertificate(h ledger.Height) ranges.Range {
 func union(runs []ranges.Range) (all ranges.Ranges) {
 	slices.SortFunc(runs, func(x, y ranges.Range) int { return cmp.Compare(x.Low, y.Low) })
 	for _, run := range runs {
-		switch run = run.Overlap(blockstore.EveryHeight); {
+		run = run.Overlap(blockstore.EveryHeight)
+		switch {
 		case run.Len() == 0:
 		case len(all) > 0 && run.Low <= all[len(all)-1].High+1:
 			all[len(all)-1].High = max(all[len(all)-1].High, run.High)
@@ -228,7 +230,8 @@ func (a *Audit) read(s *Store, part *blockstore.Selection, heights ranges.Ranges
 	}
 	byHeight := part != nil && !part.Head
 	each := func(r audit.Record) error {
-		if r = Cut(r, heights); r.Commit == nil {
+		r = Cut(r, heights)
+		if r.Commit == nil {
 			if byHeight {
 				return nil
 			}
@@ -242,7 +245,8 @@ func (a *Audit) read(s *Store, part *blockstore.Selection, heights ranges.Ranges
 		add(r)
 		return nil
 	}
-	switch s.Err = s.Read(part, each); {
+	s.Err = s.Read(part, each)
+	switch {
 	case !errors.Is(s.Err, errors.ErrUnsupported):
 	case byHeight && a.thinned: // what was forgotten must be had again, at any cost
 		s.Err = s.Read(nil, each)

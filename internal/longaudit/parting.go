@@ -15,10 +15,13 @@ type parting struct {
 // next returns the heights to fetch, given the lowest at which the branches are known to differ. It bisects what lies below that.
 func (p *parting) next(differ ledger.Height) (heights ranges.Range, more bool) {
 	holes := p.searched.Holes(ranges.Range{Low: 1, High: differ - 1})
-	if n := len(holes); n == 0 || holes[n-1].High != differ-1 {
+	switch last := len(holes) - 1; {
+	case last < 0 || holes[last].High != differ-1:
 		heights = ranges.Range{Low: differ, High: blockstore.EveryHeight.High}.Bottom(p.compared)
-	} else if heights = holes[n-1]; heights.Len() > 2*blockstore.CertifiedWithin {
-		heights = toCertificate(heights.Low + (heights.High-heights.Low)/2)
+	case holes[last].Len() > 2*blockstore.CertifiedWithin:
+		heights = toCertificate(holes[last].Low + (holes[last].High-holes[last].Low)/2)
+	default:
+		heights = holes[last]
 	}
 	more = len(p.searched.Holes(heights)) > 0
 	p.searched = p.searched.With(heights)
