@@ -20,7 +20,7 @@ and audits a bundle in memory; each figure is one run.
 | 1,000 blocks | 4.2 s | 2.9 s |
 
 The cost is that all evidence is held in memory, by estimate 0.5 to 1 KB a block. That suits hours of a busy log, not years.
-Longer stretches are audited in overlapping pieces, with `--from-block` and `--to-block`.
+Longer stretches are audited in overlapping pieces, with `--from-block` and `--to-block`. [That has since changed](audit-at-any-age.md).
 
 **A wrong guess.** The search for double proposals compares only neighbours, which is enough if "fits on one chain" is
 transitive. A shortcut for the usual case let positions wrap around 2⁶⁴, so two forged headers could bridge a real
