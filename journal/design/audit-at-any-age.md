@@ -36,7 +36,8 @@ One run each, with a folder archive in memory, on three cores that builds and te
 | the whole archive | 4.1 s, 106 MiB | 4.8 s, 325 MiB | 96 s, 355 MiB |
 | `dev restore`, `dev up` and one append | 19 s | 61 s | 62 s |
 
-With 16,000 charters and seven acceptors, the fork took 0.4 s and 78 MiB, `--quick` 47 s and 413 MiB, and the whole archive 26 s and 452 MiB. So what still grows is the lineage.
+With 16,000 charters and seven acceptors, the fork took 0.4 s and 78 MiB (before: 70 s and 437 MiB), `--quick` 47 s and 413 MiB, and the whole archive 26 s and 452 MiB.
+A restore of its thirteen nodes in one process took 199 s to the first append, and 2.5 GB. So what still grows is the lineage.
 
 ## Restores
 
