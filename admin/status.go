@@ -17,6 +17,7 @@ type Status struct {
 	Working  bool     `json:"working"` // it is not healthy only because of routine work that is getting on, such as copying history
 	Problems []string `json:"problems"`
 	Advice   []string `json:"advice"`
+	Notes    []string `json:"notes"` // what deserves attention some day, and is no problem
 	// AwaitsVouch names the restarted nodes whose disks a round waits on. It goes on once the other nodes are back, or after [Operator.Vouch].
 	AwaitsVouch []string `json:"awaits_vouch"`
 	// Tolerates is how many more acceptors or matchmakers may fail without

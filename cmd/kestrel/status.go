@@ -84,6 +84,9 @@ func describeHealth(s *admin.Status) string {
 		}
 		text += "  - " + advice + "\n"
 	}
+	for _, note := range s.Notes {
+		text += "Note: " + note + ".\n"
+	}
 	text += describeRelayed(s, "replicas are following", func(m admin.Member) bool { return m.Replica })
 	text += describeRelayed(s, "gateways are up", func(m admin.Member) bool { return m.GatewayOnly })
 	return text + describeProtocol(s) + describeArchive(s.Archive) + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",

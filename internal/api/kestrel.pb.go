@@ -3237,7 +3237,9 @@ func (x *LineageResponse) GetAnchor() []byte {
 }
 
 type EvidenceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset means all the evidence. The commits that the node has kept for others, and any other side of a fork, come with every part.
+	Part          *EvidencePart `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3272,17 +3274,134 @@ func (*EvidenceRequest) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
 }
 
+func (x *EvidenceRequest) GetPart() *EvidencePart {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+type EvidencePart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The headers and certificates of these blocks. At most 1,024 runs.
+	Heights []*HeightRun `protobuf:"bytes,1,rep,name=heights,proto3" json:"heights,omitempty"`
+	// Also the charters, and the last certified block.
+	Head          bool `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvidencePart) Reset() {
+	*x = EvidencePart{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvidencePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvidencePart) ProtoMessage() {}
+
+func (x *EvidencePart) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvidencePart.ProtoReflect.Descriptor instead.
+func (*EvidencePart) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *EvidencePart) GetHeights() []*HeightRun {
+	if x != nil {
+		return x.Heights
+	}
+	return nil
+}
+
+func (x *EvidencePart) GetHead() bool {
+	if x != nil {
+		return x.Head
+	}
+	return false
+}
+
+type HeightRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first height.
+	Low uint64 `protobuf:"varint,1,opt,name=low,proto3" json:"low,omitempty"`
+	// The last height.
+	High          uint64 `protobuf:"varint,2,opt,name=high,proto3" json:"high,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeightRun) Reset() {
+	*x = HeightRun{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeightRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeightRun) ProtoMessage() {}
+
+func (x *HeightRun) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeightRun.ProtoReflect.Descriptor instead.
+func (*HeightRun) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *HeightRun) GetLow() uint64 {
+	if x != nil {
+		return x.Low
+	}
+	return 0
+}
+
+func (x *HeightRun) GetHigh() uint64 {
+	if x != nil {
+		return x.High
+	}
+	return 0
+}
+
 type EvidenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next bytes of an evidence bundle.
-	Bundle        []byte `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	Bundle []byte `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	// Set in the first message if the node sends only the part that was asked for. An older node sends everything.
+	Partial       bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3294,7 +3413,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3307,7 +3426,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -3315,6 +3434,13 @@ func (x *EvidenceResponse) GetBundle() []byte {
 		return x.Bundle
 	}
 	return nil
+}
+
+func (x *EvidenceResponse) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type MembersRequest struct {
@@ -3330,7 +3456,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3342,7 +3468,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3355,7 +3481,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -3391,7 +3517,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3403,7 +3529,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3416,7 +3542,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -3494,7 +3620,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3506,7 +3632,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3519,7 +3645,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Member) GetName() string {
@@ -3642,7 +3768,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3654,7 +3780,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3667,7 +3793,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 type StatusResponse struct {
@@ -3718,13 +3844,15 @@ type StatusResponse struct {
 	// The log's protocol version, and the hospital whose operator has asked for the next, if one has.
 	Protocol       uint32 `protobuf:"varint,33,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	UpgradeAskedBy string `protobuf:"bytes,34,opt,name=upgrade_asked_by,json=upgradeAskedBy,proto3" json:"upgrade_asked_by,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What deserves attention some day, in sentences, such as an anchor that is overdue. None of these makes the cluster unhealthy.
+	Notes         []string `protobuf:"bytes,48,rep,name=notes,proto3" json:"notes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3736,7 +3864,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3749,7 +3877,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -3920,6 +4048,13 @@ func (x *StatusResponse) GetUpgradeAskedBy() string {
 	return ""
 }
 
+func (x *StatusResponse) GetNotes() []string {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
 type ArchiveStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The age of the oldest entry that is not yet archived and checked, or 0 if none is waiting.
@@ -3936,7 +4071,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3948,7 +4083,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3961,7 +4096,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -4012,7 +4147,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4024,7 +4159,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +4172,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Peer) GetName() string {
@@ -4109,7 +4244,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4121,7 +4256,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4134,7 +4269,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -4162,7 +4297,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4174,7 +4309,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4187,7 +4322,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Seat) GetName() string {
@@ -4216,7 +4351,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4363,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4376,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -4267,7 +4402,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4414,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4292,7 +4427,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -4326,7 +4461,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4338,7 +4473,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4351,7 +4486,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -4369,7 +4504,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4381,7 +4516,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4394,7 +4529,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 type ShutOutRequest struct {
@@ -4409,7 +4544,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4421,7 +4556,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4434,7 +4569,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -4461,7 +4596,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4473,7 +4608,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4486,7 +4621,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -4507,7 +4642,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4519,7 +4654,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4532,7 +4667,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -4560,7 +4695,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4572,7 +4707,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4585,7 +4720,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -4634,7 +4769,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4646,7 +4781,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4659,7 +4794,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -4928,10 +5063,18 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fLineageResponse\x12\x1a\n" +
 	"\bcharters\x18\x01 \x03(\fR\bcharters\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x16\n" +
-	"\x06anchor\x18\x03 \x01(\fR\x06anchor\"\x11\n" +
-	"\x0fEvidenceRequest\"*\n" +
+	"\x06anchor\x18\x03 \x01(\fR\x06anchor\"?\n" +
+	"\x0fEvidenceRequest\x12,\n" +
+	"\x04part\x18\x01 \x01(\v2\x18.kestrel.v1.EvidencePartR\x04part\"S\n" +
+	"\fEvidencePart\x12/\n" +
+	"\aheights\x18\x01 \x03(\v2\x15.kestrel.v1.HeightRunR\aheights\x12\x12\n" +
+	"\x04head\x18\x02 \x01(\bR\x04head\"1\n" +
+	"\tHeightRun\x12\x10\n" +
+	"\x03low\x18\x01 \x01(\x04R\x03low\x12\x12\n" +
+	"\x04high\x18\x02 \x01(\x04R\x04high\"D\n" +
 	"\x10EvidenceResponse\x12\x16\n" +
-	"\x06bundle\x18\x01 \x01(\fR\x06bundle\":\n" +
+	"\x06bundle\x18\x01 \x01(\fR\x06bundle\x12\x18\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\":\n" +
 	"\x0eMembersRequest\x12\x14\n" +
 	"\x05brief\x18\x01 \x01(\bR\x05brief\x12\x12\n" +
 	"\x04also\x18\x02 \x01(\tR\x04also\"\xaf\x01\n" +
@@ -4961,7 +5104,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06voting\x18\x10 \x01(\bR\x06voting\x12\x18\n" +
 	"\aversion\x18\x11 \x01(\tR\aversion\x12\x1a\n" +
 	"\bprotocol\x18\x12 \x01(\rR\bprotocol\"\x0f\n" +
-	"\rStatusRequest\"\x8c\x06\n" +
+	"\rStatusRequest\"\xa2\x06\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -4987,7 +5130,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06commit\x18\x0f \x01(\fR\x06commit\x123\n" +
 	"\aarchive\x18  \x01(\v2\x19.kestrel.v1.ArchiveStatusR\aarchive\x12\x1a\n" +
 	"\bprotocol\x18! \x01(\rR\bprotocol\x12(\n" +
-	"\x10upgrade_asked_by\x18\" \x01(\tR\x0eupgradeAskedByB\f\n" +
+	"\x10upgrade_asked_by\x18\" \x01(\tR\x0eupgradeAskedBy\x12\x14\n" +
+	"\x05notes\x180 \x03(\tR\x05notesB\f\n" +
 	"\n" +
 	"_tolerates\"\xab\x01\n" +
 	"\rArchiveStatus\x12\x15\n" +
@@ -5116,7 +5260,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -5161,26 +5305,28 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*LineageRequest)(nil),       // 40: kestrel.v1.LineageRequest
 	(*LineageResponse)(nil),      // 41: kestrel.v1.LineageResponse
 	(*EvidenceRequest)(nil),      // 42: kestrel.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),     // 43: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 44: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 45: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 46: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 47: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 48: kestrel.v1.StatusResponse
-	(*ArchiveStatus)(nil),        // 49: kestrel.v1.ArchiveStatus
-	(*Peer)(nil),                 // 50: kestrel.v1.Peer
-	(*Campaign)(nil),             // 51: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 52: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 53: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 54: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 55: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 56: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 57: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 58: kestrel.v1.ShutOutResponse
-	(*ActionsRequest)(nil),       // 59: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 60: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 61: kestrel.v1.Action
-	nil,                          // 62: kestrel.v1.TraceResponse.OthersEntry
+	(*EvidencePart)(nil),         // 43: kestrel.v1.EvidencePart
+	(*HeightRun)(nil),            // 44: kestrel.v1.HeightRun
+	(*EvidenceResponse)(nil),     // 45: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 46: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 47: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 48: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 49: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 50: kestrel.v1.StatusResponse
+	(*ArchiveStatus)(nil),        // 51: kestrel.v1.ArchiveStatus
+	(*Peer)(nil),                 // 52: kestrel.v1.Peer
+	(*Campaign)(nil),             // 53: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 54: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 55: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 56: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 57: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 58: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 59: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 60: kestrel.v1.ShutOutResponse
+	(*ActionsRequest)(nil),       // 61: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 62: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 63: kestrel.v1.Action
+	nil,                          // 64: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -5195,7 +5341,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 9: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	22, // 10: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	13, // 11: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	62, // 12: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	64, // 12: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	28, // 13: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	26, // 14: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
 	27, // 15: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
@@ -5204,60 +5350,62 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	26, // 18: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
 	30, // 19: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
 	2,  // 20: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	46, // 21: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 22: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	46, // 23: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	50, // 24: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	51, // 25: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	49, // 26: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	52, // 27: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 28: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	61, // 29: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	6,  // 30: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	8,  // 31: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	11, // 32: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	15, // 33: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	21, // 34: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	24, // 35: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	24, // 36: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	29, // 37: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	32, // 38: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	34, // 39: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	36, // 40: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	38, // 41: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	40, // 42: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	42, // 43: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	44, // 44: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	47, // 45: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	53, // 46: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	55, // 47: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	57, // 48: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	59, // 49: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	7,  // 50: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	9,  // 51: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	12, // 52: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	16, // 53: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	23, // 54: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	25, // 55: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	25, // 56: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	31, // 57: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	33, // 58: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	35, // 59: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	37, // 60: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	39, // 61: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	41, // 62: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	43, // 63: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	45, // 64: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	48, // 65: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	54, // 66: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	56, // 67: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	58, // 68: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	60, // 69: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	50, // [50:70] is the sub-list for method output_type
-	30, // [30:50] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	43, // 21: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	44, // 22: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	48, // 23: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 24: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	48, // 25: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	52, // 26: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	53, // 27: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	51, // 28: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	54, // 29: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 30: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	63, // 31: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	6,  // 32: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	8,  // 33: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	11, // 34: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	15, // 35: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	21, // 36: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	24, // 37: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	24, // 38: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	29, // 39: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	32, // 40: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	34, // 41: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	36, // 42: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	38, // 43: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	40, // 44: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	42, // 45: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	46, // 46: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	49, // 47: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	55, // 48: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	57, // 49: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	59, // 50: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	61, // 51: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	7,  // 52: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	9,  // 53: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	12, // 54: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	16, // 55: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	23, // 56: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	25, // 57: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	25, // 58: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	31, // 59: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	33, // 60: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	35, // 61: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	37, // 62: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	39, // 63: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	41, // 64: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	45, // 65: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	47, // 66: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	50, // 67: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	56, // 68: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	58, // 69: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	60, // 70: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	62, // 71: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	52, // [52:72] is the sub-list for method output_type
+	32, // [32:52] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -5268,15 +5416,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[0].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[1].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[5].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[43].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[44].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[45].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   58,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -20,6 +20,7 @@ func Describe(s *api.StatusResponse) *admin.Status {
 		Fork: s.GetFork(), Convicted: list(s.GetConvicted()),
 		NextPosition: ledger.Position(s.GetNextPosition()), Height: ledger.Height(s.GetHeight()), Round: s.GetRound(),
 		AwaitsVouch:    list(recalledNames(s.GetCampaign())),
+		Notes:          list(s.GetNotes()),
 		SilentReplicas: list(s.GetSilentReplicas()),
 		Protocol:       ledger.Protocol(s.GetProtocol()), UpgradeAskedBy: s.GetUpgradeAskedBy(),
 	}

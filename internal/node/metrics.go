@@ -69,6 +69,7 @@ func (n *node) collectOwn(s scrape, status *paxos.Status) {
 
 	s.gauge("round", "Number of the last certified round.", float64(status.Charter.Round.Number))
 	s.gauge("generation", "Generation of the last certified round.", float64(status.Charter.Round.Generation))
+	s.gauge("unanchored_charters", "Charters since the last anchor, all of which a receipt carries.", float64(n.lineage.SinceAnchor(status.Committed.Charter)))
 	s.gauge("leading", "1 if this node leads.", oneIf(status.Leads()))
 	s.gauge("has_leader", "1 if this node has heard from a leader lately.", oneIf(status.Leader != ledger.Seat{}))
 	s.gauge("healthy", "1 if the leader last found every seat current and every copy whole.", oneIf(status.HealthyThrough > 0))

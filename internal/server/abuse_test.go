@@ -23,6 +23,7 @@ import (
 	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/holder/holdertest"
 	"example.com/kestrel/internal/server"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -51,7 +52,7 @@ func (n *node) front(adjust ...func(*server.Config)) *front {
 	config := server.Config{
 		Credentials: credentials, Lineage: n.leader.Lineage, Holder: n.holder.Holder, Node: f, ForkDetector: f, GatewayOnly: true,
 		Logger: slog.New(slog.DiscardHandler), Monitor: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
-		Evidence: func(io.Writer) error { return nil },
+		Evidence: func(io.Writer, *blockstore.Selection) error { return nil },
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		},
@@ -257,7 +258,7 @@ func TestAKeyHasOneReportJudgedAtATime(t *testing.T) {
 func TestOneHospitalCannotKeepEvidenceFromTheOthers(t *testing.T) {
 	var hoarded atomic.Int64
 	n := start(t, func(c *server.Config) {
-		c.Evidence = func(io.Writer) error {
+		c.Evidence = func(io.Writer, *blockstore.Selection) error {
 			if hoarded.Add(1) <= 2 {
 				<-t.Context().Done() // as for a client that reads a little now and then
 			}

@@ -27,6 +27,7 @@ import (
 	"example.com/kestrel/internal/holder/holdertest"
 	"example.com/kestrel/internal/packer/packstream"
 	"example.com/kestrel/internal/server"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -98,7 +99,7 @@ func TestARevokedKeyIsRefusedEveryCall(t *testing.T) {
 
 // A released key once read its old hospital's new orders, by a duplicate lookup with a wrong hash.
 func TestAReleasedKeyGetsOnlyTheHeadTheLineageAndTheMembers(t *testing.T) {
-	n := start(t, func(c *server.Config) { c.Evidence = func(io.Writer) error { return nil } })
+	n := start(t, func(c *server.Config) { c.Evidence = func(io.Writer, *blockstore.Selection) error { return nil } })
 	leaver := n.leader.Nodes[2]
 	c := n.with(n.credentialsOf(leaver.Private, enrol.Identity{Name: "n3", Hospital: "hospital-n3", Node: true}), true)
 	c.post("Log/Trace", `{}`, 200) // and the connection stays open

@@ -122,6 +122,7 @@ func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 		Spares:      names(membership, membership.Keys(usable)),
 		Members:     s.members(status),
 		Protocol:    uint32(membership.Protocol), UpgradeAskedBy: membership.UpgradeAskedBy,
+		Notes: anchorNotes(s.lineage.SinceAnchor(status.Committed.Charter)),
 	}
 	if s.archive != nil {
 		res.Archive = s.archive(status)

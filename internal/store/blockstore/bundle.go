@@ -27,8 +27,13 @@ func (e *Evidence) Records() (records []audit.Record) {
 
 // ExportEvidence writes what ReadEvidence finds as a bundle.
 func ExportEvidence(dir string, log ledger.Hash, w io.Writer) error {
+	return ExportSelection(dir, log, nil, w)
+}
+
+// ExportSelection writes what ReadSelection finds as a bundle.
+func ExportSelection(dir string, log ledger.Hash, part *Selection, w io.Writer) error {
 	var record []byte
-	return ReadEvidence(dir, log, func(e *Evidence) error {
+	return ReadSelection(dir, log, part, func(e *Evidence) error {
 		for _, r := range e.Records() {
 			record = audit.AppendRecord(record[:0], r)
 			if _, err := w.Write(record); err != nil {

@@ -184,8 +184,8 @@ func (s *Store) Locate(p ledger.Position) (ledger.Height, error) {
 	return 0, ErrMissing
 }
 
-// eachEvidence visits every run of proposals that the evidence files or the journals hold.
-func (s *Store) eachEvidence(visit func(*Evidence) error) error {
+// eachEvidence visits every run of proposals, among the heights, that the evidence files or the journals hold.
+func (s *Store) eachEvidence(heights Ranges, visit func(*Evidence) error) error {
 	sizes, err := s.folder.List(evidenceDir)
 	if err != nil {
 		return err
@@ -199,6 +199,9 @@ func (s *Store) eachEvidence(visit func(*Evidence) error) error {
 	}
 	for h := range s.unfiled.proposals {
 		extent = extent.With(Range{Low: h, High: h})
+	}
+	for _, unwanted := range heights.Holes(EveryHeight) {
+		extent = extent.Without(unwanted)
 	}
 	for _, rest := range extent {
 		for ; rest.Len() > 0; rest.Low += MaxEvidenceBlocks {
@@ -226,7 +229,7 @@ func (s *Store) eachEvidence(visit func(*Evidence) error) error {
 
 // findEvidence works out Proven from the files, when the catalog is lost.
 func (s *Store) findEvidence() error {
-	return s.eachEvidence(func(e *Evidence) error {
+	return s.eachEvidence(Ranges{EveryHeight}, func(e *Evidence) error {
 		for i := range e.Proposals {
 			s.Proven = s.Proven.With(heightsOf(e.Proposals[i : i+1]))
 		}
@@ -239,23 +242,5 @@ func (s *Store) findEvidence() error {
 // blocks. It changes nothing, so the folder may be in use. Nothing is verified,
 // and what is damaged is left out.
 func ReadEvidence(dir string, log ledger.Hash, visit func(*Evidence) error) error {
-	s := newStore(dir, Options{Log: log})
-	found, err := s.load()
-	if err != nil {
-		return err
-	}
-	if found.rebuilt && len(found.segments) == 0 && len(s.charterStore.Links()) == 0 {
-		return fmt.Errorf("%s is %w", dir, ErrNoData)
-	}
-	if err := s.EachCharter(visit); err != nil {
-		return err
-	}
-	if err := s.eachEvidence(visit); err != nil {
-		return err
-	}
-	last := new(Evidence)
-	for _, u := range s.Undecided {
-		last.Proposals = append(last.Proposals, u.Proposal)
-	}
-	return visit(last)
+	return ReadSelection(dir, log, nil, visit)
 }
