@@ -44,7 +44,8 @@ func (k *Keeper) lookAt(ctx context.Context, status *paxos.Status, h ledger.Heig
 		return run.High + 1, 0, false, nil
 	}
 	next, bytes, err = k.readAt(ctx, k.reader, status, h)
-	if unlinked = isRefusal(err) && ctx.Err() == nil; unlinked {
+	unlinked = isRefusal(err) && ctx.Err() == nil
+	if unlinked {
 		// Just below a gap nothing may ever link a segment to the log. That must hide neither its own rot nor that of the others.
 		next, bytes, err = k.readAt(ctx, k.unlinked, status, h)
 	}

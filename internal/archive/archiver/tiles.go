@@ -130,7 +130,8 @@ func (k *Keeper) overseeTiles(status *paxos.Status, now time.Time) (found state.
 				stuck = fmt.Errorf("no node can seal the headers of %v, so members keep all from there: see that the store lets them write headers/", holes[0])
 			}
 		}
-		if unbroken = unbroken && settled; unbroken {
+		unbroken = unbroken && settled
+		if unbroken {
 			found = slices.Insert(found, 0, state.Finding{Fact: state.Sealed, Blocks: disk.Range{Low: window.Low, High: heights.High}})
 		}
 	}
