@@ -243,7 +243,7 @@ func oneKeepsMore(v *vault) {
 
 // The story is long enough for a whole tile, which must not be sealed in a store that allows deletes.
 func (v *vault) rotAfterACheck() {
-	time.Sleep(10 * time.Second)
+	time.Sleep(24 * time.Second) // the scrub would find rot in an earlier segment
 	path := v.newestBodies()
 	time.Sleep(15 * time.Second)
 	v.setRotten(path, true)
