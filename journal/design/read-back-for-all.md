@@ -28,6 +28,7 @@ These are whole nodes on a virtual clock, at 3 MiB/s with 16 MiB of retention, o
 
 | Seven acceptors, and | Bytes sent for each byte stored |
 |---|--:|
+| 4 replicas | 2.41 |
 | 6 replicas | 2.31 |
 | 16 replicas | 2.32 |
 | 4 replicas, if each node reads for itself, or each acceptor does | 7.8 and 9.1 |
@@ -62,6 +63,11 @@ Each has a test that failed first.
 - A segment that had partly expired was vouched for without its bodies.
 - A segment that an acceptor could not link to its chain ended damage.
 - A false name stood in for a declared gap's headers, which no other node need have read back.
+
+## A crash of the runtime
+
+One raced run of the package ended with SIGSEGV in `runtime.(*timer).maybeRunChan`, under a select in `repeat`. The likely cause is timers that were due when they were set, in several goroutines of one bubble.
+`repeat` now sets none. The crash was seen once, so its absence since proves little.
 
 ## Left
 

@@ -30,7 +30,7 @@ const (
 
 func init() {
 	maps.Copy(stories, map[string]story{
-		"full-retentions":    {layout: layout{shares: fourHospitals, link: 2 * linkRate, adjust: keepLittle}, trouble: fillRetentions},
+		"full-retentions":    {long: true, layout: layout{shares: fourHospitals, link: 2 * linkRate, adjust: keepLittle}, trouble: fillRetentions},
 		"sixteen-retentions": {long: true, layout: layout{shares: slices.Repeat([]int{1}, 16), link: 2 * linkRate, adjust: keepLittle}, trouble: fillRetentions},
 		"rot-before-a-drop":  inVault(nil, (*vault).rotBeforeADrop),
 		"rot-after-a-check":  inVault(oneKeepsMore, (*vault).rotAfterACheck),
@@ -126,7 +126,13 @@ type vault struct {
 
 func inVault(adjust, trouble func(*vault)) story {
 	var v *vault
-	return story{long: true, trouble: func(*cluster) { trouble(v) }, layout: layout{shares: fourHospitals, adjust: func(c *cluster) {
+	play := func(*cluster) {
+		trouble(v)
+		if len(v.rotten) > 0 {
+			panic(cutShort{}) // the bounds on costs are for a sound archive: while it is damaged, every acceptor fetches every pack
+		}
+	}
+	return story{long: true, trouble: play, layout: layout{shares: fourHospitals, adjust: func(c *cluster) {
 		v = &vault{cluster: c, writers: map[string]string{}, readers: map[string]map[string]bool{}, rotten: map[string]bool{}}
 		keepLittle(c)
 		for _, m := range c.members() {
@@ -270,7 +276,6 @@ func (v *vault) lastingDamage() {
 		v.setRotten(path, false)
 	}
 	v.await(archived, "the drops to go on", func() bool { return v.healthy() && v.hospitals[0].kept() < mostKept })
-	panic(cutShort{}) // the bounds on costs are for a sound archive: while it is damaged, every acceptor fetches every pack
 }
 
 func (v *vault) awaitTile() {
