@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 
@@ -48,7 +49,7 @@ func (c *cursor) checkFilter(filter string) error {
 	if c.Filter == filter || c.Filter == "" || c.Next <= c.From {
 		return nil
 	}
-	return fmt.Errorf(`has passed positions %d to %d under another --hospital, --key or --type, so it may have skipped messages that these flags choose. `+
+	return fmt.Errorf(`has passed positions %d to %d under another --hospital, --key, --type or --addressee, so it may have skipped messages that these flags choose. `+
 		`Give the earlier flags, or edit the cursor: set "next_position" to %[1]d to go back for those messages, or "from" to %[3]d to go on without them`,
 		c.From, c.Next-1, c.Next)
 }
@@ -64,12 +65,18 @@ func (c *cursor) goOnWith(filter string) {
 
 // filterHash is empty if no filter is set.
 func (out Outbound) filterHash() string {
-	if out.Origin == "" && out.Key == "" && len(out.Types) == 0 {
+	if out.Origin == "" && out.Key == "" && len(out.Types)+len(out.Addressees) == 0 {
 		return ""
 	}
-	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", out.Origin, out.Key, out.Types))
+	text := fmt.Appendf(nil, "%q %q %q", out.Origin, out.Key, out.Types)
+	for _, addressee := range sorted(out.Addressees) {
+		text = fmt.Appendf(text, " %q", addressee)
+	}
+	hash := sha256.Sum256(text)
 	return hex.EncodeToString(hash[:8])
 }
+
+func sorted(names []string) []string { return slices.Sorted(slices.Values(names)) }
 
 // lockCursor keeps any other bridge off a cursor until the lock is closed or this process ends. Two would each deliver every message.
 // The lock has a file of its own, since the cursor's is replaced.
