@@ -56,11 +56,13 @@
 //	            suspect.go, stretch.go,
 //	            stranded.go
 //	rounds      rounds.go                      the highest round, and which numbers are believed
-//	follower    follower.go, catchup.go        taking blocks and certificates, and fetching what is missing
+//	follower    follower.go, catchup.go,       taking blocks, votes and certificates, and fetching what is missing
+//	            votes.go
 //	supplier    supplier.go                    answering other nodes' fetches
 //	candidate   campaign.go, prevote.go,       opening a round, for an election or a reconfiguration
 //	            answers.go, phase1.go
-//	leader      leader.go, queue.go            making blocks and counting votes
+//	leader      leader.go, queue.go,           making blocks, and counting and timing their votes
+//	            lateness.go
 //	reconciler  reconciler.go, petition.go,    making the groups match the membership; self-healing,
 //	            heal.go, release.go            releases and trims
 //	requests    requests.go                    seeing that operators' requests are decided

@@ -2,6 +2,7 @@ package attack
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -52,6 +53,7 @@ func playFat(ctx context.Context, s *Scene, sizes []int) error {
 		return err
 	}
 	height, err := h.fatten(ctx, s, sizes)
+	err = errors.Join(err, h.partVoters(false))
 	h.Close() // every acceptor has voted for the blocks, so the next leader must commit them
 	h.clocks.end()
 	if err != nil {

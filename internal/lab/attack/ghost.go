@@ -78,7 +78,7 @@ func (story ghostStory) play(ctx context.Context, s *Scene) error {
 		_ = reader.Close() // what matters is what it has left on its disk
 		err = h.hide(ctx, nil)
 	} else {
-		err = h.goOn(ctx)
+		err = errors.Join(h.goOn(ctx), h.partVoters(false))
 		h.clocks.end()
 	}
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"example.com/kestrel/internal/consensus/mempool"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/faults/machine"
 	"example.com/kestrel/internal/lab/liar"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
@@ -127,7 +128,26 @@ func (h *haunting) certifyGhost(ctx context.Context) (*ledger.Span, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := h.partVoters(true); err != nil {
+		return nil, err
+	}
 	return h.certify(ctx, b)
+}
+
+// partVoters cuts or heals the links between the voters, if they are a majority without the rogue.
+// They would otherwise hear each other's votes, and commit the ghost.
+func (h *haunting) partVoters(cut bool) error {
+	status := h.Status()
+	if len(h.voters) < status.Charter.Acceptors.Majority() {
+		return nil
+	}
+	return h.clocks.scene.machines.Change(func(c *machine.Conditions) {
+		for _, from := range h.voters {
+			for _, to := range h.voters {
+				c.Links[machine.RouteOf(status.Membership.NameOf(from), status.Membership.NameOf(to))] = machine.Link{Cut: cut, Refuse: cut}
+			}
+		}
+	})
 }
 
 // certify gathers the voters' votes for a child of the committed block.

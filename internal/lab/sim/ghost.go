@@ -63,6 +63,8 @@ func (h *haunting) certifyGhosts() bool {
 			return from != h.liar
 		case *paxos.Propose:
 			return slices.Contains(h.voters, to)
+		case *paxos.Vote: // with the liar's own, the voters could make the certificate themselves
+			return from != h.liar || to == h.liar
 		default:
 			return true
 		}
