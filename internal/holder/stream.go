@@ -69,7 +69,7 @@ func (h *Holder) open(from Sender) *stream {
 // submit takes a pack that has been checked. It waits while too many bodies wait for the disk or to be forwarded,
 // or the stream has too many answers owing. If the sender has too many unlisted offers, the pack is only stored.
 func (s *stream) submit(ctx context.Context, p *ledger.Pack, task mempool.Task) error {
-	if task.Offer && s.inFlight.Acquire(ctx, answerWeight(p)) != nil {
+	if task.Tells() && s.inFlight.Acquire(ctx, answerWeight(p)) != nil {
 		return context.Cause(ctx)
 	}
 	freeForwarded, freeQuota, err := s.takeQuota(ctx, p, task.Forward)
@@ -78,13 +78,13 @@ func (s *stream) submit(ctx context.Context, p *ledger.Pack, task mempool.Task) 
 	}
 	h := s.holder
 	id := p.ID()
-	if !task.Offer && !task.Forward {
+	if !task.Tells() && !task.Forward {
 		h.config.Submit(p, task, freeQuota)
 		return nil
 	}
 
 	h.mu.Lock()
-	w := s.await(p, id, task.Offer)
+	w := s.await(p, id, task.Tells())
 	if w != nil && task.Forward && w.freeBody == nil {
 		w.freeBody = freeForwarded
 	} else {
