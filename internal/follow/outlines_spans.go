@@ -14,10 +14,13 @@ import (
 const (
 	// Every replica pays for each span: a certificate, some frames and a turn of its core. So those
 	// whose primary parent is an acceptor ask a quiet log only this often, and the rest get the same spans.
-	quietPace = 80 * time.Millisecond
+	// A fresh read at a replica may have to wait this long for its block.
+	quietPace = 40 * time.Millisecond
 
 	// Above this many bytes of entries a second, the log is busy, and spans are streamed.
+	// A span is taken to have grown within busyWithin, so that a rest before it does not hide a burst.
 	busyBytesPerSecond = 2 << 20
+	busyWithin         = 2 * quietPace
 
 	// A span is sized to come within about spanTime. The usual wait is a mean over about usualSpans.
 	spanTime   = 200 * time.Millisecond
@@ -26,7 +29,7 @@ const (
 
 	newsEvery = wordLife / 2 // by a node that wants no blocks
 
-	hedgeAfter = 150 * time.Millisecond // with no span: about twice quietPace
+	hedgeAfter = 150 * time.Millisecond // with no span: about twice quietPace and a round trip
 	hedgeEvery = time.Second            // in any case, since a parent that holds spans back is not silent
 )
 
@@ -176,7 +179,7 @@ func isBusy(took time.Duration, blocks []*state.Block) bool {
 	for _, b := range blocks {
 		bytes += b.Bytes()
 	}
-	return float64(bytes) > busyBytesPerSecond*min(took, quietPace).Seconds()
+	return float64(bytes) > busyBytesPerSecond*min(took, busyWithin).Seconds()
 }
 
 var errAstray = errors.New("its blocks do not follow this node's")
