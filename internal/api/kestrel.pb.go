@@ -1202,8 +1202,11 @@ type PackStreamRequest struct {
 	Probe uint64 `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Copy the pack to the other acceptors, except those with these keys. It needs the body.
 	// Set it on a thin uplink. The pack then takes one more hop.
-	Forward       bool     `protobuf:"varint,6,opt,name=forward,proto3" json:"forward,omitempty"`
-	Except        [][]byte `protobuf:"bytes,7,rep,name=except,proto3" json:"except,omitempty"`
+	Forward bool     `protobuf:"varint,6,opt,name=forward,proto3" json:"forward,omitempty"`
+	Except  [][]byte `protobuf:"bytes,7,rep,name=except,proto3" json:"except,omitempty"`
+	// Send back what became of the pack, without offering it. A packer sets it for an acceptor that is nearer than the leader,
+	// and takes whichever proof comes first. It is ignored before protocol version 7.
+	Watch         bool `protobuf:"varint,8,opt,name=watch,proto3" json:"watch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1285,6 +1288,13 @@ func (x *PackStreamRequest) GetExcept() [][]byte {
 		return x.Except
 	}
 	return nil
+}
+
+func (x *PackStreamRequest) GetWatch() bool {
+	if x != nil {
+		return x.Watch
+	}
+	return false
 }
 
 // Only the commits and the placements in a response can be checked. The rest is hints.
@@ -4759,7 +4769,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\"F\n" +
 	"\x14LastSequenceResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04link\x18\x02 \x01(\tR\x04link\"\xb7\x01\n" +
+	"\x04link\x18\x02 \x01(\tR\x04link\"\xcd\x01\n" +
 	"\x11PackStreamRequest\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\fR\asummary\x12\x12\n" +
@@ -4767,7 +4777,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x05offer\x18\x04 \x01(\bR\x05offer\x12\x14\n" +
 	"\x05probe\x18\x05 \x01(\x04R\x05probe\x12\x18\n" +
 	"\aforward\x18\x06 \x01(\bR\aforward\x12\x16\n" +
-	"\x06except\x18\a \x03(\fR\x06except\"\x82\x03\n" +
+	"\x06except\x18\a \x03(\fR\x06except\x12\x14\n" +
+	"\x05watch\x18\b \x01(\bR\x05watch\"\x82\x03\n" +
 	"\x12PackStreamResponse\x12*\n" +
 	"\x06listed\x18\x01 \x03(\v2\x12.kestrel.v1.ListedR\x06listed\x12\x18\n" +
 	"\aexpired\x18\x02 \x03(\x04R\aexpired\x12\x12\n" +

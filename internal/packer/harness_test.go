@@ -43,6 +43,8 @@ type home struct {
 	*cluster
 	follower *holdertest.Follower
 
+	roundTrip time.Duration // set before any packer starts
+
 	cutOff    bool // it neither reaches the leader nor hears of blocks
 	ignoring  bool // it follows the log, and offers no pack
 	connected bool

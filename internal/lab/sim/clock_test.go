@@ -109,6 +109,7 @@ func TestTheWrongClockOfADeadAcceptorBacksNoLeaders(t *testing.T) {
 // They share a time server. Every node then holds a block of that time, which has no certificate.
 func TestClocksThatAreAllWrongForAMomentStopNothing(t *testing.T) {
 	s := tell(t, Options{Acceptors: 3})
+	s.wrongClocks = true
 	for _, m := range s.Members() {
 		m.skew = year
 	}

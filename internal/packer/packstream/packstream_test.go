@@ -102,7 +102,7 @@ func connected(ctx context.Context, t *testing.T, writeTimeout time.Duration) (*
 func TestRequestsArriveWholeAndInOrder(t *testing.T) {
 	client, server := connected(t.Context(), t, time.Minute)
 	requests := []*api.PackStreamRequest{
-		{Header: []byte("h"), Summary: []byte("s"), Body: bytes.Repeat([]byte("b"), 3*syscallBytes), Offer: true, Forward: true, Except: [][]byte{{1}, {2}}},
+		{Header: []byte("h"), Summary: []byte("s"), Body: bytes.Repeat([]byte("b"), 3*syscallBytes), Offer: true, Watch: true, Forward: true, Except: [][]byte{{1}, {2}}},
 		{Probe: 7},
 		{Header: []byte("h"), Summary: []byte("s"), Offer: true},
 	}
