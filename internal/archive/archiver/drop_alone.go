@@ -20,6 +20,26 @@ type readsAlone struct {
 	read          disk.Ranges   // it has read these blocks back, or has noted their gaps
 	readAt        time.Time     // when it last read any
 	asked         ledger.Height // the last block that was last due
+	heldUpAt      ledger.Height // the first block that damage keeps it from dropping; 0 if there is none
+	heldUpSince   time.Time
+}
+
+// followDamage forgets what was read if damage has long held up its drop, and now lets some go. It reports whether it has.
+func (s *readsAlone) followDamage(g grounds) (forgot bool) {
+	var at ledger.Height
+	if kept := without(g.held, g.ifSound(g.held).going()); len(kept) > 0 {
+		at = kept[0].Low
+	}
+	eased := s.heldUpAt > 0 && (at == 0 || at > s.heldUpAt)
+	forgot = eased && time.Since(s.heldUpSince) > freshFor
+	if forgot {
+		s.read = nil
+	}
+	if forgot || s.heldUpAt == 0 {
+		s.heldUpSince = time.Now()
+	}
+	s.heldUpAt = at
+	return forgot
 }
 
 // lookAlone reads the marker, and reads back and lists the blocks that are due.
@@ -49,6 +69,9 @@ func (k *Keeper) lookAlone(ctx context.Context, status *paxos.Status, g *grounds
 	}
 	g.present = k.inspect(ctx, status, g.held, unlisted) == nil
 	g.checked, g.listed, g.gaps = s.read, s.read, k.gaps(status)
+	if s.followDamage(*g) {
+		g.checked = nil
+	}
 	s.cleared = g.due.High
 	if droppable(*g) <= g.due.High {
 		s.cleared = 0
@@ -61,6 +84,7 @@ func (k *Keeper) inspect(ctx context.Context, status *paxos.Status, held disk.Ra
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
 	if err := k.checkReliable(ctx, status); err != nil {
+		k.drops.alone.read = nil // it may not come back as it was
 		return err
 	}
 	err := k.readBack(ctx, status, held)

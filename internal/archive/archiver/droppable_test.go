@@ -39,7 +39,7 @@ func TestACheckIsFreshForAShareOfTheTimeThatABlockWasHeld(t *testing.T) {
 	const day = 24 * 60 * 60 // blocks, at one a second
 	began := time.Now()
 	at := func(h ledger.Height) time.Time { return began.Add(time.Duration(h) * time.Second) }
-	status := &paxos.Status{Leader: ledger.Seat{Node: ledger.Key{1}}}
+	status := &paxos.Status{Leader: ledger.Seat{Node: ledger.Key{1}}, Peers: map[ledger.Key]paxos.PeerStatus{{1}: {Alive: true}}}
 	var line timeline
 	for h := ledger.Height(100); h <= day; h += max(1, (day-h)/500) {
 		status.Committed.Height = h

@@ -54,8 +54,10 @@ func (k *Keeper) ReleaseEvidence(ctx context.Context, heights disk.Range) ledger
 		g.held = without(g.held, without(k.lost(status), k.config.Proven()))
 		g.gaps = k.brokenSeals(status)
 		// No one need have read back a gap's headers, since this node may have been away when the others did without them.
-		// So it reads those itself, a tile at a time, and seals what is missing.
-		if own := without(g.held, without(g.held, k.lost(status))); len(own) > 0 && g.present {
+		// And evidence/ has no second copy of those from before the log had an archive.
+		// So it reads both kinds itself, a tile at a time, and seals what is missing.
+		single := k.lost(status).With(disk.Range{Low: 1, High: k.owedFrom(status) - 1})
+		if own := without(g.held, without(g.held, single)); len(own) > 0 && g.present {
 			tile := archive.TileOf(own[0].Low)
 			holes, err := k.mendTile(ctx, status, tile, own)
 			g.checked = without(g.held, own)

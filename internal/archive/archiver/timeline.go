@@ -28,10 +28,11 @@ type mark struct {
 	height ledger.Height
 }
 
-// note adds a mark, about once a second. A node that hears no leader cannot tell how far the log has got.
+// note adds a mark, about once a second. Until the leader has said how far the log has got, a node cannot tell.
 func (t *timeline) note(status *paxos.Status, now time.Time) {
 	marks := *t
-	if status.Leader == (ledger.Seat{}) || len(marks) > 0 && now.Sub(marks[len(marks)-1].at) < choreEvery {
+	knowsHead := status.Leader != ledger.Seat{} && (status.Leads() || status.Peers[status.Leader.Node].Alive)
+	if !knowsHead || len(marks) > 0 && now.Sub(marks[len(marks)-1].at) < choreEvery {
 		return
 	}
 	kept := marks[:min(1, len(marks))]
