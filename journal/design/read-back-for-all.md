@@ -67,7 +67,7 @@ Each has a test that failed first.
 ## A crash of the runtime
 
 One raced run of the package ended with SIGSEGV in `runtime.(*timer).maybeRunChan`, under a select in `repeat`. The likely cause is timers that were due when they were set, in several goroutines of one bubble.
-`repeat` now sets none. The crash was seen once, so its absence since proves little.
+`repeat` now sets none. The crash was seen once, so its absence since proves little. [An independent check](../checks/check-custody.md#the-crash) went into the cause.
 
 ## Left
 
