@@ -23,6 +23,7 @@ The cost is that after damage a node has all that is due checked again, and so i
 
 ## Left
 
+- An object that rots just after its check is dropped by every node for which that check is still fresh: 30 s, or a sixteenth of the time that it held the block. That is the design.
 - Other sealed headers go by the listing alone. Below `ExpiredBelow` nothing reads `evidence/` before a drop either, which version 6 did. If both copies rot, only the scrub can find that in time.
 - A replica dates the log by its parent's height, and a process that wakes from a pause by its last status. If that is far behind, older checks pass for fresh.
 
@@ -30,6 +31,10 @@ The cost is that after damage a node has all that is due checked again, and so i
 
 They are as strict. Those of a node's own reading are unchanged at version 6, and `recheck_test.go` has the shared rule. The four `inBucket` tests run only at version 6, so cold storage has no test of a shared check.
 The planted bug `archive-unwatched` was caught at the first seed, in one run.
+
+`rot-before-a-drop` failed in one of two runs with the fixes. It waited for the next rise of `KeepFrom`, which comes after the object's check if the last rise has just passed it.
+With that timing forced, it failed in the same way without the fixes: the check was at 15.3 s, and the rot at 16.2 s. It now waits only until `KeepFrom` has passed the object.
+It then passed with the forced timing, and still catches `drop-by-the-listing`.
 
 ## The crash
 

@@ -6,7 +6,9 @@ import (
 	"log"
 	"maps"
 	"net/http"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -198,9 +200,11 @@ func (v *vault) setRotten(path string, rotten bool) {
 // newestBodies returns the last that were stored, once KeepFrom has passed them.
 func (v *vault) newestBodies() string {
 	bodies := v.objects(archive.Bodies)
-	keepFrom := v.archiveStatus().KeepFrom
-	v.await(archived, "KeepFrom to rise", func() bool { return v.archiveStatus().KeepFrom > keepFrom })
-	return bodies[len(bodies)-1]
+	newest := bodies[len(bodies)-1]
+	first, err := strconv.ParseUint(strings.Split(filepath.Base(newest), "-")[1], 10, 64)
+	v.must(err)
+	v.await(archived, "KeepFrom to pass them", func() bool { return v.archiveStatus().KeepFrom > ledger.Height(first) })
+	return newest
 }
 
 func (v *vault) healthy() bool {
