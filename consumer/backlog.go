@@ -24,6 +24,8 @@ type backlog struct {
 	waiting map[string]*waitingKey // no entry in the queue has one of these keys
 	addedTo ledger.Position        // it has been offered every entry before this position
 	bytes   int
+	// The queue goes before retries until this time. Otherwise a few keys that are slowly refused would take all of the shard's time.
+	queueFirstUntil time.Time
 
 	inherited Shard           // the place that the last holder saved
 	owed      map[string]bool // the keys of its waiting entries, as far as those have been read
@@ -68,10 +70,13 @@ func (b *backlog) next(now time.Time) (_ []client.Entry, retryAt time.Time) {
 			soonest = w
 		}
 	}
+	queued := len(b.queue) > 0 && len(b.waiting) < maxWaitingKeys
 	switch {
-	case soonest != nil && !soonest.retryAt.After(now):
+	case soonest == nil, queued && now.Before(b.queueFirstUntil):
+		return slices.Clip(b.queue), time.Time{}
+	case !soonest.retryAt.After(now):
 		return slices.Clip(soonest.entries), time.Time{}
-	case soonest == nil || len(b.queue) > 0 && len(b.waiting) < maxWaitingKeys:
+	case queued:
 		return slices.Clip(b.queue), time.Time{}
 	}
 	return nil, soonest.retryAt
@@ -95,8 +100,9 @@ func (b *backlog) delivered(entries []client.Entry) {
 	*from = (*from)[len(entries):]
 }
 
-// refused makes a key wait.
-func (b *backlog) refused(key string, now time.Time) {
+// refused makes a key wait, and gives the queue as much time as the try took.
+func (b *backlog) refused(key string, began, now time.Time) {
+	b.queueFirstUntil = now.Add(now.Sub(began))
 	w := b.waiting[key]
 	if w == nil {
 		w = &waitingKey{backoff: pace.NewBackoff(minBackoff, maxRetryEvery)}

@@ -3,7 +3,9 @@ package consumer
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -33,7 +35,7 @@ func TestInstancesJoinAndLeaveWithNoRepeats(t *testing.T) {
 			machines = append(machines, w.start(pharmacy))
 		}
 		s := newStore(machines[0], "pharmacy")
-		_, err := s.find(t.Context())
+		_, err := s.find(t.Context(), 0)
 		holders := map[string]bool{}
 		for _, shard := range s.current.Shards {
 			holders[shard.Holder] = true
@@ -184,6 +186,55 @@ func TestARefusedEntryHoldsUpOnlyItsKeyAcrossHolders(t *testing.T) {
 		if repeats := w.settled(); repeats > 0 {
 			t.Errorf("%d repeats", repeats)
 		}
+	})
+}
+
+func TestThePlaceIsFoundWhereNoIndexReaches(t *testing.T) {
+	for _, discarded := range []ledger.Position{0, 50} {
+		story(t, func(t *testing.T, w *world) {
+			first := w.start(pharmacy)
+			w.load(2 * time.Second)
+			_ = first.stop()
+			w.load(10 * time.Second)
+			w.unindexed, w.discarded = math.MaxUint64, discarded // so every later lookup is incomplete too
+			w.start(pharmacy)
+			w.start(pharmacy)
+			w.load(2 * time.Second)
+			if repeats := w.settled(); repeats > 0 || w.stale > 0 {
+				t.Errorf("%d repeats, and %d stale deliveries", repeats, w.stale)
+			}
+		})
+	}
+}
+
+func refuseNonsense(e *client.Entry) error {
+	return map[string]error{"nonsense": ErrRefused}[string(e.Payload)]
+}
+
+func TestSlowRefusalsLeaveTimeForOtherKeys(t *testing.T) {
+	story(t, func(_ *testing.T, w *world) {
+		w.refuse, w.refusalTakes = refuseNonsense, 3*time.Second
+		refused := []string{"a", "b", "c", "d", "e"}
+		for _, key := range refused {
+			w.add("south", key, []byte("nonsense"))
+		}
+		w.start(Config{Name: "pharmacy", Shards: 1})
+		w.load(time.Minute)
+		w.settled(refused...)
+	})
+}
+
+func TestKnownBugRefusedEntriesCanStopAConsumer(t *testing.T) {
+	story(t, func(_ *testing.T, w *world) {
+		w.refuse = refuseNonsense
+		undelivered := []string{"ann"}
+		for i := range maxWaitingKeys {
+			undelivered = append(undelivered, strconv.Itoa(i))
+			w.add("east", strconv.Itoa(i), []byte("nonsense"))
+		}
+		w.order("ann")
+		w.start(Config{Name: "pharmacy", Shards: 1})
+		w.settled(undelivered...)
 	})
 }
 

@@ -95,7 +95,7 @@ func retry(ctx context.Context, logger *slog.Logger, try func(context.Context) e
 
 // begin finds the consumer's record, or makes up revision 0 for a new consumer.
 func (in *instance) begin(ctx context.Context) error {
-	unknownBefore, err := in.find(ctx)
+	unknownBefore, err := in.find(ctx, in.From) // a new consumer would read from there anyway
 	switch {
 	case err != nil:
 		return err

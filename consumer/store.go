@@ -64,8 +64,8 @@ func newStore(l log, name string) store {
 }
 
 // find searches back from the log's end, so its cost depends on how long ago the consumer last wrote, and not on the log's age.
-// If it has had to stop short, it returns the position before which the log cannot tell.
-func (s *store) find(ctx context.Context) (unknownBefore ledger.Position, _ error) {
+// Beyond the index it reads the log itself, but not below floor. If it has had to stop short, it returns the position before which it cannot tell.
+func (s *store) find(ctx context.Context, floor ledger.Position) (unknownBefore ledger.Position, _ error) {
 	end, err := s.log.End(ctx, true)
 	if err != nil {
 		return 0, err
@@ -73,7 +73,7 @@ func (s *store) find(ctx context.Context) (unknownBefore ledger.Position, _ erro
 	for window := ledger.Position(firstWindow); ; window *= windowGrowth {
 		from := end - min(end, window)
 		s.current = record{}
-		completeFrom, err := s.readFrom(ctx, from)
+		completeFrom, err := s.readFrom(ctx, from, floor)
 		switch {
 		case err != nil:
 			return 0, err
@@ -86,28 +86,58 @@ func (s *store) find(ctx context.Context) (unknownBefore ledger.Position, _ erro
 }
 
 func (s *store) refresh(ctx context.Context) error {
-	_, err := s.readFrom(ctx, s.asOf.Position)
+	_, err := s.readFrom(ctx, s.asOf.Position, 0)
 	return err
 }
 
-func (s *store) readFrom(ctx context.Context, from ledger.Position) (completeFrom ledger.Position, _ error) {
+func (s *store) readFrom(ctx context.Context, from, floor ledger.Position) (completeFrom ledger.Position, _ error) {
 	// The hospital's own node can sign records for it, so nothing is lost by taking that node's word.
 	history, err := s.log.Lookup(ctx, s.key, client.LookupOptions{From: from, Origin: s.log.Hospital(), OwnWord: true})
 	if err != nil {
 		return 0, err
 	}
-	for i := range history.Entries {
-		r, err := decodeRecord(&history.Entries[i])
-		if err != nil {
+	completeFrom = history.CompleteFrom
+	if from = max(from, floor); from < completeFrom {
+		if completeFrom, err = s.scan(ctx, from, completeFrom); err != nil {
 			return 0, err
 		}
-		if r.Revision > s.current.Revision {
-			s.current = r
-			s.at = history.Entries[i].Position
+	}
+	for i := range history.Entries {
+		if err := s.note(&history.Entries[i]); err != nil {
+			return 0, err
 		}
 	}
 	s.asOf = history.AsOf
-	return history.CompleteFrom, nil
+	return completeFrom, nil
+}
+
+// scan reads positions that a lookup did not cover. Its result is later than from only if the log has discarded some.
+func (s *store) scan(ctx context.Context, from, until ledger.Position) (completeFrom ledger.Position, _ error) {
+	if from >= until {
+		return until, nil
+	}
+	for e, err := range s.log.Read(ctx, client.Query{From: from, Limit: uint64(until - from), Follow: true}) {
+		if gone, ok := errors.AsType[*client.GoneError](err); ok && gone.First > from {
+			return s.scan(ctx, gone.First, until)
+		}
+		if err == nil && e.Key == s.key && e.Origin == s.log.Hospital() {
+			err = s.note(&e)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return from, nil
+}
+
+// note takes the hospital's next entry on the consumer's key.
+func (s *store) note(e *client.Entry) error {
+	r, err := decodeRecord(e)
+	if r.Revision > s.current.Revision {
+		s.current = r
+		s.at = e.Position
+	}
+	return err
 }
 
 // A Status is what a consumer last saved.
@@ -125,7 +155,7 @@ func Inspect(ctx context.Context, c *client.Client, name string) (*Status, error
 		return nil, err
 	}
 	s := newStore(&clientLog{Client: c}, name)
-	if _, err := s.find(ctx); err != nil {
+	if _, err := s.find(ctx, 0); err != nil {
 		return nil, err
 	}
 	if s.current.Revision == 0 {

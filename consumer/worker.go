@@ -53,6 +53,7 @@ func (w *worker) run(ctx context.Context) {
 		if term == nil {
 			return
 		}
+		began := time.Now()
 		taken, err := w.deliver(ctx, term, entries)
 		switch {
 		case err == nil:
@@ -63,7 +64,7 @@ func (w *worker) run(ctx context.Context) {
 		case errors.Is(err, ErrRefused):
 			w.feed.logger.Warn("an entry waits, with its key's later ones, and will be tried again", "id", ID(&entries[0]), "error", err)
 			w.feed.mu.Lock()
-			w.refused(entries[0].Key, time.Now())
+			w.refused(entries[0].Key, began, time.Now())
 			w.feed.mu.Unlock()
 		default:
 			w.feed.logger.Warn("a shard waits, and will be tried again", "shard", w.lease.Shard, "id", ID(&entries[0]), "error", err)

@@ -1,9 +1,11 @@
 package consumer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -21,6 +23,9 @@ type world struct {
 	entries  []client.Entry
 	changed  chan struct{} // is closed when the log grows or a fault ends
 	lookedAt int           // positions that lookups have covered
+
+	unindexed, discarded ledger.Position // lookups, and reads, show nothing before these
+	refusalTakes         time.Duration
 
 	refuse  func(*client.Entry) error
 	got     map[ledger.Position]int
@@ -138,7 +143,11 @@ func (w *world) start(config Config) *machine {
 				return err
 			}
 			time.Sleep(time.Millisecond)
-			return w.receive(lease, e)
+			err := w.receive(lease, e)
+			if err != nil {
+				time.Sleep(w.refusalTakes)
+			}
+			return err
 		}))
 	}()
 	m.stop = sync.OnceValue(func() error {
@@ -173,10 +182,11 @@ func (m *machine) append(ctx context.Context, key string, payload []byte) error 
 }
 
 func (m *machine) Lookup(ctx context.Context, key string, options client.LookupOptions) (*client.History, error) {
-	h := &client.History{CompleteFrom: options.From}
+	h := new(client.History)
 	m.mu.Lock()
 	h.AsOf.Position = ledger.Position(len(m.entries))
-	for _, e := range m.entries[options.From:] {
+	h.CompleteFrom = min(max(options.From, m.unindexed, m.discarded), h.AsOf.Position)
+	for _, e := range m.entries[h.CompleteFrom:] {
 		m.lookedAt++
 		if e.Key == key && (options.Origin == "" || e.Origin == options.Origin) {
 			h.Entries = append(h.Entries, e)
@@ -189,7 +199,12 @@ func (m *machine) Lookup(ctx context.Context, key string, options client.LookupO
 // Read goes on through a cut, as it may from a replica. Only the lease then keeps the instance from delivering.
 func (m *machine) Read(ctx context.Context, query client.Query) iter.Seq2[client.Entry, error] {
 	return func(yield func(client.Entry, error) bool) {
-		for next := int(query.From); query.Follow; next++ {
+		if query.From < m.discarded {
+			yield(client.Entry{}, &client.GoneError{First: m.discarded})
+			return
+		}
+		stop := int(query.From) + cmp.Or(int(query.Limit), math.MaxInt32)
+		for next := int(query.From); query.Follow && next < stop; next++ {
 			var e client.Entry
 			err := m.until(ctx, func() bool {
 				if next < len(m.entries) {

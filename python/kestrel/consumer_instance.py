@@ -182,7 +182,7 @@ class Instance:
 
     def _begin(self) -> None:
         store = self._store
-        store.find()
+        store.find(self._start)
         if not store.current.revision:
             if self._start > store.end:
                 raise ValueError(f"the consumer would begin at position {self._start}, and the log has only {store.end} entries")

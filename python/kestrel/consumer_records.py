@@ -9,7 +9,8 @@ from dataclasses import asdict, dataclass, field
 from typing import Any
 
 from .client import TIMEOUT_SECONDS, Client
-from .errors import Error
+from .errors import Error, Refused
+from .nodes import first_position
 
 KEY_PREFIX = "kestrel-consumer "
 PAYLOAD_PREFIX = b"kestrel-consumer/"
@@ -126,13 +127,16 @@ class Store:
         self.at = 0  # the position of the current record
         self.end = self.era = 0  # of the log, at the last lookup
 
-    def find(self) -> None:
-        """Searches back from the log's end, until it has a record that cannot be a stale instance's."""
+    def find(self, floor: int = 0) -> None:
+        """Searches back from the log's end, until it has a record that cannot be a stale instance's.
+
+        Beyond the index it reads the log itself, but not below floor.
+        """
         end, window = self._client.end(), FIRST_WINDOW
         while True:
             start = max(0, end - window)
             self.current = Record()
-            complete_from = self._read_from(start, TIMEOUT_SECONDS)
+            complete_from = self._read_from(start, TIMEOUT_SECONDS, floor)
             if start == 0 or complete_from > start or (self.current.revision and self.current.seen >= start):
                 return
             window *= WINDOW_GROWTH
@@ -140,11 +144,31 @@ class Store:
     def refresh(self, timeout: float) -> None:
         self._read_from(self.end, timeout)
 
-    def _read_from(self, start: int, timeout: float) -> int:
+    def _read_from(self, start: int, timeout: float, floor: int = 0) -> int:
         history = self._client.lookup(self.key, start, timeout, origin=self.hospital, own_word=True)
+        complete_from = self._scan(max(start, floor), history.complete_from, timeout)
         for receipt in history.receipts:
-            record = decode_record(receipt.entry.payload, receipt.position)
-            if record.revision > self.current.revision:
-                self.current, self.at = record, receipt.position
+            self._note(receipt)
         self.era, self.end = history.as_of
-        return history.complete_from
+        return complete_from
+
+    def _scan(self, start: int, until: int, timeout: float) -> int:
+        """Reads any positions that a lookup did not cover. Returns the position from which none is left out."""
+        position, last = start, None
+        while position < until:
+            try:
+                page = self._client._await_page(position, last, timeout)
+            except Refused as refused:
+                if refused.reason != "REASON_GONE" or first_position(refused) <= position:
+                    raise
+                return self._scan(first_position(refused), until, timeout)
+            for last in page[:until - position]:
+                if (last.entry.key, last.entry.origin) == (self.key, self.hospital):
+                    self._note(last)
+            position += len(page)
+        return min(start, until)
+
+    def _note(self, receipt: Any) -> None:
+        record = decode_record(receipt.entry.payload, receipt.position)
+        if record.revision > self.current.revision:
+            self.current, self.at = record, receipt.position

@@ -7,6 +7,7 @@ import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest import mock
 
 import kestrel
 from kestrel.consumer_records import Store
@@ -62,6 +63,20 @@ class ConsumerTest(unittest.TestCase):
         wait_until(lambda: consumer.lag().entries == 0)
         with self.assertRaisesRegex(ValueError, "other origins, keys or shards"):
             kestrel.Consumer(self.client, self.name).run(self.fail)
+
+    def test_the_place_is_found_where_no_index_reaches(self):
+        def unindexed(*args, **options):
+            history = lookup(*args, **options)
+            return history._replace(receipts=[], complete_from=history.as_of.position)
+
+        consumer, running = self.start()
+        self.append()
+        self.assert_all_in_order()
+        consumer.stop()
+        running.result(HANG_SECONDS)
+        saved, lookup = self.record(), self.client.lookup
+        with mock.patch.object(self.client, "lookup", unindexed):
+            self.assertGreaterEqual(self.record().revision, saved.revision)  # an append that timed out may land late
 
     def test_bad_settings_are_refused(self):
         for name, settings in [("a b", {}), ("a", {"keys": "ann"}), ("a", {"origins": [""]}), ("a", {"shards": 0}), ("a", {"start": 1 << 40})]:
