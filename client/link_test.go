@@ -18,6 +18,7 @@ func TestALookupEndsWithItsLink(t *testing.T) {
 	defer silent.Close()
 	// The operator of TestMain's cluster may connect to another node at any moment. No lookup uses HTTP, and TestMain looks for those goroutines.
 	defer goleak.VerifyNone(t, goleak.IgnoreCurrent(),
+		goleak.IgnoreAnyFunction("example.com/kestrel/internal/kept.(*Folder).run"), // the operator's, which may start after this test has
 		goleak.IgnoreAnyFunction("net/http.(*Transport).dialConnFor"),
 		goleak.IgnoreAnyFunction("net/http.(*http2ClientConn).readLoop"),
 		goleak.IgnoreAnyFunction("net/http.(*http2clientStream).doRequest"))
