@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
 
@@ -225,16 +226,21 @@ func TestSlowRefusalsLeaveTimeForOtherKeys(t *testing.T) {
 }
 
 func TestKnownBugRefusedEntriesCanStopAConsumer(t *testing.T) {
-	story(t, func(_ *testing.T, w *world) {
+	story(t, func(t *testing.T, w *world) {
 		w.refuse = refuseNonsense
-		undelivered := []string{"ann"}
 		for i := range maxWaitingKeys {
-			undelivered = append(undelivered, strconv.Itoa(i))
 			w.add("east", strconv.Itoa(i), []byte("nonsense"))
 		}
 		w.order("ann")
 		w.start(Config{Name: "pharmacy", Shards: 1})
-		w.settled(undelivered...)
+		time.Sleep(time.Minute)
+		var broken error
+		w.do(func() {
+			if w.got[maxWaitingKeys] == 0 {
+				broken = errors.New("a sound order waits behind another hospital's nonsense")
+			}
+		})
+		knownbug.Expect(t, broken, "order waits")
 	})
 }
 
