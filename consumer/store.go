@@ -97,7 +97,8 @@ func (s *store) readFrom(ctx context.Context, from, floor ledger.Position) (comp
 		return 0, err
 	}
 	completeFrom = history.CompleteFrom
-	if from = max(from, floor); from < completeFrom {
+	from = max(from, floor)
+	if from < completeFrom {
 		if completeFrom, err = s.scan(ctx, from, completeFrom); err != nil {
 			return 0, err
 		}
