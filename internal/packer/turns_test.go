@@ -84,3 +84,21 @@ func TestFeignedStarvationTakesATenthOfAFloodersTime(t *testing.T) {
 		}
 	})
 }
+
+// The count of a system's entries lasts as long as the contest, and a rival that loses on purpose keeps that open.
+func TestKnownBugFeignedStarvationPausesOrdinaryOrders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &contestedLog{log: ledgertest.New(1, 3, 0)}
+		for order := range 20 { // one a minute
+			for range 60 {
+				l.lose(1)
+				time.Sleep(time.Second)
+			}
+			var wait time.Duration
+			if order >= 16 {
+				wait = time.Second
+			}
+			l.wantPause(t, "ward", l.entry("ann", nil), 1, wait)
+		}
+	})
+}
