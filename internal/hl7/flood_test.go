@@ -11,8 +11,7 @@ import (
 )
 
 // The bridge needs only its own hospital's entries to be unchanged, but a condition covers every hospital's.
-// A node pauses its own flooder (packer.Turns). Nothing pauses a corrupt node, or a client that signs its own packs.
-func TestKnownBugAFloodThatNoNodePausesKeepsAPatientsOrdersOut(t *testing.T) {
+func TestKnownBugAFloodOfOnePatientsKeyKeepsItsOrdersOut(t *testing.T) {
 	const triesInTime = 100
 	x := new(fakeIndex)
 	x.afterLookup = func() { x.add("south", "x") }

@@ -89,7 +89,7 @@ func (s *server) resume(ctx context.Context, index keyIndex, key string, options
 		return nil, fmt.Errorf("%w: %w", errPartlyRead, err)
 	case read.history.completeFrom > from: // the next node that is asked may reach further back
 		s.kept.forget(id)
-	case pages > 1: // the key may be flooded, and then the next try must fit in a short pause
+	case pages > 1: // the key may be flooded, and then the next try must fit in a gap
 		s.kept.keep(read)
 	case s.Timeout > 0 && time.Since(began) > s.Timeout/slowShare:
 		s.kept.keep(read)

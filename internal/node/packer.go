@@ -27,7 +27,6 @@ func (n *node) packerConfig() packer.Config {
 		Meter:       &n.waits,
 		Advance:     n.index.Advance,
 		Milestone:   n.index.Milestone,
-		Turns:       &n.turns,
 	}
 	if n.config.Replica { // it would otherwise fetch its own packs back
 		config.Made = func(p *ledger.Pack) { n.packs.Put(p, nil) }
