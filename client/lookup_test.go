@@ -20,6 +20,9 @@ func (n *fakeNode) Lookup(_ context.Context, request *api.LookupRequest) (*api.L
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	asOf, err := ledger.ParseMark(request.GetAsOf())
+	if request.GetPartial() {
+		request.From = max(request.GetFrom(), n.growingFrom)
+	}
 	response := &api.LookupResponse{CompleteFrom: request.GetFrom(), Next: uint64(asOf.Position)}
 	for _, b := range n.log.Blocks {
 		if b.Count > 0 && b.First >= ledger.Position(request.GetFrom()) && n.log.Receipt(b.First).Entry.Key == request.GetKey() {
@@ -174,4 +177,18 @@ func TestLimitTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup(t *testing.T) {
 		broken = errors.New("the lookup left an order out")
 	}
 	knownbug.ExpectLimit(t, broken, "left an order out")
+}
+
+// A consumer that found no record would take itself for new, and a pharmacy would find no orders.
+func TestAGrowingIndexCutsNoLookupShortUnasked(t *testing.T) {
+	t.Parallel()
+	f := withOrders(t)
+	f.do(func() { f.nodes[0].growingFrom = 1 })
+	c := f.dial(client.Options{Node: "n1"})
+	for partial, from := range map[bool]int{false: 0, true: 1} {
+		h, err := c.Lookup(deadline(t), "ann", client.LookupOptions{Partial: partial})
+		if check(t, err); int(h.CompleteFrom) != from || len(h.Entries) != 2-from {
+			t.Errorf("with Partial %v it has %d entries from position %d", partial, len(h.Entries), h.CompleteFrom)
+		}
+	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func lookupCommand() *cobra.Command {
-	var options client.LookupOptions
+	options := client.LookupOptions{Partial: true}
 	var receipts string
 	cmd := &cobra.Command{
 		Use:   "lookup KEY",
@@ -62,7 +62,7 @@ func showIncomplete(cmd *cobra.Command, history *client.History) error {
 	for i := 0; !cli.JSON(cmd) && err == nil && i < len(history.Entries); i++ {
 		err = showEntry(out, &history.Entries[i])
 	}
-	return cmp.Or(err, fmt.Errorf("%w: it may have had entries before position %d, which are discarded or no longer indexed. "+
+	return cmp.Or(err, fmt.Errorf("%w: it may have had entries before position %d, which are discarded or beyond the index's reach. "+
 		"If none of those can matter, look it up with --from %[2]d", client.ErrIncomplete, history.CompleteFrom))
 }
 

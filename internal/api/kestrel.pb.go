@@ -2291,8 +2291,8 @@ type LookupRequest struct {
 	Origin string `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	// With selections: let a node of the caller's own hospital send a brief in place of any entry.
 	Briefs Briefs `protobuf:"varint,8,opt,name=briefs,proto3,enum=kestrel.v1.Briefs" json:"briefs,omitempty"`
-	// With selections: take the answer of an index that has been growing for half a minute, and does not reach
-	// `from` yet. Check complete_from. A caller that asks for no selections always gets such an answer.
+	// Take the answer of an index that has been growing for half a minute, and does not reach `from` yet.
+	// Check complete_from.
 	Partial       bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

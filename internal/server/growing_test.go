@@ -25,7 +25,8 @@ func (growingIndex) Find(_ context.Context, _ pack.KeyHash, from ledger.Position
 func TestAGrowingIndexAnswersThoseWhoCheckHowFarItSees(t *testing.T) {
 	c := start(t, func(c *server.Config) { c.Index = growingIndex{} }).curl()
 	c.fill("a", "b", "c")
-	c.post("Log/Lookup", `{"key":"ann","fresh":true}`, 200, `"complete_from":"2"`, `"as_of":"3"`)
+	c.post("Log/Lookup", `{"key":"ann","fresh":true}`, 503, "not ready")
+	c.post("Log/Lookup", `{"key":"ann","fresh":true,"partial":true}`, 200, `"complete_from":"2"`, `"as_of":"3"`)
 	c.post("Log/Lookup", `{"key":"ann","selections":true,"partial":true}`, 200, `"complete_from":"2"`)
 	c.post("Log/Lookup", `{"key":"ann","selections":true}`, 503, "not ready")
 }

@@ -60,7 +60,7 @@ func (c *Console) find(ctx context.Context, body io.Reader) (found, error) {
 	stall := time.AfterFunc(lookupTimeout, func() { cancel(fmt.Errorf("%w: no progress for %v", client.ErrUnavailable, lookupTimeout)) })
 	defer stall.Stop()
 	progress := func(client.History) { stall.Reset(lookupTimeout) }
-	history, err := c.watcher.client.Lookup(ctx, string(key), client.LookupOptions{Fresh: true, Progress: progress})
+	history, err := c.watcher.client.Lookup(ctx, string(key), client.LookupOptions{Fresh: true, Partial: true, Progress: progress})
 	if err != nil {
 		return found{}, err
 	}

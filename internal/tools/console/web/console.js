@@ -121,7 +121,7 @@ function describeFound(key, found) {
     h("td", "", e.origin), h("td", "payload", h("code", "", e.text))));
   return [
     h("p", "", `${key} has ${count(found.total)} ${found.total === 1 ? "entry" : "entries"}${word}.`),
-    found.complete_from > 0 && h("p", "failure", `It may have had more before position ${count(found.complete_from)}, which are discarded or no longer indexed.`),
+    found.complete_from > 0 && h("p", "failure", `It may have had more before position ${count(found.complete_from)}, which are discarded or beyond the index's reach.`),
     rows.length < found.total && h("p", "failure", `These are only the latest ${count(rows.length)}. Run kestrel lookup for all.`),
     rows.length > 0 && table(["Position", "Time", "Hospital", "Entry"], rows),
   ].filter(Boolean);
