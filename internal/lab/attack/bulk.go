@@ -15,7 +15,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-var withoutFrameQuota = plant.Edit{File: "internal/server/limits.go", Old: "frameBytes:  32 << 20,", New: "frameBytes: 32 << 30,"}
+var withoutFrameQuota = plant.Edit{File: "internal/server/framequota.go", Old: "return q.bytes.take(bytes)", New: "return nil"}
 
 func init() {
 	register(Attack{
@@ -26,14 +26,11 @@ func init() {
 		WithoutFix: withoutRates,
 	})
 	register(Attack{
-		Name:    "streams",
-		Story:   "a writer opens hundreds of streams to one acceptor, each on its own connection, and stuffs each with the largest messages",
-		Cluster: lowLimits,
-		Play:    playStreams,
-		WithoutFix: []plant.Edit{
-			{File: "internal/server/limits.go", Old: "appendStreams:    128,", New: "appendStreams: 1024,"},
-			withoutFrameQuota,
-		},
+		Name:       "streams",
+		Story:      "a writer opens hundreds of streams to one acceptor, each on its own connection, and stuffs each with the largest messages",
+		Cluster:    lowLimits,
+		Play:       playStreams,
+		WithoutFix: []plant.Edit{withoutFrameQuota},
 	})
 	register(Attack{
 		Name:       "stuff",
