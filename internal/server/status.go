@@ -122,9 +122,13 @@ func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 		Spares:      names(membership, membership.Keys(usable)),
 		Members:     s.members(status),
 		Protocol:    uint32(membership.Protocol), UpgradeAskedBy: membership.UpgradeAskedBy,
+		Notes: anchorNotes(s.lineage.SinceAnchor(status.Committed.Charter)),
 	}
 	if s.archive != nil {
 		res.Archive = s.archive(status)
+	}
+	if res.Archive != nil {
+		res.Archive.Caveats = append(res.Archive.Caveats, restockingNotes(status)...)
 	}
 	last := status.Committed
 	if head.Height > 0 {
