@@ -204,7 +204,8 @@ func (k *Keeper) review(status *paxos.Status, keepFrom ledger.Height) (covered d
 	for attestation, c := range k.table {
 		paired := !c.pairedAt.IsZero()
 		tip := attestation.Tip
-		stale := tip.Height < keepFrom || !paired && !c.onChain && time.Since(c.seenAt) > archive.ReadTimeout ||
+		// No signature can make a pair with that of an uploader that has been released.
+		stale := tip.Height < keepFrom || !k.archivers.has(c.uploader()) || !paired && !c.onChain && time.Since(c.seenAt) > archive.ReadTimeout ||
 			paired && !k.archivers.pairs(c.uploader(), c.Signatures[len(c.Signatures)-1].By) || attestation.Era < status.Committed.Round.Generation.Era() && k.givenUp(&attestation)
 		// A segment may run on past its tip. Until this node has committed that far, the segment may end in a block that is left out.
 		if !stale && !c.onChain && max(tip.Height, attestation.Through) <= status.Committed.Height {
