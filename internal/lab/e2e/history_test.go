@@ -20,9 +20,9 @@ var long = flag.Bool("long", false, "also run the stories that take over a minut
 
 func TestFiftyReplacementsEachErasingItsLeaver(t *testing.T) {
 	if !*long {
-		t.Skip("each of fifty newcomers verifies the whole log: run with -long")
+		t.Skip("fifty replacements take two minutes: run with -long")
 	}
-	s := begin(t, 0)
+	s := beginWithin(t, dev.Options{}, 300, 2*timeout)
 	for i := range 50 {
 		s.replaceWithNew(s.acceptors()[i%7])
 	}
