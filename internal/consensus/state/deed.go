@@ -128,7 +128,7 @@ func (r *Membership) perform(change *Change, at Place) error {
 		return nil
 	case Lapse:
 		action.Node = m.Name()
-		r.lapse(m, at.Height)
+		r.lapse(m, at)
 	case Heal:
 		action.Node = m.Name()
 		action.Spare = r.NameOf(change.Spare)

@@ -25,7 +25,10 @@ func (r *Membership) checkLapse(newcomer ledger.Key, at Place) error {
 	}
 	trial := *r
 	trial.Members = slices.Clone(r.Members)
-	trial.lapse(trial.Member(newcomer), at.Height)
+	trial.lapse(trial.Member(newcomer), at)
+	if trial.lacksSuccessors(at.Charter) {
+		return fmt.Errorf("without %s a leaver would have no successor", r.NameOf(newcomer))
+	}
 	for _, refusal := range []Refusal{trial.checkSizes(at.Lineage.Genesis().Policy), trial.checkHospitals(r), trial.checkQuorums(at.Charter)} {
 		if refusal.Refused() {
 			return errors.New(refusal.String())
@@ -35,29 +38,50 @@ func (r *Membership) checkLapse(newcomer ledger.Key, at Place) error {
 }
 
 // lapse gives a newcomer's roles back to its leaver. One that was added only loses them.
-func (r *Membership) lapse(newcomer *Member, at ledger.Height) {
-	if leaver := r.leaverOf(newcomer); leaver != nil {
-		handOver(newcomer, leaver, Withdrawing, at)
+func (r *Membership) lapse(newcomer *Member, at Place) {
+	if leaver := r.leaverOf(newcomer, at.Charter); leaver != nil {
+		handOver(newcomer, leaver, Withdrawing, at.Height)
 	} else {
-		*newcomer = Member{NodeInfo: newcomer.NodeInfo, Standing: Withdrawing, Changed: at}
+		*newcomer = Member{NodeInfo: newcomer.NodeInfo, Standing: Withdrawing, Changed: at.Height}
 	}
 }
 
-// leaverOf returns the member that a newcomer's roles came from, or nil. It passes over newcomers in between that have been released.
-func (r *Membership) leaverOf(successor *Member) *Member {
+// leaverOf returns the member whose seat a newcomer is to take, or nil.
+func (r *Membership) leaverOf(newcomer *Member, certified *ledger.Charter) (last *Member) {
+	for _, m := range r.beingReplaced(certified) {
+		if r.heirOf(m) == newcomer && (last == nil || m.Changed > last.Changed) {
+			last = m
+		}
+	}
+	return last
+}
+
+// beingReplaced lists the leavers that still have seats, unless their roles have since been removed.
+func (r *Membership) beingReplaced(certified *ledger.Charter) (leavers []*Member) {
+	seated := slices.Concat(certified.Acceptors.Nodes(), certified.Matchmakers().Nodes())
+	for i := range r.Members {
+		if m := &r.Members[i]; m.IsLeaver() && slices.Contains(seated, m.Key()) && r.heirOf(m) != nil {
+			leavers = append(leavers, m)
+		}
+	}
+	return leavers
+}
+
+// heirOf follows a leaver's successors, past those that were replaced in their turn. It returns nil if the last was removed.
+func (r *Membership) heirOf(m *Member) *Member {
 	for range r.Members { // successors may form a ring
-		var last *Member
-		for i := range r.Members {
-			if m := &r.Members[i]; m.gaveWayTo(successor) && (last == nil || m.Changed > last.Changed) {
-				last = m
-			}
+		m = r.Member(m.Successor)
+		if m == nil || m.Standing == Serving {
+			return m
 		}
-		if last == nil || last.IsLeaver() {
-			return last
-		}
-		successor = last
 	}
 	return nil
+}
+
+// lacksSuccessors reports whether more seats are being given up than newcomers await. That is so
+// when a newcomer passes for an added one, because a member between it and its leaver has been used again.
+func (r *Membership) lacksSuccessors(certified *ledger.Charter) bool {
+	return len(r.beingReplaced(certified)) > len(r.Keys(func(m *Member) bool { return m.Unseated(certified) }))
 }
 
 // Lapsed returns the first of some newcomers whose request has lapsed above a height, or "".

@@ -56,3 +56,33 @@ func TestARepeatedCommandLeavesAWaitingRequestAlone(t *testing.T) {
 	check(t, c.try(c.Request(c.Operator, ledger.Replacing("n2=n4"))))
 	check(t, c.try(waiting))
 }
+
+// A newcomer that was withdrawn stays a leaver until it is released, which a failing archive can put off.
+func TestALapseGivesRolesOnlyToAMemberWithASeat(t *testing.T) {
+	for story, want := range map[string]string{
+		"replace n1=n4, replace n4=n5, lapse n5":                "PPPlw",
+		"replace n1=n4, replace n4=n5, cancel n4, lapse n4":     "PPPww",
+		"replace n1=n4, replace n4=n5, replace n5=n4, lapse n4": "PPPwl",
+		"replace n1=n4, seat, cancel n1, lapse n1":              "wPPPs",
+		"replace n1=n4, seat, replace n4=n5, lapse n5":          "lPPPw",
+	} {
+		c := newClerk(t, 3, 2)
+		c.tell(story)
+		if got := sketch(c.membership()); got != want {
+			t.Errorf("%s: the membership is %s, want %s", story, got, want)
+		}
+	}
+}
+
+// Once n4 is used again, nothing says that n5 stands for n1.
+func TestALapseNeverTurnsAReplacementIntoARemoval(t *testing.T) {
+	c := newClerk(t, 3, 2)
+	c.tell("replace n1=n4, replace n4=n5, release n4, replace n2=n4")
+	c.wantRefused(c.lapse("n5"), "no successor")
+	c.tell("lapse n4")
+	if got := sketch(c.membership()); got != "lPPwP" {
+		t.Errorf("the membership is %s", got)
+	}
+	c.wantRefused(c.lapse("n5"), "no successor")
+	c.tell("replace n5=n1")
+}

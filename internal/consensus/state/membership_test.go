@@ -63,7 +63,7 @@ func (c clerk) try(change state.Change) error {
 	return nil
 }
 
-// do takes one step of a story: an operator's command, or "admit NAME", "seat", "release NAME", "heal OLD NEW", "revoke NAME".
+// do takes one step of a story: an operator's command, or "admit NAME", "seat", "release NAME", "lapse NAME", "heal OLD NEW", "revoke NAME".
 func (c clerk) do(step string) error {
 	switch words := strings.Fields(step); words[0] {
 	case "admit":
@@ -73,6 +73,8 @@ func (c clerk) do(step string) error {
 		return nil
 	case "release":
 		return c.try(c.Witnessed(state.Deed{Kind: state.Release, Node: c.key(words[1])}))
+	case "lapse":
+		return c.lapse(words[1])
 	case "heal":
 		return c.try(c.Witnessed(state.Deed{Kind: state.Heal, Node: c.key(words[1]), Spare: c.key(words[2])}))
 	case "revoke":
