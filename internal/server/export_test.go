@@ -75,6 +75,13 @@ func (u *Usages) LeaveBodyBytes(id enrol.Identity, left int64) (free func()) {
 	return func() { a.release(taken) }
 }
 
+// TakeAnswerBytes takes all of a key's room for answers.
+func (u *Usages) TakeAnswerBytes(id enrol.Identity) (free func()) {
+	a := u.usages.allowance(id, answerBytes)
+	a.try(HospitalAnswerBytes / 2)
+	return func() { a.release(HospitalAnswerBytes / 2) }
+}
+
 // Owes reports whether a key's streams are charged for just so many answers.
 func (u *Usages) Owes(id enrol.Identity, answers int64) bool {
 	a := u.usages.allowance(id, owedAnswers)

@@ -171,6 +171,7 @@ func (s *server) serveCall(mux *http.ServeMux, w *timedWriter, r *http.Request, 
 		return s.refuse(c, err)
 	}
 	defer limit.release(1)
+	w.reads = uses == readCalls
 	var body *meteredBody
 	if r.ContentLength != 0 {
 		body = &meteredBody{ReadCloser: r.Body, limit: s.allowance(ctx, bodyBytes)}
@@ -266,6 +267,7 @@ type timedWriter struct {
 	control *http.ResponseController
 	check   func() error // whether the caller may still be written to
 	answers allowance
+	reads   bool      // the call changes nothing, so it may be refused after its work is done
 	unread  io.Closer // an HTTP/2 request's body, until the answer begins
 	timeout time.Duration
 	renewed time.Time
@@ -294,6 +296,10 @@ func (w *timedWriter) Write(p []byte) (int, error) {
 	if held := min(int64(len(p)), maxCountedAnswerBytes); held > smallAnswerBytes {
 		if full := w.answers.take(held); full != nil {
 			w.check = func() error { return full }
+			if w.reads && !w.begun {
+				w.withheld = full
+				return 0, full
+			}
 			// Only a break can tell the client: the status may have gone, and "busy" would deny an append that has landed.
 			w.begin()
 			return 0, cmp.Or(w.control.SetWriteDeadline(time.Unix(1, 0)), error(full))
