@@ -37,3 +37,24 @@ Receipts are written 64 at a time, and up to 1,024 share one sync of their folde
 One `syncfs` for all of them was not tried, since some file systems take it and do nothing.
 
 A page of 1,000 entries took protojson 18 ms on a busy core, and takes encoding/json 3.3.
+
+## The whole, against `0161e2d`
+
+`kestrel-lab swap --rate 120000 --duration 12s --payload random`, three times each and alternately, at `7ea157e7`. The first run of `0161e2d` was on a noisy host.
+
+| | `0161e2d` | `7ea157e7` |
+|---|---|---|
+| Cost | 108.6, 103.8, 103.9 | 98.7, 100.5, 100.7 |
+| With `--replicas 3 --archive s3 --retain 128MiB`: cost | 150, 143, 144 | 123, 122, 129 |
+| … worst second's p99, ms | 188, 111, 112 | 60, 60, 116 |
+| … worst window | 0.85, 0.93, 0.92 | 0.95, 0.96, 0.86 |
+| … the bucket sends, MB/s | 1,255 | 273, 277, 216 |
+| … the archive's longest lag, s | 1, 0.75, 0.75 | 2.5, 2.75, 6.25 |
+
+Against `6dd3518`, the first version, `0161e2d` had cost 113 to its 84 to 89, with a worst second of 66 to 88 ms to its 36 to 48, and a highest rate of 214,000 to 224,000 to its 246,000 to 260,000.
+
+The lag of 6.25 s began at the replacement, and was still growing when the run ended. That led to a bug: if an uploader was released before its segment had been checked, no signature could pair with its claim, and no one else took the turn.
+`TestASegmentIsUploadedAgainIfItsUploaderIsReleasedBeforeTheCheck` shows it at both versions, and `37f00551` mends it. **That it was the cause of that run's lag is not shown.**
+Three more runs each of `7ea157e7` and of `3eb182fa`, which has the fix, all lagged 0.8 s. Their worst seconds were 65, 66, 75 and 91, 77, 76 ms, and their worst windows 0.93 to 0.96.
+
+With the leader's whole site killed, at `c72f2d6a`, the longest gap was 89, 49 and 50 ms. With that site silent it was 186, 187 and 184. Each run had one election.

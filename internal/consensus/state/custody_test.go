@@ -11,8 +11,9 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// archived has the log trim all below the given height into an archive.
-func (c clerk) archived(below ledger.Height) clerk {
+// archived has the log trim all below height 10 into an archive.
+func (c clerk) archived() clerk {
+	const below = 10
 	for c.Head().Height < below {
 		c.Append("order")
 	}
@@ -25,10 +26,10 @@ func (c clerk) attest(fact state.Fact, low, high, at ledger.Height) error {
 }
 
 func TestAFindingNeedsVersion7TrimmedBlocksAndWitnesses(t *testing.T) {
-	old := firstClerk(t, 3, 0).archived(10)
+	old := firstClerk(t, 3, 0).archived()
 	old.wantRefused(old.attest(state.Checked, 1, 5, 10), "adds nothing")
 
-	c := newClerk(t, 3, 0).archived(10)
+	c := newClerk(t, 3, 0).archived()
 	c.wantRefused(c.attest(state.Checked, 1, 10, 10), "adds nothing")
 	c.wantRefused(c.attest(state.Checked, 1, 5, c.Head().Height+1), "dated after")
 	c.wantRefused(c.attest(state.Sealed, 2, 5, 0), "adds nothing")
@@ -47,7 +48,7 @@ func TestAFindingNeedsVersion7TrimmedBlocksAndWitnesses(t *testing.T) {
 }
 
 func TestDamageEndsOnlyWithALaterCheckOrAWriteOff(t *testing.T) {
-	c := newClerk(t, 3, 0).archived(10)
+	c := newClerk(t, 3, 0).archived()
 	before := c.Head().Height
 	check(t, c.attest(state.Checked, 1, 9, before))
 	check(t, c.attest(state.Damaged, 4, 6, c.Head().Height))
@@ -67,7 +68,7 @@ func TestDamageEndsOnlyWithALaterCheckOrAWriteOff(t *testing.T) {
 }
 
 func TestTheScrubComesRoundThoughTheLogGrows(t *testing.T) {
-	c := newClerk(t, 3, 0).archived(10)
+	c := newClerk(t, 3, 0).archived()
 	began := c.Head().Height
 	check(t, c.attest(state.Read, 1, 4, began))
 	c.wantRefused(c.attest(state.Read, 6, 9, began), "adds nothing")
