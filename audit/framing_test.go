@@ -71,7 +71,8 @@ func TestForgeriesNeitherHideAForkNorAddCulprits(t *testing.T) {
 }
 
 func honestLog() *ledgertest.Log {
-	l := ledgertest.New(1, 3, 2)
+	// The fuzzer's cache outlives a version, whose blocks would be rivals if the same keys had signed them.
+	l := ledgertest.New(uint64(ledger.LatestProtocol), 3, 2)
 	l.Append("a", "b")
 	l.Open(l.ByYield(l.Seat(1), l.Group(1, 2, 3)))
 	l.Append("c")

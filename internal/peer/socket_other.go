@@ -3,7 +3,8 @@
 package peer
 
 import (
-	"syscall"
+	"net"
+	"time"
 )
 
 // limitRetransmission leaves dead connections to keep-alives and write deadlines.

@@ -17,7 +17,7 @@ var bugs = []Bug{
 		Name:     "no-barrier",
 		Breaks:   "a fresh read lacks an acknowledged append",
 		Exposure: "fresh reads through one node, while it is cut off from the other nodes or its links are slow",
-		edits:    []Edit{{"internal/server/fresh.go", "return nil, errNoLog\n\t}", "return nil, errNoLog\n\t} else if true {\n\t\treturn s.gateway.Head(), nil\n\t}"}},
+		edits:    []Edit{{"internal/server/fresh.go", "return nil, errNoLog\n\t}", "return nil, errNoLog\n\t} else if true {\n\t\treturn s.holder.Head(), nil\n\t}"}},
 	},
 	{
 		Name:     "foreign-barrier",
