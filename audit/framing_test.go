@@ -96,7 +96,7 @@ func TestForgeriesAndOmissionsInventNothing(t *testing.T) {
 }
 
 func TestAnotherLogOfTheSameNodesConvictsNoOne(t *testing.T) {
-	l, other := honestLog(), ledgertest.New(1, 3, 1)
+	l, other := honestLog(), ledgertest.New(uint64(ledger.LatestProtocol), 3, 1)
 	other.Append("x")
 	if l.Seat(0) != other.Seat(0) || l.ID == other.ID {
 		t.Fatal("the logs should share their nodes and nothing else")
