@@ -31,12 +31,15 @@ func auditCommand() *cobra.Command {
 		Long: "Look for a fork in evidence, and prove who caused it. No source has to be trusted.\n" +
 			"The exit code is 3 if there is a fork or a proven lie. It is 1 if the evidence leaves that open, and the audit\n" +
 			"then says what to add. With a profile, it first asks the cluster for the charters and headers that it lacks.\n\n" +
-			"Receipts and other commits are checked first, against only the headers that they need. If that names who caused\n" +
-			"a fork, the audit ends. Otherwise it reads every source whole.\n\n" + sourcesHelp,
+			"Receipts and other commits are checked first, against only the headers that they need. If that shows a fork\n" +
+			"and a liar, the audit ends. Otherwise it reads every source whole.\n\n" + sourcesHelp,
 		Example: "  kestrel audit --genesis genesis.json --out proof.json north/17.json south/17.json\n" +
 			"  kestrel audit --genesis genesis.json --out proof.json ward.evidence /var/lib/kestrel node:n3",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if quick && blocks != (ranges.Range{}) {
+				return cli.Usagef("--quick joins the given commits to each source's last block, and a range could leave out either: drop --from-block and --to-block")
+			}
 			genesis, err := config.ReadGenesis(genesisPath)
 			if err != nil {
 				return cli.Exit(cli.ExitUsage, err)

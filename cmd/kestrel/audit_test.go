@@ -142,6 +142,8 @@ func TestAnAuditThatLacksHeadersIsUndecidedAndSaysWhatToAdd(t *testing.T) {
 		}
 		run(first, last, whole).exits(code)
 		run("--to-block", "5", first, last, whole).exits(code)
+		run("--quick", "--to-block", "5", first, last).exits(cli.ExitUsage, "--quick")
+		run("--quick", "--from-block", "5", first, whole).exits(cli.ExitUsage, "--quick")
 	}
 }
 

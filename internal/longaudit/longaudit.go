@@ -1,6 +1,6 @@
 // Package longaudit audits a log of any age. It decides what an [audit.Auditor] reads from archives, data folders and nodes.
 //
-// It goes in three steps, and stops at the first that names who caused a fork:
+// It goes in three steps, and stops at the first that shows a fork and a liar:
 //
 //  1. the headers at the heights of the commits that the auditor was given, which show a fork inside one round;
 //  2. each store's charters and head, and the descents to those commits, which show whether they are in the log;
@@ -32,6 +32,8 @@ const (
 	maxLiveBytes = 1 << 30
 )
 
+var errDropped = errors.New("the sources' headers all lie above --to-block, so they cannot show that there is no fork: add the archive")
+
 // A Store is a source that holds much of the log, and can be read again.
 type Store struct {
 	Name string
@@ -50,7 +52,7 @@ type Extent int
 
 // The extents.
 const (
-	UntilProved Extent = iota // everything, unless the given commits lead to a fork and its culprit first
+	UntilProved Extent = iota // everything, unless the given commits lead to a fork and a liar first
 	Quick                     // only what the given commits need
 	Whole                     // everything
 )
@@ -67,6 +69,7 @@ type Audit struct {
 	short   ledger.Height // shortLog, likewise
 	thinned bool          // the auditor may have forgotten blocks
 	asked   ranges.Ranges // the heights that have been fetched
+	lowest  ledger.Height // of the headers that the stores have, from the first of the heights up; 0 if there is none
 }
 
 // Run returns the report, and whether the stores were read whole. The error means that the report may have missed something.
@@ -74,21 +77,29 @@ func (a *Audit) Run(extent Extent) (_ *audit.Report, whole bool, _ error) {
 	a.Auditor.Pin()
 	if len(a.Stores) > 0 && (extent == Quick || extent == UntilProved && a.isLong()) {
 		r, err := a.checkGiven()
-		if extent == Quick || proved(r) {
+		if extent == Quick || namesLiar(r) {
 			return r, false, err
 		}
 		a.BeforeWhole(r)
 	}
 	r, err := a.readWhole()
+	if a.lowest > a.Heights.High {
+		err = errDropped
+	}
 	return r, true, err
 }
 
-func proved(r *audit.Report) bool { return r.Fork != nil && len(r.Verdict) > 0 }
+// namesLiar reports whether the report has a fork and a lie. Lost state is not enough, since what is unread may show who lied.
+func namesLiar(r *audit.Report) bool {
+	return r.Fork != nil && slices.ContainsFunc(r.Verdict, func(p *ledger.Proof) bool { return p.Offence.Lie() })
+}
 
 // Report judges the evidence so far. It leaves out the break that Heights has made: that below a charter's base which is above them.
 func (a *Audit) Report() *audit.Report {
 	r := a.Auditor.Report()
-	r.Breaks = slices.DeleteFunc(r.Breaks, func(b audit.Break) bool { return b.High.Height > a.Heights.High })
+	if a.Heights.High < blockstore.EveryHeight.High {
+		r.Breaks = slices.DeleteFunc(r.Breaks, func(b audit.Break) bool { return b.High.Height > a.Heights.High })
+	}
 	return r
 }
 
@@ -114,7 +125,7 @@ func (a *Audit) isLong() bool {
 // checkGiven is steps 1 and 2.
 func (a *Audit) checkGiven() (*audit.Report, error) {
 	r, err := a.settle(nil)
-	if proved(r) {
+	if namesLiar(r) {
 		return r, err
 	}
 	for _, s := range a.Stores {
@@ -230,6 +241,7 @@ func (a *Audit) read(s *Store, part *blockstore.Selection, heights ranges.Ranges
 	}
 	byHeight := part != nil && !part.Head
 	each := func(r audit.Record) error {
+		a.noteLowest(r.Commit)
 		r = Cut(r, heights)
 		if r.Commit == nil {
 			if byHeight {
@@ -252,6 +264,17 @@ func (a *Audit) read(s *Store, part *blockstore.Selection, heights ranges.Ranges
 		s.Err = s.Read(nil, each)
 	default:
 		s.Err = fmt.Errorf("it can only be read whole, which --whole does: %w", s.Err)
+	}
+}
+
+func (a *Audit) noteLowest(c *ledger.Commit) {
+	if c == nil {
+		return
+	}
+	for i := range c.Proposals {
+		if h := c.Proposals[i].Height; h >= a.Heights.Low && (a.lowest == 0 || h < a.lowest) {
+			a.lowest = h
+		}
 	}
 }
 

@@ -105,6 +105,8 @@ func run(t *testing.T, a *Audit, extent Extent) (*audit.Report, bool) {
 	return r, whole
 }
 
+func proved(r *audit.Report) bool { return r.Fork != nil && len(r.Verdict) > 0 }
+
 func findings(r *audit.Report) string {
 	text := fmt.Sprintf("decided %v, fork %+v,", r.Decided(), r.Fork)
 	if r.Fork == nil {
@@ -220,5 +222,51 @@ func TestANodeThatGivesOnlyEverythingIsReadWhole(t *testing.T) {
 	}
 	if _, _, err := auditOf(kept, receiptOf(lost), old).Run(Quick); err != nil || old.Err == nil {
 		t.Errorf("a quick audit passed over the node: %v", err)
+	}
+}
+
+// The few certificates that a receipt needs may show only lost state, where the rest show a lie.
+func TestOnlyALieEndsAnAuditEarly(t *testing.T) {
+	ended := map[bool]int{}
+	for _, attack := range ledgertest.Attacks(1) {
+		r, whole := run(t, auditOf(attack.Left, attack.Receipts[0], copyOf(grow(attack.Right, 20), all)), UntilProved)
+		if !whole && !slices.ContainsFunc(r.Verdict, func(p *ledger.Proof) bool { return p.Offence.Lie() }) {
+			t.Errorf("%s: it ended early with %s", attack.Name, findings(r))
+		}
+		ended[whole]++
+	}
+	if len(ended) != 2 {
+		t.Errorf("want audits that read everything and audits that did not, and got %v", ended)
+	}
+}
+
+func TestABlockAboveEveryHeightIsNotPassedOver(t *testing.T) {
+	l := grow(ledgertest.New(1, 3, 0), 20)
+	header := l.Head().Header
+	header.Height = all.High + 1
+	far := &ledger.Commit{Proposals: []ledger.Proposal{l.Propose(header)}, Certificate: l.Certify(header.Tip(), l.Charter().Acceptors...)}
+	for _, extent := range []Extent{UntilProved, Quick, Whole} {
+		a := auditOf(l, nil, copyOf(l, all))
+		a.Auditor.AddCommit(far)
+		if r, _ := run(t, a, extent); r.Decided() {
+			t.Errorf("with extent %d: %s", extent, findings(r))
+		}
+	}
+}
+
+func TestARangeThatTheStoresHaveDroppedIsNotClean(t *testing.T) {
+	kept, lost := branches()
+	folder := copyOf(kept, ranges.Range{Low: partAt + 200, High: logBlocks})
+	for _, extent := range []Extent{UntilProved, Whole} {
+		a := auditOf(kept, receiptOf(lost), folder)
+		a.Heights.High = partAt + 100
+		if r, _, err := a.Run(extent); !errors.Is(err, errDropped) {
+			t.Errorf("with extent %d: %v, %s", extent, err, findings(r))
+		}
+	}
+	a := auditOf(kept, receiptOf(kept), folder, copyOf(kept, all))
+	a.Heights.High = partAt + 100
+	if r, _ := run(t, a, Whole); r.Fork != nil || !r.Decided() {
+		t.Errorf("with the archive too: %s", findings(r))
 	}
 }
