@@ -119,6 +119,21 @@ func TestGhosts(t *testing.T) {
 	}
 }
 
+func TestVotersThatCertifyAGhostThemselvesNameTheLiar(t *testing.T) {
+	t.Parallel()
+	forks := 0
+	for seed := range uint64(20) {
+		counts, err := (&haunting{sharesVote: true}).play(Options{Seed: seed})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+		forks += counts["dropped, and committed by an honest node"]
+	}
+	if forks == 0 {
+		t.Error("no honest node committed a ghost that was then dropped")
+	}
+}
+
 func TestANodeThatBelievesAGhostIsCaught(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(400) {

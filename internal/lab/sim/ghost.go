@@ -25,12 +25,16 @@ type haunting struct {
 	liar   *Machine
 	voters []*Machine     // the honest acceptors that were sent the ghosts
 	hidden []chain.Commit // of the ghosts
+
+	sharesVote bool // the liar sends its own vote to all, so the voters can make the certificate themselves
 }
 
 // ExploreGhost plays the history that the seed draws. An honest node that has not committed a ghost must never
 // act on it. If one has, then what it and any node on the other branch have committed must name the liar, and no one else.
-func ExploreGhost(o Options) (counts map[string]int, err error) {
-	h := &haunting{rng: rand.New(rand.NewPCG(o.Seed, 4))}
+func ExploreGhost(o Options) (counts map[string]int, err error) { return new(haunting).play(o) }
+
+func (h *haunting) play(o Options) (counts map[string]int, err error) {
+	h.rng = rand.New(rand.NewPCG(o.Seed, 4))
 	o.Acceptors = []int{3, 3, 5, 7}[h.rng.IntN(4)]
 	h.World = New(o)
 	if !h.Await(healWithin, h.Healthy) || !h.Append(healWithin) || !h.Await(healWithin, h.Healthy) {
@@ -63,8 +67,8 @@ func (h *haunting) certifyGhosts() bool {
 			return from != h.liar
 		case *paxos.Propose:
 			return slices.Contains(h.voters, to)
-		case *paxos.Vote: // with the liar's own, the voters could make the certificate themselves
-			return from != h.liar || to == h.liar
+		case *paxos.Vote:
+			return from != h.liar || to == h.liar || h.sharesVote
 		default:
 			return true
 		}
