@@ -21,7 +21,7 @@ We compared it with the auditor of `cac5a1a4` on 300 random forks, in 3,601 audi
 | An audit ended early on lost state alone, where the rest of the log showed another node's lie | only a lie ends it early |
 | A certified block above height 2^62 was passed over, where it used to leave a break | undecided |
 
-It still names more nodes for lost state in about 2% of the forks, perhaps since it holds other certificates. Each such node had signed two statements that contradict each other, and each proof verified.
+It still names more nodes for lost state in a few of the forks, perhaps since it holds other certificates. Each such node had signed two statements that contradict each other, and each proof verified.
 
 On real processes a rival receipt was convicted from a sealed tile alone, from the segments alone, and from a live node or a folder of `0161e2d`.
 With the header gone or damaged in both kinds of object, the audit was undecided. So was `--quick` with a live node of `0161e2d`.
@@ -41,3 +41,4 @@ A restore from a sealed archive was only read, and run as its own test runs it.
 
 By reading, a client releases an answer only once its commit is synced or, if the folder fails, confirmed by two hospitals.
 No node passes an append stream or its header on: a gateway packs the entries itself. An acceptor ignores the header.
+Under strace, an append through its own hospital's replica synced before it printed its position. With the folder broken it still succeeded. No power was cut.
