@@ -30,7 +30,7 @@ const (
 	maxClaimSignatures = 2
 )
 
-// A notice is the one message. It says whether its sender can do its share, and passes on signatures.
+// A notice is the first message between keepers. It says whether its sender can do its share, and passes on signatures.
 type notice struct {
 	Ready  bool
 	Claims []signed
@@ -124,6 +124,9 @@ func (k *Keeper) colleague(node ledger.Key) *colleague {
 
 // Receive takes a frame from another node's Keeper.
 func (k *Keeper) Receive(from ledger.Key, frame []byte) error {
+	if len(frame) > 0 && frame[0] == wordTag {
+		return k.receiveWord(from, frame)
+	}
 	keepFrom := k.workFrom(k.config.Status())
 	now := time.Now()
 	k.mu.Lock()
@@ -138,6 +141,9 @@ func (k *Keeper) Receive(from ledger.Key, frame []byte) error {
 	sender := k.colleague(from)
 	sender.heardAt = now
 	sender.ready = n.Ready
+	if s := k.speakers[from]; s != nil && n.Ready {
+		s.unanswered = time.Time{}
+	}
 	k.keepEnd(from, n.End)
 	for _, s := range n.Claims {
 		c := &s.Attestation
@@ -198,7 +204,8 @@ func (k *Keeper) review(status *paxos.Status, keepFrom ledger.Height) (covered d
 	for attestation, c := range k.table {
 		paired := !c.pairedAt.IsZero()
 		tip := attestation.Tip
-		stale := tip.Height < keepFrom || !paired && !c.onChain && time.Since(c.seenAt) > archive.ReadTimeout ||
+		// No signature can make a pair with that of an uploader that has been released.
+		stale := tip.Height < keepFrom || !k.archivers.has(c.uploader()) || !paired && !c.onChain && time.Since(c.seenAt) > archive.ReadTimeout ||
 			paired && !k.archivers.pairs(c.uploader(), c.Signatures[len(c.Signatures)-1].By) || attestation.Era < status.Committed.Round.Generation.Era() && k.givenUp(&attestation)
 		// A segment may run on past its tip. Until this node has committed that far, the segment may end in a block that is left out.
 		if !stale && !c.onChain && max(tip.Height, attestation.Through) <= status.Committed.Height {
