@@ -209,7 +209,6 @@ func (d *directory) noteDistance(address string, roundTrip time.Duration) {
 func (d *directory) blame(n *node, err error) error {
 	d.client.log.Warn("node failed", "node", n.name(), "err", err)
 	d.noteBusy(n, err)
-	d.client.verifier.activity.Add(1)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if n.failedLately() {

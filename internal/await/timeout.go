@@ -27,13 +27,6 @@ func (t *Timeout) Allow(took time.Duration) {
 	t.rule.Allow(took)
 }
 
-// Limit returns how long the next try may take.
-func (t *Timeout) Limit() time.Duration {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.rule.Limit()
-}
-
 // Start times one try, and calls abort if that runs out of time. Call finish once, with the try's outcome.
 // It returns that outcome, or [os.ErrDeadlineExceeded] if the try was aborted.
 func (t *Timeout) Start(abort func()) (finish func(error) error) {

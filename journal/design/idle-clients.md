@@ -5,7 +5,9 @@
 [2,000 Go clients filled four cores](places-and-memory.md), which they shared with eight nodes. Each asked two questions a second.
 When a call was late, it surveyed every node on new connections, or opened a pack stream to every acceptor.
 
-## What was chosen
+## What was tried
+
+**None of this is in the product.** It is whole in `526d3911`. It was taken out because it missed its goal, delays the news of a fork, and had had no fault runs or independent check.
 
 - **A lull of 5 s** in each routine question. On a busy log a client never has nothing to confirm, since each answer brings a new head. So the lull begins when only that head waits.
   It is still kept. Any other commit, or a node's failure, ends the lull at the next tick. A lull does not make a commit overdue, which would cause fresh reads.
