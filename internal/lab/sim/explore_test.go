@@ -98,7 +98,8 @@ func TestForks(t *testing.T) {
 		t.Errorf("only %d of %d histories forked", total["fork"], total["history"])
 	}
 	for offence := range plots {
-		if total[string(offence)] == 0 {
+		rare := offence == ledger.DoubleSuccession // about one history in a hundred
+		if total[string(offence)] == 0 && (!rare || *seeds >= 1000) {
 			t.Errorf("no fork was by %s", offence)
 		}
 	}
@@ -116,6 +117,21 @@ func TestGhosts(t *testing.T) {
 		if total[what] == 0 && *seeds >= 100 {
 			t.Errorf("no history had a case of %q", what)
 		}
+	}
+}
+
+func TestVotersThatCertifyAGhostThemselvesNameTheLiar(t *testing.T) {
+	t.Parallel()
+	forks := 0
+	for seed := range uint64(20) {
+		counts, err := (&haunting{sharesVote: true}).play(Options{Seed: seed})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+		forks += counts["dropped, and committed by an honest node"]
+	}
+	if forks == 0 {
+		t.Error("no honest node committed a ghost that was then dropped")
 	}
 }
 
