@@ -28,10 +28,11 @@ type mark struct {
 	height ledger.Height
 }
 
-// note adds a mark, about once a second. Until the leader has said how far the log has got, a node cannot tell.
+// note adds a mark, about once a second. Until the leader has said how far the log has got, an acceptor cannot tell.
+// A replica never hears the leader, and goes by what its parent has sent.
 func (t *timeline) note(status *paxos.Status, now time.Time) {
 	marks := *t
-	knowsHead := status.Leader != ledger.Seat{} && (status.Leads() || status.Peers[status.Leader.Node].Alive)
+	knowsHead := status.Leader != ledger.Seat{} && (status.Relayed || status.Leads() || status.Peers[status.Leader.Node].Alive)
 	if !knowsHead || len(marks) > 0 && now.Sub(marks[len(marks)-1].at) < choreEvery {
 		return
 	}
