@@ -111,6 +111,7 @@ func (h *history) judge() *judgement {
 	j.judgeConditions()
 	j.judgeResends()
 	j.judgeLetters()
+	j.judgeConsumer()
 	j.judgeProgress()
 	j.judgeReaders()
 	j.judgeLastReads()
@@ -160,7 +161,7 @@ func (j *judgement) judgePositions() {
 		}
 	}
 	for p, d := range j.Log {
-		if d != 0 && j.owner[p] == 0 {
+		if d != 0 && j.owner[p] == 0 && !j.Records[int64(p)] {
 			j.breach(5, "position %d holds an entry that no writer sent, or that was acknowledged elsewhere", p)
 		}
 	}

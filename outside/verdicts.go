@@ -128,6 +128,15 @@ var promises = [...][2]string{
 	60: {"rolling restarts", "restarts; no versions"},
 	61: {"age does not stop the log"},
 	62: {"operators' actions are kept"},
+	63: {"a consumer misses nothing, in order", "entries, to a webhook"},
+	64: {"a repeat has the same id", "repeats"},
+	65: {"a consumer fails over", "instances killed or paused; not timed"},
+	66: {"a stale instance is fenced"},
+	67: {"Kafka gets each entry once"},
+	68: {"a consumer's place is its own"},
+	69: {"a replacement is quick at any age"},
+	70: {"no last copy is released or dropped"},
+	71: {"blame and restores work at any age"},
 }
 
 // conclude prints a verdict on each promise, and returns the exit code.
