@@ -6,8 +6,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/http"
+	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
 	"syscall"
@@ -60,8 +60,7 @@ func (d *driver) startConsumer() {
 // consume runs the instances and their webhook, until that has had the whole log or has plainly waited too long.
 func (d *driver) consume() {
 	had := map[int64]bool{}
-	listener := get(net.Listen("tcp", "127.0.0.1:0"))
-	go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+	webhook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		var posted struct {
 			entry
 			ID string
@@ -75,7 +74,7 @@ func (d *driver) consume() {
 		d.keep(func(r *report) { r.Consumed.Arrived, had[arrival.Position] = append(r.Consumed.Arrived, arrival), true })
 	}))
 	for n := range d.Scenario.Consumers {
-		d.running.Go(func() { d.keepInstance(n, "http://"+listener.Addr().String()) })
+		d.running.Go(func() { d.keepInstance(n, webhook.URL) })
 	}
 	for d.end.Load() > maxPositions && sleepUntil(d.ctx, now()+50e6) {
 	}
@@ -131,11 +130,11 @@ func (d *driver) keepInstance(n int, webhook string) {
 			if d.keep(func(r *report) { r.Consumed.Failures++ }); random.below(2) == 0 || !d.loading() {
 				break
 			}
-			cmd.Process.Signal(syscall.SIGSTOP)
+			_ = cmd.Process.Signal(syscall.SIGSTOP)
 			lasts(3 + 4*random.float())
-			cmd.Process.Signal(syscall.SIGCONT)
+			_ = cmd.Process.Signal(syscall.SIGCONT)
 		}
-		cmd.Process.Kill()
+		_ = cmd.Process.Kill()
 		<-exited
 	}
 }
