@@ -47,6 +47,7 @@ class Profile:
 
     def _new_tls(self):
         tls = ssl.create_default_context(cadata=self._root)
+        tls.check_hostname = False  # a node may move, so Nodes goes by the name and role that the root has signed
         tls.minimum_version = ssl.TLSVersion.TLSv1_3
         tls.load_cert_chain(self._certificate, self._key)
         return tls
