@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/internal/lab/slowtest"
+	"example.com/kestrel/ledger"
 )
 
 var (
