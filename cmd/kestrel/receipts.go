@@ -11,21 +11,11 @@ import (
 	"path/filepath"
 	"strings"
 
-	"example.com/kestrel/client"
 	"example.com/kestrel/ledger"
 )
 
 // maxSaveAttempts bounds how often other commands may take a name first.
 const maxSaveAttempts = 8
-
-// writeWholeReceipt writes nothing that could not be verified against genesis alone. The caller syncs the folder.
-func writeWholeReceipt(c *client.Client, dir string, receipt *ledger.Receipt) error {
-	whole, err := c.StandAlone(receipt)
-	if err != nil {
-		return err
-	}
-	return writeReceipt(dir, whole)
-}
 
 func writeReceipt(dir string, receipt *ledger.Receipt) error {
 	data, err := receipt.MarshalJSON() // json.Marshal would go through all of it again

@@ -51,6 +51,13 @@ func (q *receiptQueue) add(receipt *ledger.Receipt, saved func(error)) {
 	q.waiting <- queuedReceipt{receipt, saved}
 }
 
+// flush returns when the receipts so far have been reported on.
+func (q *receiptQueue) flush() {
+	reached := make(chan struct{})
+	q.add(nil, func(error) { close(reached) })
+	<-reached
+}
+
 // close returns when every receipt has been reported on.
 func (q *receiptQueue) close() {
 	close(q.waiting)
@@ -68,17 +75,24 @@ func (q *receiptQueue) run() {
 	}
 }
 
+// save writes nothing that could not be verified against genesis alone.
 func (q *receiptQueue) save(batch []queuedReceipt) {
 	failures := make([]error, len(batch))
 	var files errgroup.Group
 	files.SetLimit(filesAtOnce)
 	for i, r := range batch {
-		if r.receipt != nil {
-			files.Go(func() error {
-				failures[i] = writeWholeReceipt(q.client, q.dir, r.receipt)
-				return nil
-			})
+		if r.receipt == nil {
+			continue
 		}
+		whole, err := q.client.StandAlone(r.receipt) // in turn, so that all gain if the first finds an anchor
+		if err != nil {
+			failures[i] = err
+			continue
+		}
+		files.Go(func() error {
+			failures[i] = writeReceipt(q.dir, whole)
+			return nil
+		})
 	}
 	_ = files.Wait() // each has a failure of its own
 	unsynced := syncPath(q.dir)

@@ -294,29 +294,23 @@ func TestANewEraReplacesAStolenRoot(t *testing.T) {
 	d.run("", "member replace n1=n4 n2="+added.Name).exits(cli.ExitDone)
 	d.run("after\n", "append --receipts "+receipts).exits(cli.ExitDone)
 	d.consortium("anchor").exits(cli.ExitDone)
-	var last ledger.Receipt
-	var lastFile string
-	// A receipt starts from the anchor only once its node has heard of that.
-	for ctx, i := deadline(t), 2; lastFile == "" || last.Lineage[0].Anchor == nil || last.Lineage[0].Round.Generation.Era() != 1; i++ {
-		if ctx.Err() != nil {
-			t.Fatalf("the last receipt's %d charters do not begin at the new era's anchor", len(last.Lineage))
-		}
-		d.run("anchored\n", "append --receipts "+receipts).exits(cli.ExitDone)
-		last, lastFile = ledger.Receipt{}, filepath.Join(receipts, fmt.Sprintf("%d.json", i))
-		data, err := os.ReadFile(lastFile)
-		check(t, errors.Join(err, json.Unmarshal(data, &last)))
+	d.run("anchored\n", "append --receipts "+receipts).exits(cli.ExitDone)
+	d.run("", "read --raw --fresh --node "+added.Name).exits(cli.ExitDone).prints("before\nafter\nanchored\n")
+	for i := range 3 {
+		d.verify("--era", r.Recovery, filepath.Join(receipts, fmt.Sprintf("%d.json", i))).exits(cli.ExitDone)
 	}
-	d.run("", "read --raw --fresh --limit 3 --node "+added.Name).exits(cli.ExitDone).prints("before\nafter\nanchored\n")
-	for _, file := range []string{filepath.Join(receipts, "0.json"), filepath.Join(receipts, "1.json"), lastFile} {
-		d.verify("--era", r.Recovery, file).exits(cli.ExitDone)
-	}
-	audit := []string{"audit", "--genesis", d.GenesisPath(), filepath.Join(receipts, "0.json"), lastFile}
+	audit := []string{"audit", "--genesis", d.GenesisPath(), filepath.Join(receipts, "0.json"), filepath.Join(receipts, "2.json")}
 	kestrel(t, "", audit...).exits(cli.ExitFailed, "lacks charters")
 	audit = append(audit, d.Consortium().LineagePath())
 	if out := kestrel(t, "", append(audit, "--json")...).stdout; !strings.Contains(out, `"gaps":0`) || !strings.Contains(out, `"unjudged":0`) {
 		t.Errorf("with the published lineage, the audit still lacks charters: %s", out)
 	}
 	kestrel(t, "", append(audit, d.node("n3").DataDir)...).exits(cli.ExitDone) // it has the headers after the first receipt
+	var last ledger.Receipt
+	data, err := os.ReadFile(filepath.Join(receipts, "2.json"))
+	if check(t, errors.Join(err, json.Unmarshal(data, &last))); last.Lineage[0].Anchor == nil || last.Lineage[0].Round.Generation.Era() != 1 {
+		t.Errorf("the last receipt's %d charters do not begin at the new era's anchor", len(last.Lineage))
+	}
 }
 
 func TestANodeTakesItsSeatInAnEraOnlyOnce(t *testing.T) {

@@ -34,6 +34,7 @@ Seven acceptors on the same machine, entries of 1 KB, alternately with `0161e2d`
 | `ReadPage` in JSON, parsed by Python | 45,000, 49,000, 53,000 | 55,000, 87,000, 99,000 | 60,000: missed in one run |
 
 Receipts are written 64 at a time, and up to 1,024 share one sync of their folder. Each file still has a sync of its own, and holds 17 to 23 KB, mostly its lineage.
+At first the command closed its client before the queue had drained, so receipts missed a new anchor. Two tests failed now and then, and were wrongly taken to be too hasty.
 One `syncfs` for all of them was not tried, since some file systems take it and do nothing.
 
 A page of 1,000 entries took protojson 18 ms on a busy core, and takes encoding/json 3.3.

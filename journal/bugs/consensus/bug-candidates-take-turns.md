@@ -13,3 +13,8 @@ Also, from reading: a leader took its whole term for an outage. After a week in 
 **Tests.** `TestStuckCandidatesDoNotTakeTurnsForEver` in `internal/lab/sim`, and `TestALongTermIsNoOutage` in `internal/consensus/paxos`.
 
 **Cost.** None. Each stuck candidate still has its turn, of 4 s and then twice as long.
+
+## Deferring, beside a rogue
+
+A candidate that deferred its turn used up the two seconds in which it does without the suspects' answers. So the status never asked for the vouch that would oust a rogue.
+`TestRogues` found that at seeds 182 and 706 of 1,060. Since `89ec476d`, a candidate that is ignoring a suspect does not defer.
