@@ -31,6 +31,7 @@ const (
 	VerbRevoke  Verb = "revoke the key"             // HEX
 	VerbWaive   Verb = "waive the copies of"        // OLD
 	VerbUpgrade Verb = "switch to protocol version" // NUMBER
+	VerbScope   Verb = "set the days of a scope to" // NUMBER
 )
 
 func (v Verb) command(args ...string) Command {
@@ -58,9 +59,12 @@ func Waiving(name string) Command { return VerbWaive.command(name) }
 // Upgrading is the command of switching the log to its next protocol version.
 func Upgrading(to Protocol) Command { return VerbUpgrade.command(fmt.Sprint(to)) }
 
+// Scoping is the command of setting for how many days a patient stays a hospital's, after its last entry on the patient.
+func Scoping(days uint64) Command { return VerbScope.command(fmt.Sprint(days)) }
+
 // Split returns the verb and at least one argument, or nothing if the command has no known verb.
 func (c Command) Split() (Verb, []string) {
-	for _, verb := range []Verb{VerbReplace, VerbCancel, VerbAdd, VerbRemove, VerbRevoke, VerbWaive, VerbUpgrade} {
+	for _, verb := range []Verb{VerbReplace, VerbCancel, VerbAdd, VerbRemove, VerbRevoke, VerbWaive, VerbUpgrade, VerbScope} {
 		if args, ok := strings.CutPrefix(string(c), string(verb)+" "); ok {
 			return verb, strings.Split(args, " ")
 		}

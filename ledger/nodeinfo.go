@@ -14,6 +14,7 @@ type NodeInfo struct {
 	ClientAddress string
 	Site          string   // where it runs, if that is shared with other hospitals' nodes
 	Replica       bool     // it follows the log even when it has no role
+	Scoped        bool     // it is a Replica that holds no bodies. What it may be given rests on its certificate, and not on this
 	GatewayOnly   bool     // it holds no log, and takes no part
 	HasArchive    bool     // it has been given an address for the archive
 	ForwardsNone  bool     // its uplink is narrow, so other replicas should not take bodies from it
@@ -72,12 +73,30 @@ func (n *NodeInfo) codeClaim(c *Codec) {
 	c.String(&n.PeerAddress)
 	c.String(&n.ClientAddress)
 	c.String(&n.Site)
-	c.Bool(&n.Replica)
+	n.codeFollowing(c)
 	c.Bool(&n.GatewayOnly)
 	c.Bool(&n.HasArchive)
 	c.Bool(&n.ForwardsNone)
 	c.String(&n.Version)
 	Byte(c, &n.Protocol)
+}
+
+// codeFollowing codes Replica and Scoped as one byte.
+func (n *NodeInfo) codeFollowing(c *Codec) {
+	const whole, scoped = 1, 2
+	var follows uint8
+	switch {
+	case n.Scoped:
+		follows = scoped
+	case n.Replica:
+		follows = whole
+	}
+	Byte(c, &follows)
+	if follows > scoped {
+		c.Reject("unknown kind of replica")
+	} else if c.Decoding() {
+		n.Replica, n.Scoped = follows != 0, follows == scoped
+	}
 }
 
 func (n *NodeInfo) Code(c *Codec) {

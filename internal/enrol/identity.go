@@ -34,6 +34,7 @@ type Identity struct {
 	Reader   bool // may read
 	Operator bool // may change the members, revoke keys and vouch for disks
 	Monitor  bool // may see the status and the metrics, as the others may, and nothing of any patient
+	Scoped   bool // a node or a reader that is given only its hospital's patients' entries, and others by a recorded lookup
 }
 
 // IdentityOf reads a certificate that the caller has verified against the root.
@@ -54,7 +55,10 @@ func IdentityOf(certificate *x509.Certificate) (Identity, error) {
 }
 
 func (id *Identity) rights() map[string]*bool {
-	return map[string]*bool{"node": &id.Node, "seat": &id.Seat, "writer": &id.Writer, "reader": &id.Reader, "operator": &id.Operator, "monitor": &id.Monitor}
+	return map[string]*bool{
+		"node": &id.Node, "seat": &id.Seat, "scoped": &id.Scoped,
+		"writer": &id.Writer, "reader": &id.Reader, "operator": &id.Operator, "monitor": &id.Monitor,
+	}
 }
 
 // Rights lists the identity's rights by name, in order.
@@ -75,7 +79,7 @@ func (id *Identity) SetRights(names []string) error {
 	for _, name := range names {
 		held, ok := rights[name]
 		if !ok {
-			return fmt.Errorf("%q is no right: choose from node, seat, writer, reader, operator and monitor", name)
+			return fmt.Errorf("%q is no right: choose from node, seat, scoped, writer, reader, operator and monitor", name)
 		}
 		*held = true
 	}
@@ -86,10 +90,12 @@ func (id Identity) check() error {
 	switch client := id.Writer || id.Reader || id.Operator || id.Monitor; {
 	case id.Seat && !id.Node:
 		return errors.New("only a node can have the right to a seat: give node,seat")
+	case id.Scoped && (id.Seat || !id.Node && !id.Reader):
+		return errors.New("only a reader, or a node with no right to a seat, can be scoped")
 	case !id.Node && !client:
-		return errors.New("no rights are given: choose from node, seat, writer, reader, operator and monitor")
+		return errors.New("no rights are given: choose from node, seat, scoped, writer, reader, operator and monitor")
 	case id.Node && client:
-		return errors.New("a node's key may have no other right than seat: give its hospital's systems keys of their own")
+		return errors.New("a node's key may have no other right than seat or scoped: give its hospital's systems keys of their own")
 	}
 	return errors.Join(CheckName("name", id.Name), CheckName("hospital", id.Hospital))
 }

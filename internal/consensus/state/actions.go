@@ -135,6 +135,7 @@ const (
 	notNextProtocol
 	lacksProtocol
 	outdated
+	tooManyPeriods
 )
 
 var sentences = map[reason]string{
@@ -161,6 +162,7 @@ var sentences = map[reason]string{
 	notNextProtocol: "the log is at protocol version @, and can go only to the next",
 	lacksProtocol:   "these seated members have not said that they have that version: @. Upgrade them, or replace them",
 	outdated:        "the program of @ lacks the log's protocol version: upgrade it, and start it",
+	tooManyPeriods:  "the period of a scope has been changed @ times, which is the most that a log allows",
 }
 
 func refuse(why reason, subject string) Refusal { return Refusal{why, clip(subject)} }

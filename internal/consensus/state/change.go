@@ -136,6 +136,10 @@ func (r *Membership) admit(nodeInfo NodeInfo, at Place) error {
 		return fmt.Errorf("the name %s, its hospital and its key do not go together in this log", e.Name)
 	case m != nil && m.Seated() && !e.Seatable: // no charter could name it
 		return fmt.Errorf("%s has a seat, and this enrolment gives no right to one", e.Name)
+	case nodeInfo.Scoped && r.Protocol < ledger.Protocol7:
+		return fmt.Errorf("%s is scoped, which needs protocol version 7: run kestrel upgrade 7", e.Name)
+	case nodeInfo.Scoped && e.Seatable:
+		return fmt.Errorf("%s has the right to a seat, so it cannot be scoped", e.Name)
 	case m == nil:
 		r.enter(nodeInfo)
 	default:

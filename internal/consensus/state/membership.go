@@ -29,6 +29,8 @@ type Membership struct {
 	Protocol       ledger.Protocol
 	UpgradeAskedBy string
 
+	Scopes Scopes
+
 	Revoked []Revocation // in order of keys
 	Actions Actions
 }
@@ -186,6 +188,7 @@ func (r *Membership) Code(c *ledger.Codec) {
 	r.retired.Code(c)
 	if r.Protocol >= ledger.Protocol7 {
 		r.Custody.Code(c)
+		r.Scopes.Code(c)
 	} else if c.Decoding() {
 		r.Custody = newCustody()
 	}

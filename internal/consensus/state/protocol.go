@@ -49,19 +49,23 @@ func (r *Membership) upgrade(to ledger.Protocol, hospital string) Refusal {
 			lacking = append(lacking, m.Name())
 		}
 	}
-	seconded := r.UpgradeAskedBy != "" && r.UpgradeAskedBy != hospital
-	alone := !slices.ContainsFunc(r.Acceptors(), func(m *Member) bool { return m.Enrolment.Hospital != hospital })
 	switch {
 	case to == r.Protocol:
 	case to != r.Protocol+1:
 		return refuse(notNextProtocol, fmt.Sprint(r.Protocol))
 	case len(lacking) > 0:
 		return refuse(lacksProtocol, strings.Join(lacking, ", "))
-	case seconded, alone:
+	case r.seconds(hospital, r.UpgradeAskedBy):
 		r.Protocol = to
 		r.UpgradeAskedBy = ""
 	default:
 		r.UpgradeAskedBy = hospital
 	}
 	return Refusal{}
+}
+
+// seconds reports whether a hospital's word decides a matter: another hospital has asked for it, or this one has all the acceptors.
+func (r *Membership) seconds(hospital, askedBy string) bool {
+	alone := !slices.ContainsFunc(r.Acceptors(), func(m *Member) bool { return m.Enrolment.Hospital != hospital })
+	return alone || askedBy != "" && askedBy != hospital
 }

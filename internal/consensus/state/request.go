@@ -71,6 +71,7 @@ type Order struct {
 	Key      ledger.Key
 	Leaver   string // whose copies are waived
 	Protocol ledger.Protocol
+	Days     uint64 // of a scope
 }
 
 // Parse takes a command apart.
@@ -100,6 +101,12 @@ func Parse(command ledger.Command) Order {
 			return Order{}
 		}
 		order.Protocol = ledger.Protocol(number)
+	case ledger.VerbScope:
+		days, err := strconv.ParseUint(args[0], 10, 64)
+		if err != nil || days == 0 || days > MaxScopeDays || len(args) > 1 {
+			return Order{}
+		}
+		order.Days = days
 	}
 	takesOne := verb == ledger.VerbCancel || verb == ledger.VerbRevoke || verb == ledger.VerbWaive
 	if len(args) > 2*ledger.MaxGroupSeats || takesOne && len(args) > 1 {
@@ -133,6 +140,9 @@ func (r *Membership) Satisfies(request *ledger.AdminRequest) bool {
 		return m != nil && (m.Standing == Released || r.Waived(m) || m.WaivedBy[0] == request.Operator.Hospital)
 	case ledger.VerbUpgrade:
 		return order.Protocol == r.Protocol || order.Protocol == r.Protocol+1 && r.UpgradeAskedBy == request.Operator.Hospital
+	case ledger.VerbScope:
+		asked := order.Days == r.Scopes.AskedDays && r.Scopes.AskedBy == request.Operator.Hospital
+		return r.Protocol >= ledger.Protocol7 && (order.Days == r.Scopes.Days() || asked)
 	default:
 		return order.Verb != ""
 	}
@@ -179,6 +189,8 @@ func (r *Membership) obey(order Order, request *ledger.AdminRequest, at Place) R
 		return r.waive(order.Leaver, request)
 	case ledger.VerbUpgrade:
 		return r.upgrade(order.Protocol, request.Operator.Hospital)
+	case ledger.VerbScope:
+		return r.setScopeDays(order.Days, request.Operator.Hospital, at.Height)
 	default:
 		return refuse(malformed, "")
 	}
