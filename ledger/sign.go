@@ -35,6 +35,7 @@ const (
 	kindPack         Kind = 20
 	kindAnchor       Kind = 22
 	kindNodeInfo     Kind = 21
+	kindAccess       Kind = 23
 
 	kindGenesis Kind = 32
 	kindGroup   Kind = 33
