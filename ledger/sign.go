@@ -35,7 +35,7 @@ const (
 	kindPack         Kind = 20
 	kindAnchor       Kind = 22
 	kindNodeInfo     Kind = 21
-	kindAccess       Kind = 23
+	kindAccess       Kind = 24
 
 	kindGenesis Kind = 32
 	kindGroup   Kind = 33
