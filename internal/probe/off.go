@@ -10,3 +10,6 @@ func Trace(...any) {}
 
 // Number returns usual.
 func Number(_ string, usual int) int { return usual }
+
+// Level returns 0.
+func Level(string, int) int { return 0 }
