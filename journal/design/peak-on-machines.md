@@ -5,3 +5,4 @@
 Sixty hospitals that each take the whole log need about 200 cores, and the beds have no tunnels, stolen processors or real disks.
 
 1. With protocol 7, how far is the rehearsal from the yardstick, and at which stage and machine do its slowest appends wait? Does the archive now keep up?
+2. Which of ten timers and choices shorten the wait there, and what does each cost in processor time? The beds have no stolen processors, and charge nothing for a block.
