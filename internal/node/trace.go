@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime"
 	"strings"
 	"time"
 
@@ -55,13 +54,6 @@ func (n *node) traceTurn(began time.Time) {
 
 // traceProcess notes which node this is, and then the processor time that a real process has used.
 func (n *node) traceProcess(ctx context.Context) {
-	if probe.Number("DRAW", 0) == 1 {
-		go func() {
-			for await.Sleep(ctx, time.Until(time.Now().Truncate(time.Second).Add(time.Second))) {
-				runtime.GOMAXPROCS([]int{8, 4, 3}[probe.Level(map[bool]string{true: "hospitalprocs", false: "seatprocs"}[n.config.Replica], 3)])
-			}
-		}()
-	}
 	probe.Trace("node", n.seat.Node, n.config.Name, cmp.Or(n.config.Site, "0"))
 	for probe.Tracing && !n.machine.Simulated && await.Sleep(ctx, 100*time.Millisecond) {
 		stat, _ := os.ReadFile("/proc/self/stat")

@@ -10,6 +10,3 @@ func Trace(...any) {}
 
 // Number returns usual.
 func Number(_ string, usual int) int { return usual }
-
-// Level returns 0.
-func Level(string, int) int { return 0 }

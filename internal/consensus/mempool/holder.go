@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/pace"
-	"example.com/kestrel/internal/probe"
 	"example.com/kestrel/ledger"
 )
 
@@ -25,9 +24,8 @@ type holder struct {
 	unlisted map[ledger.Key]int        // bytes, for each signer
 	listed   recentSet
 
-	unsaid     []ledger.Hash
-	toldLeader int
-	says       pace.Bucket // keeps its messages sayEvery apart
+	unsaid []ledger.Hash
+	says   pace.Bucket // keeps its messages sayEvery apart
 }
 
 // A peer is what another acceptor has said that it holds.
@@ -94,26 +92,12 @@ func (m *Mempool) say(h *heldPack) {
 }
 
 func (m *Mempool) sayHeld() {
-	level := probe.Level("say", 3)
-	to, every := m.view.Listeners, sayEvery
-	if level > 0 {
-		if m.toldLeader < len(m.unsaid) && len(m.unsaid) <= maxHeldIDs {
-			leaders := slices.DeleteFunc(slices.Clone(m.view.Leaders), func(k ledger.Key) bool { return k == m.seat.Node })
-			m.send(&Held{Incarnation: m.seat.Incarnation, Packs: slices.Clone(m.unsaid[m.toldLeader:])}, leaders...)
-			m.toldLeader = len(m.unsaid)
-		}
-		if m.toldLeader == len(m.unsaid) {
-			to = slices.DeleteFunc(slices.Clone(to), func(k ledger.Key) bool { return slices.Contains(m.view.Leaders, k) })
-		}
-		every = time.Duration(level) * sayEvery
-	}
 	if len(m.unsaid) == 0 || m.says.Debt(m.now) > 0 {
 		return
 	}
-	m.toldLeader = 0
-	m.says.Charge(m.now, every, sayBurst*sayEvery)
+	m.says.Charge(m.now, sayEvery, sayBurst*sayEvery)
 	for ids := range slices.Chunk(m.unsaid, maxHeldIDs) {
-		m.send(&Held{Incarnation: m.seat.Incarnation, Packs: ids}, to...)
+		m.send(&Held{Incarnation: m.seat.Incarnation, Packs: ids}, m.view.Listeners...)
 	}
 	m.unsaid = nil
 }
