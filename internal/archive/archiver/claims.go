@@ -86,6 +86,8 @@ type colleague struct {
 	ends    []*ledger.Certificate // the last that it has sent
 }
 
+func (c *colleague) saysReady(now time.Time) bool { return c.ready && now.Sub(c.heardAt) < silentAfter }
+
 // claims is what a Keeper has heard of the segments from KeepFrom up.
 type claims struct {
 	claimsMarker ledger.Hash // they are all of this archive; zero while this node cannot find one
@@ -260,7 +262,7 @@ func (k *Keeper) tell(below ledger.Height, now time.Time) {
 }
 
 func (k *Keeper) ready() bool {
-	return k.claimsMarker != ledger.Hash{} && time.Now().After(k.backoffUntil)
+	return k.claimsMarker != ledger.Hash{} && k.able(k.self, time.Now())
 }
 
 func (k *Keeper) send(to iter.Seq[ledger.Key], claims ...signed) {

@@ -127,7 +127,7 @@ func (k *Keeper) hearCheck(status *paxos.Status, from ledger.Key, f state.Findin
 func (k *Keeper) readForAll(ctx context.Context, status *paxos.Status, heights disk.Range) error {
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
-	next, err := k.readSome(ctx, status, heights)
+	next, err := k.readSome(k.paced(ctx), status, heights)
 	if err == nil {
 		err = k.checkReliable(ctx, status)
 	}

@@ -135,8 +135,7 @@ func median(times []time.Duration) time.Duration {
 // find the archive one by one. So all get time to speak, from when this node could begin.
 func (k *Keeper) able(node ledger.Key, now time.Time) bool {
 	if node == k.self {
-		return now.After(k.backoffUntil)
+		return now.After(k.backoffUntil) && !k.excused
 	}
-	c := k.colleague(node)
-	return c.ready && now.Sub(c.heardAt) < silentAfter || now.Sub(k.busySince) < silentAfter
+	return k.colleague(node).saysReady(now) || now.Sub(k.busySince) < silentAfter
 }

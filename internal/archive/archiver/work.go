@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// Nothing but these numbers of segments in flight paces a node's work.
+	// These bound the segments in flight.
 	maxUploads          = 3
 	maxChecks           = 6
 	maxChecksOfUploader = 3
@@ -37,6 +37,7 @@ type work struct {
 	running         []*task
 	uploads, checks int
 	backoffUntil    time.Time // until then it tells the others to pass it over
+	excused         bool      // and while this is set
 }
 
 // A task is an upload or a check that is under way here.
@@ -195,7 +196,7 @@ func (k *Keeper) start(ctx context.Context, d *duty, heights disk.Range, slow fu
 	d.running = true
 	k.tasks.Go(func() {
 		defer cancel()
-		err := slow(bounded)
+		err := slow(k.paced(bounded))
 		if errors.Is(bounded.Err(), context.Canceled) {
 			err = context.Canceled
 		}
