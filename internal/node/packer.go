@@ -22,7 +22,7 @@ const (
 func (n *node) packerConfig() packer.Config {
 	link := int(n.config.LinkBytes)
 	config := packer.Config{
-		Uplink:      route.Uplink{OneCopy: n.config.OneCopy, BytesPerSecond: link / 100 * copiesPercent},
+		Uplink:      route.Uplink{OneCopy: n.config.OneCopy, BytesPerSecond: link / 100 * copiesPercent, LinkBytesPerSecond: link},
 		WindowBytes: min(max(link/windowsPerSecond, leastWindowBytes), maxWindowBytes),
 		Meter:       &n.waits,
 		Advance:     n.index.Advance,

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/kestrel/internal/pace"
@@ -8,23 +9,28 @@ import (
 
 // Five copies take five times a hospital's bytes from its uplink, and a queue there delays every append.
 // So the copies have a budget. A pack that finds it spent goes to one acceptor, which makes the others.
+// Such a pack has no copy to spare, and all later packs wait for it. So a burst may use the whole link.
 
 const (
-	// uplinkBurst is how long a queue the copies may make, at the budget's rate.
-	uplinkBurst = 25 * time.Millisecond
+	// uplinkQueue is how long a queue the copies may make.
+	uplinkQueue = 25 * time.Millisecond
 	// Single copies are not counted beyond maxUplinkDebt, so that a long overload is not paid for afterwards.
-	maxUplinkDebt = 4 * uplinkBurst
+	maxUplinkDebt = 4 * uplinkQueue
+	// A burst may spend what the budget has saved in savedFor, if the link then has a queue of at most burstQueue.
+	savedFor   = 500 * time.Millisecond
+	burstQueue = 2 * uplinkQueue
 )
 
 // An Uplink says how many copies of each pack a packer can send. The zero value sends them all.
 type Uplink struct {
-	OneCopy        bool // never send more than one
-	BytesPerSecond int  // the budget, if it is not 0
+	OneCopy            bool // never send more than one
+	BytesPerSecond     int  // the budget, if it is not 0
+	LinkBytesPerSecond int  // what a burst may use, if that is more than the budget
 }
 
 type uplink struct {
 	Uplink
-	sent pace.Bucket // its debt is the queue, at the budget's rate
+	budget, link pace.Bucket // the debt of each is the queue at its rate
 }
 
 // admit counts a pack that should have so many copies, and reports whether there is room for more than one.
@@ -32,13 +38,13 @@ func (u *uplink) admit(now time.Duration, bytes, copies int) (room bool) {
 	if u.OneCopy || u.BytesPerSecond == 0 {
 		return !u.OneCopy
 	}
-	queue := u.sent.Debt(now)
-	takes := pace.TimeFor(float64(bytes), float64(u.BytesPerSecond))
-	switch {
-	case queue <= uplinkBurst:
-		u.sent.Charge(now, time.Duration(copies)*takes, 0)
-	case queue <= maxUplinkDebt:
-		u.sent.Charge(now, takes, 0)
+	room = u.budget.Debt(now) <= uplinkQueue && u.link.Debt(now) <= burstQueue
+	if room {
+		bytes *= copies
+	} else if max(u.budget.Debt(now), u.link.Debt(now)) > maxUplinkDebt {
+		return false
 	}
-	return queue <= uplinkBurst
+	u.budget.Charge(now, pace.TimeFor(float64(bytes), float64(u.BytesPerSecond)), savedFor)
+	u.link.Charge(now, pace.TimeFor(float64(bytes), float64(cmp.Or(u.LinkBytesPerSecond, u.BytesPerSecond))), 0)
+	return room
 }

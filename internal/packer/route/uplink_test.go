@@ -79,3 +79,27 @@ func TestALongOverdraftIsNotPaidForAfterwards(t *testing.T) {
 		t.Errorf("10 packs made %d copies", copies)
 	}
 }
+
+func TestABurstThatTheLinkCanCarryKeepsItsFiveCopies(t *testing.T) {
+	s := newSender()
+	s.uplink.LinkBytesPerSecond = 2 * testBudget
+	s.send(10)
+	s.send(10)
+	if copies, _ := s.send(28); copies != 5*28 {
+		t.Errorf("a burst of 28 packs made %d copies", copies)
+	}
+	s.send(28)
+	if copies, _ := s.send(28); copies > 110 {
+		t.Errorf("in their third second they made %d copies, where the budget is 100", copies)
+	}
+}
+
+func TestASingleCopyGoesToAnAcceptorThatKeepsUp(t *testing.T) {
+	s := newSender()
+	s.uplink.OneCopy = true
+	s.links[2].missed = true
+	s.links[4].missed = true
+	if _, forwarded := s.send(30); forwarded[s.links[2]]+forwarded[s.links[4]] > 0 || len(forwarded) != 3 {
+		t.Errorf("%d acceptors forwarded, and those that lag had %d and %d packs", len(forwarded), forwarded[s.links[2]], forwarded[s.links[4]])
+	}
+}
