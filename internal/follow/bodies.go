@@ -75,6 +75,7 @@ type BodyFetcher struct {
 	watcher   *watcher
 	walker    *walker
 	writers   writers
+	survey    survey
 }
 
 // NewBodyFetcher returns a BodyFetcher that takes the blocks committed so far for history.
@@ -194,6 +195,9 @@ func (g *BodyFetcher) await(ctx context.Context, requests []bodyRequest) error {
 		return ctx.Err()
 	}
 	g.scheduler.add(requests)
+	if isHurried(ctx) {
+		g.scheduler.hurry(requests)
+	}
 	for range requests {
 		select {
 		case o := <-outcomes:
@@ -246,6 +250,7 @@ func (g *BodyFetcher) Receive(from ledger.Key, frame []byte) error {
 		g.server.holdBack(from, frameCost)
 		if m.Echo {
 			g.watcher.onEcho(from, m)
+			g.survey.onEcho(from)
 			g.scheduler.heard(from)
 		} else {
 			g.config.Send(from, peer.Asks, encodeBodyFrame(&ping{Echo: true, Stamp: m.Stamp}))

@@ -110,6 +110,9 @@ type want struct {
 	detoured bool          // its forwarder has been passed by
 	placedAt time.Duration // when it was given to that line
 	askedAt  time.Duration // 0 while it waits in the line's queue
+
+	hurriedFrom []ledger.Key // the holders that have been asked as well, for a reader
+	hurriedAt   time.Duration
 }
 
 // A scheduler is the asking side.
@@ -127,6 +130,7 @@ type scheduler struct {
 	paused   time.Duration
 	matesLag time.Duration // the typical lag in this node's group
 	aboveLag time.Duration // and above it
+	hurried  hurryBudget
 
 	// As of the last lock.
 	now  time.Duration
@@ -380,6 +384,7 @@ func (f *scheduler) tick(overslept time.Duration) bool {
 	defer f.unlock()
 	f.judge()
 	for _, w := range f.wants {
+		f.hurryAgain(w)
 		switch {
 		case w.line == nil && f.hopeless(w):
 			f.finish(w, nil)

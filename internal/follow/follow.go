@@ -19,6 +19,8 @@
 //	  _serve     answers other nodes, each within its key's allowance
 //	  _watch     finds acceptors that have fallen silent, whose copies must be restored
 //
+// For a fresh read, a replica also asks an acceptor for both at once (hurry.go).
+//
 // A peer that fails is avoided for one fixed time (health.go). The end of the log is fetched behind
 // fixed windows, unpaced, while all else takes its turn at the background rate (package budget).
 package follow

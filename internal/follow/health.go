@@ -17,6 +17,7 @@ type service int
 const (
 	newOutlines service = iota
 	bodies
+	hurrying
 	OldBlocks
 	services
 )

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
@@ -57,6 +58,8 @@ type Relay struct {
 	stopped  chan struct{}
 	census   census
 	grown    atomic.Pointer[chan struct{}] // closed and replaced at each commit
+	goal     atomic.Pointer[goal]
+	hurried  await.Signal
 	feeder
 
 	mu    sync.Mutex
@@ -77,7 +80,7 @@ type News struct {
 func NewRelay(config RelayConfig, status *paxos.Status) *Relay {
 	config.Health = cmp.Or(config.Health, new(Health))
 	r := &Relay{
-		config: config, self: config.NodeInfo.Enrolment.Key, feeder: newFeeder(),
+		config: config, self: config.NodeInfo.Enrolment.Key, feeder: newFeeder(), hurried: await.NewSignal(),
 		arrivals: make(chan spanArrival, maxArrivals), stopped: make(chan struct{}), owed: map[ledger.Key]int{},
 	}
 	r.status.Store(status)

@@ -35,6 +35,9 @@ type spanFollower struct {
 	spanBytes  uint64        // to ask for
 	collecting chain.Collecting
 
+	hurriedAsk  hurriedAsk
+	hurryBudget hurryBudget
+
 	latest    News
 	named     map[ledger.Key][]Contact  // on a gateway-only node: the acceptors by each other node's word
 	strangers map[ledger.Key]ledger.Key // for each key that is only hearsay: the parent that first named it
@@ -70,6 +73,7 @@ func (f *spanFollower) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
+		case <-f.hurried:
 		case a := <-f.arrivals:
 			arrived = append(arrived, a)
 		}
@@ -102,6 +106,7 @@ func (f *spanFollower) step() time.Duration {
 	f.judge()
 	f.choose()
 	f.survey()
+	f.hurry()
 	wait := f.askSpans() - f.now
 	if f.primary() == nil || slices.ContainsFunc(f.polled, func(p *parent) bool { return !f.proven(p) }) {
 		return min(wait, busyTick)
@@ -112,7 +117,7 @@ func (f *spanFollower) step() time.Duration {
 func (f *spanFollower) onArrival(ctx context.Context, a *spanArrival) {
 	p := f.parents[a.from]
 	switch {
-	case p == nil:
+	case f.takeHurried(ctx, a), p == nil:
 		return
 	case a.err != nil:
 		f.leaveLiar(p, a.err)

@@ -64,6 +64,11 @@ func (r *replicator) Run(ctx context.Context) {
 	parts.Wait()
 }
 
+// Hurry has a replica take the outlines up to a height and a position from its nearest acceptor.
+func (r *replicator) Hurry(height ledger.Height, end ledger.Position) {
+	r.Relay.Hurry(height, end, r.BodyFetcher.Nearest())
+}
+
 // forReplicator reports whether a topic's frames are for the replicator.
 func forReplicator(topic peer.Topic) bool {
 	return topic == peer.Relay || topic == peer.History || topic == peer.Asks || topic == peer.Bodies || topic == peer.OldBodies

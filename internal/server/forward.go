@@ -92,7 +92,7 @@ func (f forwarder) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadRes
 	if exhibit := f.compare(seen); err != nil || exhibit != nil { // this node's branch may not be the upstream's
 		return &api.HeadResponse{Exhibit: exhibit}, err
 	}
-	res, err := pass(ctx, f.server, upstreamTimeout, provedHead, req)
+	res, err := f.passHead(ctx, req)
 	if cutOff && api.FailureOf(err).GetReason() == api.Reason_REASON_OUTCOME_UNKNOWN {
 		return nil, wire(errNoQuorum)
 	}

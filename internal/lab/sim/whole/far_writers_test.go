@@ -73,10 +73,14 @@ func TestAStreamThatIsStuckKeepsOutNoLateAnswer(t *testing.T) {
 
 // withCluster runs a test on a cluster that has a leader, and no load.
 func withCluster(t *testing.T, test func(*cluster)) {
+	withLayout(t, layout{link: linkRate, noArchive: true}, test)
+}
+
+func withLayout(t *testing.T, l layout, test func(*cluster)) {
 	defer takeTurn(t)()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(context.Background())
-		c := &cluster{story: story{layout: layout{link: linkRate, noArchive: true}}, t: t, ctx: ctx, rng: rand.New(rand.NewPCG(1, 0))}
+		c := &cluster{story: story{layout: l}, t: t, ctx: ctx, rng: rand.New(rand.NewPCG(1, 0))}
 		defer time.Sleep(idleConnectionsEnd)
 		defer c.tasks.Wait()
 		defer stop()

@@ -32,6 +32,7 @@ func underSteadyLoad(t *testing.T, measure func(*cluster)) {
 		c.start()
 		time.Sleep(3 * time.Second) // an elected leader finds its place
 		for _, h := range c.hospitals {
+			go pauseNowAndThen(c.ctx, h.member, c.rng.Uint64())
 			go c.writeAtRandom(c.ctx, h, *steadyRate/float64(len(c.hospitals)))
 		}
 		time.Sleep(time.Second / 2)
@@ -45,10 +46,11 @@ func underSteadyLoad(t *testing.T, measure func(*cluster)) {
 // TestFresh prints how long a fresh read of the last entry takes at the hospitals' nodes.
 func TestFresh(t *testing.T) {
 	underSteadyLoad(t, func(c *cluster) {
-		waits := make([]time.Duration, 200)
+		waits := make([]time.Duration, max(200, 6*len(c.hospitals)))
+		every := min(50*time.Millisecond, time.Second/time.Duration(len(c.hospitals))) // as in a rehearsal
 		var reads sync.WaitGroup
 		for i := range waits {
-			time.Sleep(time.Duration(c.rng.ExpFloat64() * float64(50*time.Millisecond)))
+			time.Sleep(time.Duration(c.rng.ExpFloat64() * float64(every)))
 			reads.Go(func() {
 				began := time.Now()
 				for _, err := range c.hospitals[i%len(c.hospitals)].client.Read(c.ctx, client.Query{Last: 1, Fresh: true}) {
@@ -60,8 +62,9 @@ func TestFresh(t *testing.T) {
 			})
 		}
 		reads.Wait()
+		waits = waits[len(c.hospitals):] // the first of each makes its connections, as the load does before it begins
 		slices.Sort(waits)
-		fmt.Printf("median %v  p99 %v\n", waits[len(waits)/2], waits[len(waits)*99/100-1])
+		fmt.Printf("median %v  p90 %v  p99 %v\n", waits[len(waits)/2], waits[len(waits)*9/10], waits[len(waits)*99/100-1])
 	})
 }
 
