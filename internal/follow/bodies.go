@@ -74,6 +74,7 @@ type BodyFetcher struct {
 	server    *bodyServer
 	watcher   *watcher
 	walker    *walker
+	shedder   *shedder
 	writers   writers
 	survey    survey
 }
@@ -85,13 +86,14 @@ func NewBodyFetcher(config FetchConfig) *BodyFetcher {
 	g.server = newBodyServer(g)
 	g.watcher = newWatcher(g)
 	g.walker = newWalker(g)
+	g.shedder = newShedder(g)
 	return g
 }
 
 // Run fetches what this node must hold, until ctx ends.
 func (g *BodyFetcher) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
-	for _, task := range []func(context.Context){g.walker.followLive, g.walker.copyHistory, g.scheduler.run, g.watcher.run} {
+	for _, task := range []func(context.Context){g.walker.followLive, g.walker.copyHistory, g.scheduler.run, g.watcher.run, g.shedder.run} {
 		tasks.Go(func() { task(ctx) })
 	}
 	tasks.Wait()
@@ -102,6 +104,7 @@ func (g *BodyFetcher) Run(ctx context.Context) {
 // Commit tells of a newly committed block, which View and Outline must already show. It never blocks.
 func (g *BodyFetcher) Commit(b *ledger.Block) {
 	g.writers.commit(b)
+	g.shedder.blockTime.Store(b.Time)
 	g.walker.commit(b)
 }
 
@@ -246,6 +249,9 @@ func (g *BodyFetcher) Receive(from ledger.Key, frame []byte) error {
 		if unasked := g.scheduler.onReply(from, m); unasked > 0 {
 			g.server.holdBack(from, frameCost+unasked/unaskedBytesPerCost)
 		}
+	case *loadReport:
+		g.server.holdBack(from, loadReportCost)
+		g.shedder.onReport(from, m)
 	case *ping:
 		g.server.holdBack(from, frameCost)
 		if m.Echo {

@@ -40,6 +40,7 @@ type groupPlan struct {
 	self     ledger.Key
 	acceptor bool
 	groups   []group      // a replica's own group, and then those above it
+	below    []group      // those that its group feeds
 	holders  []ledger.Key // the other acceptors, present, coming and leaving
 	excused  []ledger.Key // the replicas that forward nothing
 	// Whom to ask for a pack that has no forwarder, in two tiers. Replicas spare the acceptors, and acceptors the replicas.
@@ -84,6 +85,9 @@ func newGroupPlan(self ledger.Key, view FetchView) *groupPlan {
 	near := slices.Concat(p.groups[:min(len(p.groups), 2)]...)
 	p.pools = [2][]ledger.Key{slices.DeleteFunc(near, func(node ledger.Key) bool { return node == self }), p.holders}
 	for i, c := range groups {
+		if parents[i] == own {
+			p.below = append(p.below, c)
+		}
 		if i == own || parents[i] == own {
 			p.grant(c, len(p.forwardersOf(groups[own])))
 		}
@@ -207,10 +211,14 @@ func (r *rota) order(s stripe) iter.Seq[ledger.Key] {
 
 // upstream yields the replicas that a node may wait on for a stripe, best first, given the forwarders of its group and of those above.
 // They are before it in its group's order, or in a group above, so no replicas can be waiting for each other.
-func upstream(self ledger.Key, s stripe, forwarders []rota) iter.Seq[ledger.Key] {
+// Those that shed are left out, and may wait on any of the rest.
+func upstream(self ledger.Key, s stripe, forwarders []rota, shed []ledger.Key) iter.Seq[ledger.Key] {
 	return func(yield func(ledger.Key) bool) {
 		for i := range forwarders {
 			for node := range forwarders[i].order(s) {
+				if slices.Contains(shed, node) {
+					continue
+				}
 				if node == self {
 					break
 				}
@@ -223,8 +231,8 @@ func upstream(self ledger.Key, s stripe, forwarders []rota) iter.Seq[ledger.Key]
 }
 
 // forwards reports whether this node takes a pack from above its group, for its mates.
-func (p *groupPlan) forwards(w way) bool {
-	for node := range upstream(p.self, w.stripe, w.forwarders) {
+func (p *groupPlan) forwards(w way, shed []ledger.Key) bool {
+	for node := range upstream(p.self, w.stripe, w.forwarders, shed) {
 		return !p.mate(node)
 	}
 	return p.replica()

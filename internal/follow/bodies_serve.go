@@ -29,6 +29,7 @@ const (
 	// Whatever a node sends has a cost, and its connection is held back beyond costPerSecond. A ref costs 1.
 	costPerSecond       = 100_000
 	frameCost           = 8
+	loadReportCost      = 1000 // each has this node look through all that it wants
 	unaskedBytesPerCost = 256
 )
 

@@ -149,7 +149,7 @@ func (f *scheduler) choose(w *want) (s *source, hold bool) {
 	case w.class == urgent:
 		pools = [2][]ledger.Key{w.holders}
 	case w.class == live && f.plan.replica():
-		for node := range upstream(f.config.Self, w.stripe, w.forwarders) {
+		for node := range upstream(f.config.Self, w.stripe, w.forwarders, f.shed) {
 			if s := f.usable(node, w); s != nil && !s.inBackoff() {
 				return s, true
 			}
@@ -204,7 +204,7 @@ func (f *scheduler) rank(s *source, w *want) uint64 {
 	switch {
 	case s.inBackoff():
 		return sourceFailed
-	case slices.Contains(w.busy, s):
+	case slices.Contains(w.busy, s), slices.Contains(f.shed, s.node):
 		return sourceBusy
 	case !named && f.now < s.lackedAt[signerBucket(w)]+lacksFor:
 		return sourceLacked
@@ -335,9 +335,14 @@ func median(values []time.Duration) time.Duration {
 }
 
 // backedOff counts those of a source's kind, mates or not, that are being passed by.
+// Those that shed count as one, so that there is always a place for a forwarder that is slow and does not say so.
 func (f *scheduler) backedOff(like *source) (count int) {
+	alike := func(node ledger.Key) bool { return f.plan.mate(node) == f.plan.mate(like.node) }
+	if slices.ContainsFunc(f.shed, alike) {
+		count++
+	}
 	for _, s := range f.sources {
-		if s.inBackoff() && f.plan.mate(s.node) == f.plan.mate(like.node) {
+		if s.inBackoff() && alike(s.node) && !slices.Contains(f.shed, s.node) {
 			count++
 		}
 	}

@@ -556,6 +556,7 @@ func FuzzDecodeBodyFrame(f *testing.F) {
 	f.Add(encodeBodyFrame(&bodyAsk{live, []ref{{Height: 3, Hold: true}}}))
 	f.Add(encodeBodyFrame(&bodyReply{history, []bodyAnswer{{Body: []byte("5 mg")}, {Later: true}}}))
 	f.Add(encodeBodyFrame(&ping{true, 7}))
+	f.Add(encodeBodyFrame(&loadReport{900, 7, true}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		if m, err := decodeBodyFrame(frame); err == nil && !bytes.Equal(encodeBodyFrame(m), frame) {
 			t.Error("a frame has two encodings")

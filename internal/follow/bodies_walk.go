@@ -261,7 +261,7 @@ func (f *liveWalk) step() time.Duration {
 			continue
 		}
 		for _, r := range f.add(b) {
-			if plan.forwards(r.way) {
+			if plan.forwards(r.way, f.shedder.shedding()) {
 				f.carry(r)
 			} else {
 				f.deferred = append(f.deferred, r)

@@ -45,6 +45,7 @@ type bodyRequest struct {
 type way struct {
 	class      class
 	holders    []ledger.Key // that are said to have it; no others are asked if it is urgent
+	blockTime  uint64
 	stripe     stripe
 	forwarders []rota // a replica's own group, and then those above it
 }
@@ -58,7 +59,7 @@ func (g *BodyFetcher) requestsFor(b *ledger.Block, needed archive.Choice, c clas
 	first := b.First
 	for i := range b.Packs {
 		if p := &b.Packs[i].Pack; p.Body == nil && needed(&b.Packs[i], first) {
-			via := way{class: c, holders: holders[i], stripe: stripeOf(&b.Header, bytes, &p.PackHeader), forwarders: forwarders}
+			via := way{class: c, holders: holders[i], blockTime: b.Time, stripe: stripeOf(&b.Header, bytes, &p.PackHeader), forwarders: forwarders}
 			requests = append(requests, bodyRequest{pack: p, key: packstore.KeyOf(&p.PackHeader), height: b.Height, way: via, keep: keep})
 		}
 		first += ledger.Position(b.Packs[i].Taken())
@@ -136,6 +137,7 @@ type scheduler struct {
 	now  time.Duration
 	view FetchView
 	plan *groupPlan
+	shed []ledger.Key
 }
 
 func newScheduler(g *BodyFetcher) *scheduler {
@@ -147,6 +149,7 @@ func (f *scheduler) lock() {
 	f.now = time.Since(f.start) - f.paused
 	f.view = f.config.View()
 	f.plan = f.currentPlan(f.view)
+	f.reroute()
 }
 
 // unlock sends the asks that have become possible.

@@ -13,6 +13,7 @@ const (
 	bodyAskFrame   = 1
 	bodyReplyFrame = 2
 	pingFrame      = 3
+	loadFrame      = 4
 )
 
 const (
@@ -62,19 +63,30 @@ type ping struct {
 	Stamp uint64
 }
 
+// A loadReport is a replica's word on how well it keeps up.
+type loadReport struct {
+	Delay   uint64 // microseconds by which its timers run late; while it sheds, the most that it has been late or behind
+	Reached uint64 // the time of the first block whose bodies it lacks
+	Sheds   bool   // it asks to forward nothing
+}
+
+// reportsLoad says whether every node knows a loadReport. An earlier program hangs up on one.
+func reportsLoad(p ledger.Protocol) bool { return p >= ledger.Protocol7 }
+
 type bodyMessage interface {
 	ledger.Coder
 	kind() byte
 }
 
-func (*bodyAsk) kind() byte   { return bodyAskFrame }
-func (*bodyReply) kind() byte { return bodyReplyFrame }
-func (*ping) kind() byte      { return pingFrame }
+func (*bodyAsk) kind() byte    { return bodyAskFrame }
+func (*bodyReply) kind() byte  { return bodyReplyFrame }
+func (*ping) kind() byte       { return pingFrame }
+func (*loadReport) kind() byte { return loadFrame }
 
 func encodeBodyFrame(m bodyMessage) []byte { return ledger.Append([]byte{m.kind()}, m) }
 
 func decodeBodyFrame(frame []byte) (bodyMessage, error) {
-	for _, m := range []bodyMessage{new(bodyReply), new(bodyAsk), new(ping)} {
+	for _, m := range []bodyMessage{new(bodyReply), new(bodyAsk), new(ping), new(loadReport)} {
 		if len(frame) > 0 && frame[0] == m.kind() {
 			return m, ledger.Unmarshal(frame[1:], m)
 		}
@@ -131,6 +143,12 @@ func (r *bodyReply) parts() (parts [][]byte) {
 		}
 	}
 	return append(parts, part)
+}
+
+func (r *loadReport) Code(c *ledger.Codec) {
+	ledger.Uint64(c, &r.Delay)
+	ledger.Uint64(c, &r.Reached)
+	c.Bool(&r.Sheds)
 }
 
 func (p *ping) Code(c *ledger.Codec) {

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -102,6 +103,7 @@ type setting struct {
 	replicas int
 	archived bool
 	bloat    time.Duration // a busy connection keeps this much queued on its link, as TCP may
+	link     int64         // bytes a second; 0 stands for worldLink
 	unnamed  bool          // blocks name no holders, as a lying leader's need not
 }
 
@@ -128,8 +130,9 @@ func play(t *testing.T, s setting, story func(*world)) {
 		w.view.Store(&FetchView{Membership: membership, Charter: w.log.Charter(), Leader: membership.Members[0].Key()})
 		for i := range membership.Members {
 			m := &member{w: w, name: membership.Members[i].Name(), key: membership.Members[i].Key(), bodies: map[ledger.Hash][]byte{}}
-			m.in.bytesPerSecond, m.out.bytesPerSecond = worldLink, worldLink
-			meter := budget.NewLink(worldLink, worldLink)
+			rate := cmp.Or(s.link, worldLink)
+			m.in.bytesPerSecond, m.out.bytesPerSecond = float64(rate), float64(rate)
+			meter := budget.NewLink(rate, rate)
 			m.in.meter = &meter.In
 			m.out.meter = &meter.Out
 			m.BodyFetcher = NewBodyFetcher(FetchConfig{

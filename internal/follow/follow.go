@@ -16,6 +16,7 @@
 //	  _walk      which blocks must become whole
 //	  _want      keeps each missing body on its way, from one source at a time; _source chooses that source
 //	  _groups    which replica passes which pack to which; _writers gives less of that work to those that write more
+//	  _shed      has a replica that is slow pass nothing on
 //	  _serve     answers other nodes, each within its key's allowance
 //	  _watch     finds acceptors that have fallen silent, whose copies must be restored
 //

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/ledger"
@@ -27,6 +28,8 @@ const (
 // A peer that is slow or full fails only that service: an acceptor with no room for another child still has bodies to give.
 // A peer that lies fails them all.
 type Health struct {
+	sheds atomic.Bool // this node itself is too slow to pass the log on
+
 	mu    sync.Mutex
 	until map[ledger.Key][services]time.Time
 }
