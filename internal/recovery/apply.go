@@ -308,17 +308,15 @@ func (p *Plan) uncopied(genesis *ledger.Genesis, dirs []string, f *folder) (heig
 		return lineage.Overrider(block) != nil
 	}
 	for _, dir := range dirs {
-		old, err := openExisting(dir, genesis.ID())
+		err := readFolder(dir, genesis.ID(), func(old *folder) error {
+			err := teach(lineage, old)
+			sound, readErr := old.readBack(context.Background(), f.Inventory().Held.Holes(blockstore.Range{Low: 1, High: p.Base().Height})...)
+			for _, run := range sound {
+				heights = heights.With(old.cutAt(run, abandoned))
+			}
+			return cmp.Or(err, readErr)
+		})
 		if err != nil {
-			return nil, err
-		}
-		err = teach(lineage, old)
-		sound, readErr := old.readBack(context.Background(), f.Inventory().Held.Holes(blockstore.Range{Low: 1, High: p.Base().Height})...)
-		for _, run := range sound {
-			run = old.cutAt(run, abandoned)
-			heights = heights.With(run)
-		}
-		if err := cmp.Or(old.Close(), err, readErr); err != nil {
 			return nil, err
 		}
 	}
@@ -340,7 +338,7 @@ func (p *Plan) copyHistories(log ledger.Hash, dirs []string, f *folder) error {
 	for {
 		before := f.Inventory()
 		for _, other := range dirs {
-			if err := p.copyHistory(log, other, f); err != nil {
+			if err := readFolder(other, log, func(old *folder) error { return p.copyHistory(old, f) }); err != nil {
 				return fmt.Errorf("copying history from %s: %w", other, err)
 			}
 		}
@@ -359,12 +357,7 @@ func sameFolder(a, b string) bool {
 
 // copyHistory copies from another folder whatever it has of the kept branch, below the plan's blocks.
 // Each block is named by the parent hash of the one above, so nothing of another branch comes with it.
-func (p *Plan) copyHistory(log ledger.Hash, dir string, f *folder) (err error) {
-	old, err := openExisting(dir, log)
-	if err != nil {
-		return err
-	}
-	defer func() { err = cmp.Or(old.Close(), err) }()
+func (p *Plan) copyHistory(old, f *folder) error {
 	linked := p.linked()
 	for rest := (blockstore.Range{Low: 1, High: p.Base().Height}); ; {
 		holes := f.Inventory().Held.Holes(rest)

@@ -6,48 +6,70 @@ import (
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 
 // archivedBytes is how much is read from the archive at a time.
 const archivedBytes = 8 << 20
 
-// archived is an archive as a survivor.
+// archived is an archive as a [source].
 type archived struct {
-	place      *archive.Archive
-	reader     *archive.Reader
-	unknownEra error // names an object of an era whose recovery cannot be had, or is nil
+	place          *archive.Archive
+	reader         *archive.Reader
+	withheldIsLost bool  // what the store withholds is a hole, and no failure
+	unknownEra     error // names an object of an era whose recovery cannot be had, or is nil
+}
+
+// openMarked requires the marker, since an empty mount point must not pass for an empty archive.
+func openMarked(ctx context.Context, address string, log ledger.Hash) (*archive.Archive, error) {
+	place, err := archive.Open(address, log)
+	if err == nil {
+		_, err = place.Marker(ctx)
+	}
+	return place, err
+}
+
+func newArchived(place *archive.Archive, lineage *ledger.Lineage) *archived {
+	reader := archive.NewReader(place, lineage)
+	reader.TakesBodiesAlone = true
+	reader.KeepToEras(true) // a gap must not bar the last resort, and a plan has only blocks that lead to its own base
+	return &archived{place: place, reader: reader}
 }
 
 func openArchive(ctx context.Context, address string, lineage *ledger.Lineage) (*archived, error) {
-	a, err := archive.Open(address, lineage.ID())
+	place, err := openMarked(ctx, address, lineage.ID())
 	if err != nil {
 		return nil, err
 	}
-	if _, err := a.Marker(ctx); err != nil { // an empty mount point must not pass for an empty log
-		return nil, err
+	a := newArchived(place, lineage)
+	if _, err = a.reader.FindEras(ctx); errors.Is(err, archive.ErrUnknownEra) {
+		a.unknownEra = err
+		return a, nil
 	}
-	reader := archive.NewReader(a, lineage)
-	reader.TakesBodiesAlone = true
-	reader.KeepToEras(true) // a gap must not bar the last resort, and a plan has only blocks that lead to its own base
-	_, err = reader.FindEras(ctx)
-	if errors.Is(err, archive.ErrUnknownEra) {
-		return &archived{a, reader, err}, nil
-	}
-	return &archived{place: a, reader: reader}, err
+	return a, err
 }
 
-// read returns only outlines if the archive has lost the block's bodies, and nothing if it has no sound copy of those either.
-// Lost says which errors show that.
-func (a *archived) read(ctx context.Context, from ledger.Height, lost func(error) bool) (*ledger.Span, error) {
-	span, err := readSpaced(archivedBytes, func(maxBytes int) (*ledger.Span, error) { return a.reader.Read(ctx, from, maxBytes) })
-	if lost(err) {
-		span, err = readSpaced(archivedBytes, func(maxBytes int) (*ledger.Span, error) { return a.reader.Outlines(ctx, from, maxBytes) })
-	}
-	if lost(err) {
+// span gives whole blocks. Each request is costly, so it takes no hint of their size.
+func (a *archived) span(ctx context.Context, from ledger.Height, _ int) (*ledger.Span, error) {
+	return a.read(func(maxBytes int) (*ledger.Span, error) { return a.reader.Read(ctx, from, maxBytes) })
+}
+
+// outlines is span for blocks whose bodies the archive has lost.
+func (a *archived) outlines(ctx context.Context, from ledger.Height) (*ledger.Span, error) {
+	return a.read(func(maxBytes int) (*ledger.Span, error) { return a.reader.Outlines(ctx, from, maxBytes) })
+}
+
+func (a *archived) read(read func(maxBytes int) (*ledger.Span, error)) (*ledger.Span, error) {
+	span, err := readSpaced(archivedBytes, read)
+	if archive.Lacks(err) || a.withheldIsLost && archive.Unusable(err) {
 		return nil, nil
 	}
 	return span, err
+}
+
+func (a *archived) resume(ctx context.Context, heights blockstore.Range) (ledger.Height, error) {
+	return a.reader.Resume(ctx, heights.Low, heights.High+1)
 }
 
 // last returns the block at which the archive ends, or nil. It learns that block's whole line, past any anchor:

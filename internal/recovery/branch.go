@@ -170,7 +170,7 @@ func (s *Survivors) link(ctx context.Context, p *Plan) error {
 	above := p.Base()
 	var linked []ledger.Span
 	for _, span := range slices.Backward(p.Earlier) {
-		last := &span.Blocks[len(span.Blocks)-1].Header
+		last := lastBlock(&span)
 		if last.Height >= above.Height { // spans may overlap
 			above = p.Base()
 		}

@@ -194,7 +194,7 @@ func (s *Survivors) pendingSpan(ctx context.Context, from ledger.Height) (*ledge
 		if len(span.Blocks) == 0 || blockstore.BareSpan(span) {
 			continue
 		}
-		tip := &span.Blocks[len(span.Blocks)-1].Header
+		tip := lastBlock(span)
 		if inLine := s.certified.line[tip.Height]; inLine == nil || *inLine != *tip {
 			unlinked, err := s.unlinked(ctx, tip)
 			if err != nil {

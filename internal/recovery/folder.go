@@ -53,6 +53,16 @@ func openExisting(dir string, log ledger.Hash) (*folder, error) {
 	return f, err
 }
 
+// readFolder opens a node's folder for as long as read runs. A failure to read the disk outweighs whatever read made of it.
+func readFolder(dir string, log ledger.Hash, read func(*folder) error) error {
+	f, err := openExisting(dir, log)
+	if err != nil {
+		return err
+	}
+	err = read(f)
+	return cmp.Or(f.Close(), err)
+}
+
 func openStores(dir string, o disk.Options) (*folder, error) {
 	s, found, err := blockstore.Open(dir, o)
 	if err != nil {

@@ -19,15 +19,14 @@ func (s *Survivors) SaveGivenUp(ctx context.Context, base ledger.Height, dir str
 	if s.archive == nil {
 		return 0, nil
 	}
-	s.declaring = declareLost
+	s.declare(declareLost)
 	above := blockstore.Range{Low: base + 1, High: max(s.Top.Height, s.last.Height)}
-	if entries, err = s.saveFrom(ctx, s.archive.reader, above, filepath.Join(dir, "after-the-base")); err != nil || s.Rival == nil {
+	if entries, err = s.saveFrom(ctx, s.archive, above, filepath.Join(dir, "after-the-base")); err != nil || s.Rival == nil {
 		return entries, err
 	}
-	rival := archive.NewReader(s.archive.place, s.lineage)
-	rival.TakesBodiesAlone = true
-	rival.KeepToEras(true)
-	linker := &archive.Linker{Reader: rival}
+	rival := newArchived(s.archive.place, s.lineage)
+	rival.withheldIsLost = declareLost
+	linker := &archive.Linker{Reader: rival.reader}
 	linker.KeepTo(s.Rival)
 	shared := sort.Search(int(s.Rival.Height), func(i int) bool { //nolint:gosec // a height
 		way, err := linker.Descend(ctx, s.Rival, ledger.Height(i+1)) //nolint:gosec // not negative
@@ -42,26 +41,21 @@ func (s *Survivors) SaveGivenUp(ctx context.Context, base ledger.Height, dir str
 	return entries + more, err
 }
 
-func (s *Survivors) saveFrom(ctx context.Context, reader *archive.Reader, heights blockstore.Range, dir string) (entries uint64, _ error) {
+func (s *Survivors) saveFrom(ctx context.Context, from *archived, heights blockstore.Range, dir string) (entries uint64, _ error) {
 	f, err := openFolder(dir, s.lineage.ID())
 	if err != nil {
 		return 0, err
 	}
 	defer f.Close()
-	for heights.Len() > 0 {
-		span, err := readSpaced(archivedBytes, func(maxBytes int) (*ledger.Span, error) { return reader.Read(ctx, heights.Low, maxBytes) })
-		if archive.Lacks(err) || archive.Unusable(err) && s.declaring {
-			if heights.Low, err = reader.Resume(ctx, heights.Low, heights.High+1); err == nil {
-				continue
-			}
-		}
+	for found, err := range walk(ctx, from, heights) {
 		if err != nil {
 			return 0, fmt.Errorf("the archive: %w", err)
-		} else if err := f.save(s.lineage, span); err != nil {
+		} else if found.span == nil {
+			continue
+		} else if err := f.save(s.lineage, found.span); err != nil {
 			return 0, err
 		}
-		entries += uint64(span.Blocks[len(span.Blocks)-1].End() - span.Blocks[0].First)
-		heights.Low = span.Certificate.Tip.Height + 1
+		entries += uint64(lastBlock(found.span).End() - found.span.Blocks[0].First)
 	}
 	if err := f.closePacks(); err != nil {
 		return 0, err
@@ -71,7 +65,7 @@ func (s *Survivors) saveFrom(ctx context.Context, reader *archive.Reader, height
 
 // save commits whole blocks, which need not follow those before.
 func (f *folder) save(lineage *ledger.Lineage, span *ledger.Span) error {
-	if err := f.FillCharters(lineage.Path(span.Blocks[len(span.Blocks)-1].Charter, ledger.Round{})...); err != nil {
+	if err := f.FillCharters(lineage.Path(lastBlock(span).Charter, ledger.Round{})...); err != nil {
 		return err
 	}
 	outlines, err := f.keep(span.Blocks)

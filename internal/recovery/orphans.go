@@ -20,8 +20,6 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-const readBytes = 4 << 20
-
 // A Fate is what has become of an append that was committed on an abandoned branch.
 type Fate string
 
@@ -191,12 +189,9 @@ func (o *Orphans) lastCopies() map[ledger.Hash]*Orphan {
 }
 
 // AddFolder takes a data folder that is not in use. It fails with blockstore.ErrNoData for any other folder.
-func (o *Orphans) AddFolder(dir string) (err error) {
-	f, err := openExisting(dir, o.lineage.ID())
-	if err != nil {
-		return err
-	}
-	defer func() { err = cmp.Or(f.Close(), err) }()
+func (o *Orphans) AddFolder(dir string) error { return readFolder(dir, o.lineage.ID(), o.addFolder) }
+
+func (o *Orphans) addFolder(f *folder) error {
 	if err := teach(o.lineage, f); err != nil {
 		return err
 	}
@@ -225,20 +220,17 @@ func (o *Orphans) AddFolder(dir string) (err error) {
 		}
 	}
 	o.addPending(f)
-	o.dirs = append(o.dirs, dir)
-	if err := o.evidence.addFolder(dir); err != nil {
+	o.dirs = append(o.dirs, f.dir)
+	if err := o.evidence.addFolder(f.dir); err != nil {
 		return err
 	}
-	return o.addSaved(dir)
+	return o.addSaved(f.dir)
 }
 
 // AddArchive takes the blocks of earlier eras that the archive at a URL has, and that the log went on without.
 func (o *Orphans) AddArchive(ctx context.Context, address string) error {
-	a, err := archive.Open(address, o.lineage.ID())
+	a, err := openMarked(ctx, address, o.lineage.ID())
 	if err != nil {
-		return err
-	}
-	if _, err := a.Marker(ctx); err != nil { // an empty mount point must not pass for an archive with no orphans
 		return err
 	}
 	o.hasArchive = true
@@ -304,26 +296,22 @@ func (o *Orphans) abandoned(f *folder, run blockstore.Range) (blockstore.Range, 
 // addBlocks takes the entries at some heights. Each block either gives them all, or is named among the gaps.
 func (o *Orphans) addBlocks(f *folder, heights blockstore.Range) error {
 	var lacking blockstore.Ranges
-	for heights.Low <= heights.High {
-		span, err := f.Read(heights.Low, readBytes)
-		if errors.Is(err, blockstore.ErrMissing) {
-			lacking = lacking.With(heights.Bottom(1))
-			heights.Low++
-			continue
-		} else if err == nil {
-			err = o.lineage.CheckSpan(span)
-		}
+	for found, err := range walk(context.Background(), f, heights) {
 		if err != nil {
-			return fmt.Errorf("block %d: %w", heights.Low, err)
+			return err
+		} else if found.span == nil {
+			lacking = lacking.With(found.Range)
+			continue
+		} else if err := o.lineage.CheckSpan(found.span); err != nil {
+			return fmt.Errorf("block %d: %w", found.Low, err)
 		}
-		for _, b := range span.Blocks {
+		for _, b := range found.span.Blocks {
 			if missing, err := o.addBlock(b, f.packs, Lost); err != nil {
 				return fmt.Errorf("block %d: %w", b.Height, err)
 			} else if missing > 0 {
 				o.Gaps = append(o.Gaps, fmt.Sprintf("%s lacks %d entries of the abandoned block %d", f.dir, missing, b.Height))
 			}
 		}
-		heights.Low = span.Certificate.Tip.Height + 1
 	}
 	for _, hole := range lacking {
 		o.Gaps = append(o.Gaps, fmt.Sprintf("%s lacks the entries of the abandoned %v, or their proof", f.dir, hole))

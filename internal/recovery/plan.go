@@ -61,7 +61,7 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	if s.unverified != nil && !declareLost {
 		return nil, fmt.Errorf("%w: %w. Add other nodes' folders or the archive, or mend its lineage as the runbook says; or else declare those blocks lost", ErrNoBase, s.unverified)
 	}
-	s.declaring = declareLost
+	s.declare(declareLost)
 	s.lost = blockstore.Range{}
 	if err := s.gatherEvidence(); err != nil {
 		return nil, err
@@ -194,10 +194,7 @@ func (c *Choice) changes(r *ledger.Recovery, membership *state.Membership) (chan
 }
 
 // Base returns the last block that is kept.
-func (p *Plan) Base() *ledger.Header {
-	blocks := p.Spans[len(p.Spans)-1].Blocks
-	return &blocks[len(blocks)-1].Header
-}
+func (p *Plan) Base() *ledger.Header { return lastBlock(&p.Spans[len(p.Spans)-1]) }
 
 // Certificate returns that of the base.
 func (p *Plan) Certificate() ledger.Certificate { return p.Spans[len(p.Spans)-1].Certificate }

@@ -30,7 +30,7 @@ func (s *Survivors) Members(ctx context.Context, d *Draft) ([]state.Member, erro
 	if s.Top.Height <= d.Base().Height {
 		return members, nil
 	}
-	s.declaring = true // outlines are enough
+	s.declare(true) // outlines are enough
 	for start, err := range s.starts(ctx) {
 		if err != nil {
 			return nil, err

@@ -189,12 +189,7 @@ func (o *Orphans) noteGap(format string, args ...any) {
 // eachFolder opens the data folders again, one at a time.
 func (o *Orphans) eachFolder(visit func(*folder) error) error {
 	for _, dir := range o.dirs {
-		f, err := openExisting(dir, o.lineage.ID())
-		if err == nil {
-			err = visit(f)
-			err = cmp.Or(f.Close(), err)
-		}
-		if err != nil {
+		if err := readFolder(dir, o.lineage.ID(), visit); err != nil {
 			return fmt.Errorf("%s: %w", dir, err)
 		}
 	}

@@ -144,6 +144,14 @@ func (s *Survivors) compare() error {
 	return nil
 }
 
+// declare sets whether a block that does not survive whole is declared lost.
+func (s *Survivors) declare(lost bool) {
+	s.declaring = lost
+	if s.archive != nil {
+		s.archive.withheldIsLost = lost
+	}
+}
+
 // spans calls take with the span from a height that each survivor has, until it returns true.
 func (s *Survivors) spans(ctx context.Context, from ledger.Height, maxBytes int, take func(*ledger.Span) bool) (bool, error) {
 	for i, f := range s.sources() {
@@ -157,7 +165,7 @@ func (s *Survivors) spans(ctx context.Context, from ledger.Height, maxBytes int,
 		if i >= len(s.folders) {
 			isApart = s.unlinked
 		}
-		apart, err := isApart(ctx, &span.Blocks[len(span.Blocks)-1].Header)
+		apart, err := isApart(ctx, lastBlock(span))
 		if err != nil {
 			return false, fmt.Errorf("the archive: %w", err)
 		} else if !apart && take(span) {
@@ -167,29 +175,16 @@ func (s *Survivors) spans(ctx context.Context, from ledger.Height, maxBytes int,
 	if s.archive == nil {
 		return false, nil
 	}
-	lost := archive.Lacks
-	if s.declaring {
-		lost = archive.Unusable // what the store withholds too
+	span, err := s.archive.span(ctx, from, maxBytes)
+	if span == nil && err == nil {
+		span, err = s.archive.outlines(ctx, from)
 	}
-	span, err := s.archive.read(ctx, from, lost)
 	if span == nil && err == nil {
 		return false, nil
 	} else if err != nil { // an outage must not pass for the end of the log
 		return false, fmt.Errorf("the archive, at block %d: %w", from, err)
 	}
 	return take(span), nil
-}
-
-// readSpaced reads less and less until one certificate is enough for the span, or the source has none sooner.
-// A read gives only its last certificate, and a store has no evidence of blocks that come with too few.
-func readSpaced(maxBytes int, read func(maxBytes int) (*ledger.Span, error)) (*ledger.Span, error) {
-	for {
-		span, err := read(maxBytes)
-		if err != nil || maxBytes <= 1 || !blockstore.BareSpan(span) {
-			return span, err
-		}
-		maxBytes = min(maxBytes, ledger.Size(span)) / 2
-	}
 }
 
 // next returns a span from a height that passes check and of which every body survives, or nil. If carry
