@@ -18,6 +18,7 @@ type archived struct {
 	place          *archive.Archive
 	reader         *archive.Reader
 	withheldIsLost bool  // what the store withholds is a hole, and no failure
+	unknownEnd     error // why it may go on beyond the highest block that is shown to be committed, or nil
 	unknownEra     error // names an object of an era whose recovery cannot be had, or is nil
 }
 

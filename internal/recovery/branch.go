@@ -18,7 +18,7 @@ import (
 
 // chooseBranch finds the last block of the branch to keep.
 func (s *Survivors) chooseBranch(ctx context.Context) error {
-	for _, f := range s.sources() {
+	for _, f := range s.allFolders() {
 		s.linker.Local = append(s.linker.Local, f.Header)
 	}
 	s.linker.Local = append(s.linker.Local, s.certified.header)
@@ -85,24 +85,24 @@ func (s *Survivors) raiseTop(ctx context.Context, last *ledger.Header) error {
 	}
 	above, err := reader.Above(ctx, max(height, s.last.Height))
 	raise(above.Committed)
-	s.doubt = above.Doubt
+	s.archive.unknownEnd = above.Doubt
 	return err
 }
 
 // apart reports whether a block is shown to be off the branch that is kept.
-func (s *Survivors) apart(ctx context.Context, block *ledger.Header) (bool, error) {
-	if s.last.Height == 0 {
+func (x *index) apart(ctx context.Context, block *ledger.Header) (bool, error) {
+	if x.last.Height == 0 {
 		return false, nil
 	}
-	return s.linker.Apart(ctx, block, &s.last)
+	return x.linker.Apart(ctx, block, &x.last)
 }
 
 // unlinked reports whether a block is not shown to be on the branch that is kept.
-func (s *Survivors) unlinked(ctx context.Context, block *ledger.Header) (bool, error) {
-	if block.Height > s.last.Height {
+func (x *index) unlinked(ctx context.Context, block *ledger.Header) (bool, error) {
+	if block.Height > x.last.Height {
 		return true, nil
 	}
-	way, err := s.linker.Descend(ctx, &s.last, block.Height)
+	way, err := x.linker.Descend(ctx, &x.last, block.Height)
 	if errors.As(err, new(*archive.UnlinkedError)) {
 		return true, nil
 	}
@@ -110,13 +110,13 @@ func (s *Survivors) unlinked(ctx context.Context, block *ledger.Header) (bool, e
 }
 
 // onBranch returns some of a folder's runs of blocks, without those that its node has left behind on another branch.
-func (s *Survivors) onBranch(ctx context.Context, f *folder, runs blockstore.Ranges) (kept blockstore.Ranges, _ error) {
+func (x *index) onBranch(ctx context.Context, f *folder, runs blockstore.Ranges) (kept blockstore.Ranges, _ error) {
 	for _, run := range runs {
 		top, err := f.Header(run.High)
 		if err != nil {
 			continue // it is damaged
 		}
-		apart, err := s.apart(ctx, top)
+		apart, err := x.apart(ctx, top)
 		if err != nil {
 			return nil, err
 		} else if !apart {
@@ -127,12 +127,12 @@ func (s *Survivors) onBranch(ctx context.Context, f *folder, runs blockstore.Ran
 }
 
 // keptRuns cuts each run of a folder that ends on given-up blocks at the last block to which hashes lead from the base.
-func (s *Survivors) keptRuns(ctx context.Context, f *folder, base *ledger.Header) (kept blockstore.Ranges, _ error) {
+func (x *index) keptRuns(ctx context.Context, f *folder, base *ledger.Header) (kept blockstore.Ranges, _ error) {
 	for _, run := range f.Inventory().Runs() {
 		last := run.Low - 1
 		for low, high := run.Low, min(run.High, base.Height); low <= high; {
 			middle := low + (high-low)/2
-			linked, own, err := s.lastComparable(ctx, f, base, blockstore.Range{Low: low, High: middle})
+			linked, own, err := x.lastComparable(ctx, f, base, blockstore.Range{Low: low, High: middle})
 			switch {
 			case err != nil:
 				return nil, err
@@ -150,9 +150,9 @@ func (s *Survivors) keptRuns(ctx context.Context, f *folder, base *ledger.Header
 }
 
 // lastComparable returns the kept branch's header and the folder's, at the last of some heights at which both are known, or nil.
-func (s *Survivors) lastComparable(ctx context.Context, f *folder, base *ledger.Header, heights blockstore.Range) (linked, own *ledger.Header, _ error) {
+func (x *index) lastComparable(ctx context.Context, f *folder, base *ledger.Header, heights blockstore.Range) (linked, own *ledger.Header, _ error) {
 	for heights.Len() > 0 {
-		way, err := highestLinked(ctx, &s.linker, base, heights.High)
+		way, err := highestLinked(ctx, &x.linker, base, heights.High)
 		if err != nil || way == nil {
 			return nil, nil, err
 		}

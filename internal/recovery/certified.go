@@ -19,7 +19,7 @@ import (
 
 // certified is the survivors' pending blocks, and what is known to commit them.
 type certified struct {
-	blocks       map[ledger.Hash]*ledger.Block    // signed by their leaders, with the bodies that ride in any copy
+	blocks       pool                             // signed by their leaders
 	certificates []ledger.Certificate             // of some of those, verified, lowest first
 	line         map[ledger.Height]*ledger.Header // those that go on from the last committed block, with no rival
 }
@@ -27,11 +27,11 @@ type certified struct {
 // findCertified fills s.certified.
 func (s *Survivors) findCertified() {
 	c := &s.certified
-	*c = certified{blocks: map[ledger.Hash]*ledger.Block{}, line: map[ledger.Height]*ledger.Header{}}
-	for _, f := range s.sources() {
+	*c = certified{blocks: pool{}, line: map[ledger.Height]*ledger.Header{}}
+	for _, f := range s.allFolders() {
 		for _, b := range f.pending {
 			if s.lineage.CheckProposal(&b.Proposal) == nil && b.CheckBody() == nil {
-				c.blocks[b.Hash()] = c.withRiders(b)
+				c.blocks.add(b)
 			}
 		}
 	}
@@ -74,7 +74,7 @@ func (s *Survivors) certificatesOfPending(commits []*ledger.Commit) (certificate
 	if s.Ceiling != nil {
 		certificates = append(certificates, *s.Ceiling)
 	}
-	for _, f := range s.sources() {
+	for _, f := range s.allFolders() {
 		for _, b := range s.certified.blocks {
 			if b.Height > f.Inventory().Top.Height {
 				continue
@@ -172,9 +172,14 @@ func (c *certified) header(h ledger.Height) (*ledger.Header, error) {
 	return c.line[h], nil
 }
 
+// A pool is uncommitted blocks by their hashes, each with the bodies that ride in any copy of it.
+type pool map[ledger.Hash]*ledger.Block
+
+func (p pool) add(b *ledger.Block) { p[b.Hash()] = p.withRiders(b) }
+
 // withRiders returns a block with the bodies that ride in its pending copies. A crash may have kept those from the pack store.
-func (c *certified) withRiders(b *ledger.Block) *ledger.Block {
-	pending := c.blocks[b.Hash()]
+func (p pool) withRiders(b *ledger.Block) *ledger.Block {
+	pending := p[b.Hash()]
 	if pending == nil || len(pending.Packs) != len(b.Packs) {
 		return b
 	}
@@ -187,16 +192,23 @@ func (c *certified) withRiders(b *ledger.Block) *ledger.Block {
 	return filled
 }
 
-// pendingSpan returns whole pending blocks of the branch to keep, from a height to the nearest certificate, or nil.
-func (s *Survivors) pendingSpan(ctx context.Context, from ledger.Height) (*ledger.Span, error) {
-	for _, certificate := range s.certified.certificates {
-		span := &ledger.Span{Blocks: s.certified.path(from, certificate.Tip), Certificate: certificate}
+// keptPending is the source of the pending blocks that are of the branch to keep.
+type keptPending struct {
+	stepwise
+	index *index
+}
+
+// span gives whole blocks, up to the nearest certificate.
+func (k keptPending) span(ctx context.Context, from ledger.Height, _ int) (*ledger.Span, error) {
+	x := k.index
+	for _, certificate := range x.certified.certificates {
+		span := &ledger.Span{Blocks: x.certified.path(from, certificate.Tip), Certificate: certificate}
 		if len(span.Blocks) == 0 || blockstore.BareSpan(span) {
 			continue
 		}
 		tip := lastBlock(span)
-		if inLine := s.certified.line[tip.Height]; inLine == nil || *inLine != *tip {
-			unlinked, err := s.unlinked(ctx, tip)
+		if inLine := x.certified.line[tip.Height]; inLine == nil || *inLine != *tip {
+			unlinked, err := x.unlinked(ctx, tip)
 			if err != nil {
 				return nil, fmt.Errorf("the archive: %w", err)
 			} else if unlinked {
@@ -204,7 +216,7 @@ func (s *Survivors) pendingSpan(ctx context.Context, from ledger.Height) (*ledge
 			}
 		}
 		for i, b := range span.Blocks {
-			span.Blocks[i] = withBodies(b, s.sources()...)
+			span.Blocks[i] = withBodies(b, x.allFolders()...)
 			if !span.Blocks[i].Whole() {
 				return nil, nil
 			}

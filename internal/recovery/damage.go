@@ -44,11 +44,11 @@ type Damage struct {
 // It gives the plan what a node will need to copy them from the folders.
 func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.Height) (Damage, error) {
 	old := blockstore.Range{Low: 1, High: max(keepFrom, 1) - 1}
-	d := Damage{Doubt: s.doubt, Unverified: s.unverified}
+	d := Damage{Unverified: s.unverified}
 	if s.archive == nil {
 		d.Missing = d.Missing.With(old)
 	} else {
-		d.Doubt = errors.Join(s.archive.unknownEra, s.doubt)
+		d.Doubt = errors.Join(s.archive.unknownEra, s.archive.unknownEnd)
 	}
 	began := time.Now()
 	for s.archive != nil && old.Len() > 0 {
@@ -75,7 +75,7 @@ func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.He
 	var given []givenFolder
 	var inFolders blockstore.Ranges
 	needed := map[*folder]bool{}
-	for _, f := range s.sources() {
+	for _, f := range s.allFolders() {
 		usable := f.Inventory().Runs()
 		givenUp := slices.Contains(s.givenUp, f)
 		if givenUp && len(gaps) == 0 {
@@ -134,7 +134,7 @@ func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.He
 			return d, err
 		}
 	}
-	for _, f := range s.sources() {
+	for _, f := range s.allFolders() {
 		if needed[f] {
 			d.OnlyIn = append(d.OnlyIn, f.dir)
 		}
@@ -144,19 +144,19 @@ func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.He
 
 // findSetAside moves from d.Missing to d.Unlinked the blocks that only a folder which ends on given-up ones has, and that a gap cuts off.
 // After a fork nothing may show which of them were kept, so only those that are known to have been given up stay missing.
-func (s *Survivors) findSetAside(ctx context.Context, d *Damage) error {
-	for _, f := range s.givenUp {
+func (x *index) findSetAside(ctx context.Context, d *Damage) error {
+	for _, f := range x.givenUp {
 		if len(d.Missing) == 0 {
 			break
 		}
-		sound, _, err := s.readShared(ctx, f, d.Missing)
+		sound, _, err := x.readShared(ctx, f, d.Missing)
 		if err != nil {
 			return fmt.Errorf("%s: %w", f.dir, err)
 		}
 		for _, run := range sound {
 			run = f.cutAt(run, func(block *ledger.Header) bool {
-				apart, _ := s.apart(ctx, block) // a failure of the store shows nothing
-				return apart || s.lineage.Overrider(block) != nil
+				apart, _ := x.apart(ctx, block) // a failure of the store shows nothing
+				return apart || x.lineage.Overrider(block) != nil
 			})
 			d.Missing, d.Unlinked = d.Missing.Without(run), d.Unlinked.With(run)
 		}

@@ -71,13 +71,13 @@ func (s *Survivors) Ancestors(d *Draft) (hashes []ledger.Hash) {
 }
 
 // underCeiling returns the part of a span that may be kept, or nil. No survivor need have a certificate of just the last such block.
-func (s *Survivors) underCeiling(span *ledger.Span) *ledger.Span {
-	if s.Ceiling == nil || span.Certificate.Tip.Height <= s.Ceiling.Tip.Height {
+func underCeiling(span *ledger.Span, ceiling *ledger.Certificate) *ledger.Span {
+	if ceiling == nil || span.Certificate.Tip.Height <= ceiling.Tip.Height {
 		return span
 	}
-	last := slices.IndexFunc(span.Blocks, func(b *ledger.Block) bool { return b.Tip() == s.Ceiling.Tip })
+	last := slices.IndexFunc(span.Blocks, func(b *ledger.Block) bool { return b.Tip() == ceiling.Tip })
 	if last < 0 {
 		return nil
 	}
-	return &ledger.Span{Blocks: span.Blocks[:last+1], Certificate: *s.Ceiling}
+	return &ledger.Span{Blocks: span.Blocks[:last+1], Certificate: *ceiling}
 }

@@ -97,7 +97,7 @@ func lastOf(c *ledger.Commit) *ledger.Header { return &c.Proposals[len(c.Proposa
 
 // gatherEvidence reads the folders' own evidence, and makes the lineage that judges both that and what was given.
 func (s *Survivors) gatherEvidence() error {
-	for _, f := range s.sources() {
+	for _, f := range s.allFolders() {
 		if err := s.held.addFolder(f.dir); err != nil {
 			return err
 		}

@@ -20,6 +20,7 @@ var disks vfs.FS = vfs.OS{}
 // A folder is a stopped node's data, opened.
 type folder struct {
 	*blockstore.Store
+	stepwise
 	dir   string
 	packs *packstore.Store
 	found *chain.Disk

@@ -50,7 +50,7 @@ func (g givenFolder) header(h ledger.Height) (*ledger.Header, error) {
 
 // linkFolder adds to the plan the way to each of a folder's runs that ends below keepFrom, and has wanted blocks.
 // A node that copies them has no archive to lead it there.
-func (s *Survivors) linkFolder(ctx context.Context, p *Plan, f *folder, runs, wanted blockstore.Ranges, keepFrom ledger.Height) (givenFolder, error) {
+func (x *index) linkFolder(ctx context.Context, p *Plan, f *folder, runs, wanted blockstore.Ranges, keepFrom ledger.Height) (givenFolder, error) {
 	g := givenFolder{folder: f}
 	for _, held := range runs {
 		if held.High >= keepFrom {
@@ -58,7 +58,7 @@ func (s *Survivors) linkFolder(ctx context.Context, p *Plan, f *folder, runs, wa
 		} else if !slices.ContainsFunc(wanted, func(r blockstore.Range) bool { return held.Overlap(r).Len() > 0 }) {
 			continue
 		}
-		way, err := highestLinked(ctx, &s.linker, p.Base(), held.High)
+		way, err := highestLinked(ctx, &x.linker, p.Base(), held.High)
 		if err != nil {
 			return g, err
 		} else if way == nil {
@@ -73,7 +73,7 @@ func (s *Survivors) linkFolder(ctx context.Context, p *Plan, f *folder, runs, wa
 		}
 		g.linked = top.Height
 		span := f.lastSpan(blockstore.Range{Low: held.Low, High: top.Height})
-		if span == nil || s.lineage.JudgeSpan(span) != nil {
+		if span == nil || x.lineage.JudgeSpan(span) != nil {
 			continue
 		}
 		g.served = span.Certificate.Tip.Height
@@ -107,9 +107,9 @@ func (f *folder) lastSpan(heights blockstore.Range) *ledger.Span {
 
 // findCutOff adds to d.Unlinked the blocks that the archive's gaps cut off, going by the headers that the new era's nodes will have.
 // The log can go on without them, so a failure of the store only ends the search. It adds to needed the folders with packs that fill in.
-func (s *Survivors) findCutOff(ctx context.Context, base *ledger.Header, gaps blockstore.Ranges, given []givenFolder, needed map[*folder]bool, d *Damage) error {
-	linker := &archive.Linker{Reader: s.archive.reader}
-	linker.Local = append(linker.Local, s.certified.header) // the plan or the folders give those to the nodes
+func (x *index) findCutOff(ctx context.Context, base *ledger.Header, gaps blockstore.Ranges, given []givenFolder, needed map[*folder]bool, d *Damage) error {
+	linker := &archive.Linker{Reader: x.archive.reader}
+	linker.Local = append(linker.Local, x.certified.header) // the plan or the folders give those to the nodes
 	for _, g := range given {
 		linker.Local = append(linker.Local, g.header)
 	}
@@ -117,7 +117,7 @@ func (s *Survivors) findCutOff(ctx context.Context, base *ledger.Header, gaps bl
 	defer cancel()
 	var cut blockstore.Ranges
 	for _, gap := range slices.Backward(gaps) {
-		run, err := s.archive.cutOff(reading, linker, base, gap)
+		run, err := x.archive.cutOff(reading, linker, base, gap)
 		if err != nil {
 			d.Unread = blockstore.Range{Low: 1, High: max(d.Unread.High, gap.Low-1)}
 			break
@@ -125,7 +125,7 @@ func (s *Survivors) findCutOff(ctx context.Context, base *ledger.Header, gaps bl
 		cut = cut.With(run)
 	}
 	for _, g := range given {
-		sound, lenders, err := s.readShared(ctx, g.folder, cut.Without(blockstore.Range{Low: g.served + 1, High: base.Height}))
+		sound, lenders, err := x.readShared(ctx, g.folder, cut.Without(blockstore.Range{Low: g.served + 1, High: base.Height}))
 		if err != nil {
 			return fmt.Errorf("%s: %w", g.dir, err)
 		}

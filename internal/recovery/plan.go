@@ -51,9 +51,9 @@ type Draft struct {
 // Draft finds the base. If declareLost is set, that is the last block whose outline survives. Entries that are missing before it keep
 // their positions, and reading them is an error. The log then answers only for what follows the last of them, as if it had discarded the rest.
 func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error) {
-	if s.doubt != nil && !declareLost {
+	if s.archive != nil && s.archive.unknownEnd != nil && !declareLost {
 		return nil, fmt.Errorf("%w: the archive goes on beyond block %d, and there is no telling how far: %w. Restore the object, or else declare it lost",
-			ErrNoBase, s.Top.Height, s.doubt)
+			ErrNoBase, s.Top.Height, s.archive.unknownEnd)
 	}
 	if s.archive != nil && s.archive.unknownEra != nil && !declareLost {
 		return nil, fmt.Errorf("%w: the archive's %w. Restore that era's objects, or else declare it lost", ErrNoBase, s.archive.unknownEra)

@@ -74,13 +74,13 @@ func (f *folder) readBack(ctx context.Context, heights ...blockstore.Range) (blo
 
 // readShared is readBack for blocks whose bodies may be in any of the survivors, since each acceptor keeps only its share.
 // It also returns the other folders that had to give some.
-func (s *Survivors) readShared(ctx context.Context, f *folder, heights blockstore.Ranges) (blockstore.Ranges, map[*folder]bool, error) {
+func (x *index) readShared(ctx context.Context, f *folder, heights blockstore.Ranges) (blockstore.Ranges, map[*folder]bool, error) {
 	var mu sync.Mutex
 	lenders := map[*folder]bool{}
 	sound, err := f.readBackBy(ctx, func(b *ledger.Block) bool {
 		b = withBodies(b, f)
 		var lent []*folder
-		for _, other := range s.sources() {
+		for _, other := range x.allFolders() {
 			if other == f || b.Whole() {
 				continue
 			}

@@ -17,14 +17,14 @@ const (
 )
 
 // rebuiltSnapshots puts snapshots together from the chunks of all the folders, if one has chunks and no sound snapshot.
-func (s *Survivors) rebuiltSnapshots() (snapshots []*state.Snapshot, _ error) {
-	if !slices.ContainsFunc(s.folders, func(f *folder) bool { return f.found.Snapshot == nil }) {
+func (x *index) rebuiltSnapshots() (snapshots []*state.Snapshot, _ error) {
+	if !slices.ContainsFunc(x.folders, func(f *folder) bool { return f.found.Snapshot == nil }) {
 		return nil, nil
 	}
 	var chunks []state.Chunk
 	var eachFolders [][]state.Chunk // one folder's stray page of keys spoils the pool
 	seen := map[ledger.Hash]bool{}  // chunks and checkpoints
-	for _, f := range s.sources() {
+	for _, f := range x.allFolders() {
 		loose, err := f.LooseChunks()
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", f.dir, err)
@@ -40,7 +40,7 @@ func (s *Survivors) rebuiltSnapshots() (snapshots []*state.Snapshot, _ error) {
 	if len(chunks) == 0 {
 		return nil, nil
 	}
-	for _, f := range s.folders {
+	for _, f := range x.folders {
 		checkpoints, err := f.lastCheckpoints()
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", f.dir, err)
@@ -88,7 +88,7 @@ func (s *Survivors) noStart() error {
 	case s.Top.Height > 0:
 		return fmt.Errorf("the survivors have committed blocks up to position %d, but neither a sound snapshot nor the log's first block, "+
 			"so the state that the log would go on from is unknown. %s", s.Top.End(), advice)
-	case slices.ContainsFunc(s.sources(), func(f *folder) bool { return f.Inventory().Top.Height > 0 }):
+	case slices.ContainsFunc(s.allFolders(), func(f *folder) bool { return f.Inventory().Top.Height > 0 }):
 		return fmt.Errorf("the survivors end on blocks that cannot be verified, or that an earlier recovery gave up. %s", advice)
 	}
 	return errors.New("the survivors hold no committed block")

@@ -22,6 +22,13 @@ type source interface {
 	resume(ctx context.Context, heights blockstore.Range) (ledger.Height, error)
 }
 
+// stepwise is part of a source that is asked for each height of a hole in turn.
+type stepwise struct{}
+
+func (stepwise) resume(_ context.Context, heights blockstore.Range) (ledger.Height, error) {
+	return heights.Low + 1, nil
+}
+
 // A stretch is some heights, and what a source has of them.
 type stretch struct {
 	blockstore.Range
@@ -60,10 +67,6 @@ func (f *folder) span(_ context.Context, from ledger.Height, maxBytes int) (*led
 		return nil, fmt.Errorf("block %d: %w", from, err)
 	}
 	return span, nil
-}
-
-func (*folder) resume(_ context.Context, heights blockstore.Range) (ledger.Height, error) {
-	return heights.Low + 1, nil
 }
 
 // readSpaced reads less and less until one certificate is enough for the span, or the source has none sooner.

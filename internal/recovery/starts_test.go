@@ -44,7 +44,7 @@ func TestOldSnapshotsAreListedOnlyIfNoRecentOneWillDo(t *testing.T) {
 		want = append(want, h)
 	}
 
-	s := &Survivors{archive: &archived{place: a, reader: archive.NewReader(a, l.Lineage)}, last: ledger.Header{Height: want[0]}}
+	s := &index{archive: &archived{place: a, reader: archive.NewReader(a, l.Lineage)}, last: ledger.Header{Height: want[0]}}
 	requests.Store(0)
 	var got []ledger.Height
 	for from, err := range s.starts(t.Context()) {

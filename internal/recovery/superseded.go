@@ -76,12 +76,12 @@ func (o *Orphans) addProved() error {
 		return nil
 	}
 	lowest := slices.MinFunc(wanted, func(a, b *ledger.Header) int { return cmp.Compare(a.Height, b.Height) }).Height
-	held := &certified{blocks: map[ledger.Hash]*ledger.Block{}}
+	held := pool{}
 	err := o.eachFolder(func(f *folder) error {
 		blocks, err := f.uncommitted(lowest)
 		for _, b := range blocks {
 			if b.CheckBody() == nil {
-				held.blocks[b.Hash()] = held.withRiders(b)
+				held.add(b)
 			}
 		}
 		return err
@@ -92,8 +92,8 @@ func (o *Orphans) addProved() error {
 	var found []*ledger.Block
 	for _, block := range wanted {
 		var first *ledger.Block
-		for hash := block.Hash(); held.blocks[hash] != nil && !o.kept[hash] && !o.taken[hash]; hash = first.Parent {
-			first = held.blocks[hash]
+		for hash := block.Hash(); held[hash] != nil && !o.kept[hash] && !o.taken[hash]; hash = first.Parent {
+			first = held[hash]
 			o.taken[hash] = true
 			found = append(found, first)
 		}
