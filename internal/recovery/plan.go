@@ -51,9 +51,9 @@ type Draft struct {
 // Draft finds the base. If declareLost is set, that is the last block whose outline survives. Entries that are missing before it keep
 // their positions, and reading them is an error. The log then answers only for what follows the last of them, as if it had discarded the rest.
 func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error) {
-	if s.doubt != nil && !declareLost {
+	if s.archive != nil && s.archive.unknownEnd != nil && !declareLost {
 		return nil, fmt.Errorf("%w: the archive goes on beyond block %d, and there is no telling how far: %w. Restore the object, or else declare it lost",
-			ErrNoBase, s.Top.Height, s.doubt)
+			ErrNoBase, s.Top.Height, s.archive.unknownEnd)
 	}
 	if s.archive != nil && s.archive.unknownEra != nil && !declareLost {
 		return nil, fmt.Errorf("%w: the archive's %w. Restore that era's objects, or else declare it lost", ErrNoBase, s.archive.unknownEra)
@@ -61,7 +61,7 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	if s.unverified != nil && !declareLost {
 		return nil, fmt.Errorf("%w: %w. Add other nodes' folders or the archive, or mend its lineage as the runbook says; or else declare those blocks lost", ErrNoBase, s.unverified)
 	}
-	s.declaring = declareLost
+	s.declare(declareLost)
 	s.lost = blockstore.Range{}
 	if err := s.gatherEvidence(); err != nil {
 		return nil, err
@@ -194,10 +194,7 @@ func (c *Choice) changes(r *ledger.Recovery, membership *state.Membership) (chan
 }
 
 // Base returns the last block that is kept.
-func (p *Plan) Base() *ledger.Header {
-	blocks := p.Spans[len(p.Spans)-1].Blocks
-	return &blocks[len(blocks)-1].Header
-}
+func (p *Plan) Base() *ledger.Header { return lastBlock(&p.Spans[len(p.Spans)-1]) }
 
 // Certificate returns that of the base.
 func (p *Plan) Certificate() ledger.Certificate { return p.Spans[len(p.Spans)-1].Certificate }
