@@ -42,123 +42,122 @@ type Damage struct {
 
 // damageBelow looks for the blocks that a plan does not need, since the log had left them to its archive.
 // It gives the plan what a node will need to copy them from the folders.
-func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.Height) (Damage, error) {
-	old := blockstore.Range{Low: 1, High: max(keepFrom, 1) - 1}
-	d := Damage{Unverified: s.unverified}
-	if s.archive == nil {
-		d.Missing = d.Missing.With(old)
-	} else {
-		d.Doubt = errors.Join(s.archive.unknownEra, s.archive.unknownEnd)
+func (x *index) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.Height) (Damage, error) {
+	s := &survey{index: x, plan: p, keepFrom: keepFrom, needed: map[*folder]bool{}}
+	search := s.searchAll
+	if x.archive == nil {
+		search = s.searchFolders
 	}
-	began := time.Now()
-	for s.archive != nil && old.Len() > 0 {
-		if time.Since(began) > listFor {
-			d.Unlisted = old
-			break
-		}
-		heights := old.Top(listBlocks)
-		missing, err := s.archive.reader.Gaps(ctx, archive.Bodies, heights) // they hold all that the other two objects do
-		if err != nil {
-			return d, fmt.Errorf("the archive: %w", err)
-		}
-		for _, gap := range missing {
-			d.Missing = d.Missing.With(gap)
-		}
-		old.High = heights.Low - 1
+	if err := search(ctx, blockstore.Range{Low: 1, High: max(keepFrom, 1) - 1}); err != nil {
+		return Damage{}, err
 	}
-	if s.archive != nil {
-		reading, cancel := context.WithDeadline(ctx, began.Add(listFor))
-		s.archive.findRot(reading, blockstore.Range{Low: 1, High: max(keepFrom, 1) - 1}, &d)
-		cancel()
-	}
-	gaps := d.Missing
-	var given []givenFolder
-	var inFolders blockstore.Ranges
-	needed := map[*folder]bool{}
-	for _, f := range s.allFolders() {
-		usable := f.Inventory().Runs()
-		givenUp := slices.Contains(s.givenUp, f)
-		if givenUp && len(gaps) == 0 {
-			continue
-		} else if givenUp {
-			var err error
-			if usable, err = s.keptRuns(ctx, f, p.Base()); err != nil {
-				return d, err
-			}
-		}
-		sound, lenders, err := s.readShared(ctx, f, within(d.Missing, usable))
-		if err != nil {
-			return d, fmt.Errorf("%s: %w", f.dir, err)
-		}
-		whole, err := s.onBranch(ctx, f, sound)
-		if err != nil {
-			return d, err
-		}
-		if len(whole) > 0 {
-			needed[f] = true
-			maps.Copy(needed, lenders)
-		}
-		held := within(f.Inventory().Held, usable)
-		if s.archive == nil {
-			d.Missing = without(d.Missing, whole)
-			if givenUp { // a node can tell where its kept blocks end only from the plan
-				if _, err := s.linkFolder(ctx, p, f, held, whole, keepFrom); err != nil {
-					return d, err
-				}
-			}
-			continue
-		}
-		bridges := runsInto(usable, gaps, keepFrom)
-		g, err := s.linkFolder(ctx, p, f, held, slices.Concat(whole, bridges), keepFrom)
-		if err != nil {
-			return d, err
-		}
-		if len(bridges) > 0 && g.linked >= bridges[0].Low {
-			needed[f] = true
-		}
-		if needed[f] || f.dir == p.Holder {
-			given = append(given, g)
-		}
-		inFolders = slices.Concat(inFolders, whole)
-		for _, run := range whole {
-			d.Missing = d.Missing.Without(run.Overlap(blockstore.Range{Low: 1, High: g.served})) // another folder may link the rest
+	for _, f := range x.allFolders() {
+		if s.needed[f] {
+			s.OnlyIn = append(s.OnlyIn, f.dir)
 		}
 	}
-	d.Unlinked = without(d.Missing, without(d.Missing, inFolders))
-	d.Missing = without(d.Missing, inFolders)
-	if err := s.findSetAside(ctx, &d); err != nil {
-		return d, err
-	}
-	if s.archive != nil {
-		if err := s.findCutOff(ctx, p.Base(), gaps, given, needed, &d); err != nil {
-			return d, err
-		}
-	}
-	for _, f := range s.allFolders() {
-		if needed[f] {
-			d.OnlyIn = append(d.OnlyIn, f.dir)
-		}
-	}
-	return d, ctx.Err()
+	return s.Damage, ctx.Err()
 }
 
-// findSetAside moves from d.Missing to d.Unlinked the blocks that only a folder which ends on given-up ones has, and that a gap cuts off.
+// A survey is the search of an index for damage.
+type survey struct {
+	*index
+	Damage   // found so far
+	plan     *Plan
+	keepFrom ledger.Height
+	needed   map[*folder]bool // those that a node must be given
+}
+
+// searchFolders is for a log with no archive.
+func (s *survey) searchFolders(ctx context.Context, old blockstore.Range) error {
+	s.Missing = s.Missing.With(old)
+	for _, f := range s.worthSearching() {
+		found, err := s.searchFolder(ctx, f)
+		if err != nil {
+			return err
+		}
+		s.Missing = without(s.Missing, found.whole)
+		if s.isGivenUp(f) { // a node can tell where its kept blocks end only from the plan
+			if _, err := s.linkFolder(ctx, f, found.held, found.whole); err != nil {
+				return err
+			}
+		}
+	}
+	return s.findSetAside(ctx)
+}
+
+// searchAll finds the archive's gaps, what the folders have of those, and what the rest cut off.
+func (s *survey) searchAll(ctx context.Context, old blockstore.Range) error {
+	if err := s.archive.findGaps(ctx, old, &s.Damage); err != nil {
+		return fmt.Errorf("the archive: %w", err)
+	}
+	gaps := s.Missing
+	var given []givenFolder
+	var inFolders blockstore.Ranges
+	for _, f := range s.worthSearching() {
+		found, err := s.searchFolder(ctx, f)
+		if err != nil {
+			return err
+		}
+		bridges := runsInto(found.runs, gaps, s.keepFrom)
+		g, err := s.linkFolder(ctx, f, found.held, slices.Concat(found.whole, bridges))
+		if err != nil {
+			return err
+		}
+		if len(bridges) > 0 && g.linked >= bridges[0].Low {
+			s.needed[f] = true
+		}
+		if s.needed[f] || f.dir == s.plan.Holder {
+			given = append(given, g)
+		}
+		inFolders = slices.Concat(inFolders, found.whole)
+		for _, run := range found.whole {
+			s.Missing = s.Missing.Without(run.Overlap(blockstore.Range{Low: 1, High: g.served})) // another folder may link the rest
+		}
+	}
+	s.Unlinked = within(s.Missing, inFolders)
+	s.Missing = without(s.Missing, inFolders)
+	if err := s.findSetAside(ctx); err != nil {
+		return err
+	}
+	return s.findCutOff(ctx, gaps, given)
+}
+
+// worthSearching leaves out the folders that end on given-up blocks, unless something is missing.
+func (s *survey) worthSearching() []*folder {
+	if len(s.Missing) == 0 {
+		return s.folders
+	}
+	return s.allFolders()
+}
+
+// searchFolder finds what a folder has of the missing blocks, and notes the folders that a node needs for those.
+func (s *survey) searchFolder(ctx context.Context, f *folder) (holding, error) {
+	found, err := s.holdingOf(ctx, f, s.plan.Base(), s.Missing)
+	if len(found.whole) > 0 {
+		s.needed[f] = true
+		maps.Copy(s.needed, found.lenders)
+	}
+	return found, err
+}
+
+// findSetAside moves from s.Missing to s.Unlinked the blocks that only a folder which ends on given-up ones has, and that a gap cuts off.
 // After a fork nothing may show which of them were kept, so only those that are known to have been given up stay missing.
-func (x *index) findSetAside(ctx context.Context, d *Damage) error {
-	for _, f := range x.givenUp {
-		if len(d.Missing) == 0 {
+func (s *survey) findSetAside(ctx context.Context) error {
+	for _, f := range s.givenUp {
+		if len(s.Missing) == 0 {
 			break
 		}
-		sound, _, err := x.readShared(ctx, f, d.Missing)
+		sound, _, err := s.readShared(ctx, f, s.Missing)
 		if err != nil {
 			return fmt.Errorf("%s: %w", f.dir, err)
 		}
 		for _, run := range sound {
 			run = f.cutAt(run, func(block *ledger.Header) bool {
-				apart, _ := x.apart(ctx, block) // a failure of the store shows nothing
-				return apart || x.lineage.Overrider(block) != nil
+				apart, _ := s.apart(ctx, block) // a failure of the store shows nothing
+				return apart || s.lineage.Overrider(block) != nil
 			})
-			d.Missing, d.Unlinked = d.Missing.Without(run), d.Unlinked.With(run)
+			s.Missing, s.Unlinked = s.Missing.Without(run), s.Unlinked.With(run)
 		}
 	}
 	return nil
@@ -173,6 +172,31 @@ func (f *folder) cutAt(run blockstore.Range, abandoned func(*ledger.Header) bool
 		}
 	}
 	return blockstore.Range{Low: run.Low, High: h - 1}
+}
+
+// findGaps lists old blocks and then reads them, newest first, for as long as listFor allows.
+func (a *archived) findGaps(ctx context.Context, old blockstore.Range, d *Damage) error {
+	d.Doubt = errors.Join(a.unknownEra, a.unknownEnd)
+	deadline := time.Now().Add(listFor)
+	for rest := old; rest.Len() > 0; {
+		if time.Now().After(deadline) {
+			d.Unlisted = rest
+			break
+		}
+		heights := rest.Top(listBlocks)
+		missing, err := a.reader.Gaps(ctx, archive.Bodies, heights) // they hold all that the other two objects do
+		if err != nil {
+			return err
+		}
+		for _, gap := range missing {
+			d.Missing = d.Missing.With(gap)
+		}
+		rest.High = heights.Low - 1
+	}
+	reading, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	a.findRot(reading, old, d)
+	return nil
 }
 
 // findRot reads old blocks, since a name cannot tell rot or a false object from the true one. It adds to d.Missing those that are not sound.

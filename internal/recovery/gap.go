@@ -50,15 +50,15 @@ func (g givenFolder) header(h ledger.Height) (*ledger.Header, error) {
 
 // linkFolder adds to the plan the way to each of a folder's runs that ends below keepFrom, and has wanted blocks.
 // A node that copies them has no archive to lead it there.
-func (x *index) linkFolder(ctx context.Context, p *Plan, f *folder, runs, wanted blockstore.Ranges, keepFrom ledger.Height) (givenFolder, error) {
+func (s *survey) linkFolder(ctx context.Context, f *folder, runs, wanted blockstore.Ranges) (givenFolder, error) {
 	g := givenFolder{folder: f}
 	for _, held := range runs {
-		if held.High >= keepFrom {
+		if held.High >= s.keepFrom {
 			return givenFolder{f, held.High, held.High}, nil
-		} else if !slices.ContainsFunc(wanted, func(r blockstore.Range) bool { return held.Overlap(r).Len() > 0 }) {
+		} else if !wanted.Overlaps(held) {
 			continue
 		}
-		way, err := highestLinked(ctx, &x.linker, p.Base(), held.High)
+		way, err := highestLinked(ctx, &s.linker, s.plan.Base(), held.High)
 		if err != nil {
 			return g, err
 		} else if way == nil {
@@ -69,16 +69,16 @@ func (x *index) linkFolder(ctx context.Context, p *Plan, f *folder, runs, wanted
 			continue
 		}
 		for _, header := range way[1:] {
-			p.Links = append(p.Links, *header)
+			s.plan.Links = append(s.plan.Links, *header)
 		}
 		g.linked = top.Height
 		span := f.lastSpan(blockstore.Range{Low: held.Low, High: top.Height})
-		if span == nil || x.lineage.JudgeSpan(span) != nil {
+		if span == nil || s.lineage.JudgeSpan(span) != nil {
 			continue
 		}
 		g.served = span.Certificate.Tip.Height
 		if span.Certificate.Tip == top.Tip() {
-			p.Earlier = slices.Insert(p.Earlier, 0, ledger.Span{Blocks: []*ledger.Block{withBodies(span.Blocks[0], f)}, Certificate: span.Certificate})
+			s.plan.Earlier = slices.Insert(s.plan.Earlier, 0, ledger.Span{Blocks: []*ledger.Block{withBodies(span.Blocks[0], f)}, Certificate: span.Certificate})
 		}
 	}
 	return g, nil
@@ -88,7 +88,7 @@ func (x *index) linkFolder(ctx context.Context, p *Plan, f *folder, runs, wanted
 // even if the folder has dropped the blocks themselves.
 func runsInto(all, gaps blockstore.Ranges, keepFrom ledger.Height) (runs blockstore.Ranges) {
 	for _, run := range all {
-		if run.High < keepFrom && slices.ContainsFunc(gaps, func(gap blockstore.Range) bool { return run.Overlap(gap).Len() > 0 }) {
+		if run.High < keepFrom && gaps.Overlaps(run) {
 			runs = append(runs, run)
 		}
 	}
@@ -105,11 +105,12 @@ func (f *folder) lastSpan(heights blockstore.Range) *ledger.Span {
 	return nil
 }
 
-// findCutOff adds to d.Unlinked the blocks that the archive's gaps cut off, going by the headers that the new era's nodes will have.
-// The log can go on without them, so a failure of the store only ends the search. It adds to needed the folders with packs that fill in.
-func (x *index) findCutOff(ctx context.Context, base *ledger.Header, gaps blockstore.Ranges, given []givenFolder, needed map[*folder]bool, d *Damage) error {
-	linker := &archive.Linker{Reader: x.archive.reader}
-	linker.Local = append(linker.Local, x.certified.header) // the plan or the folders give those to the nodes
+// findCutOff adds to s.Unlinked the blocks that the archive's gaps cut off, going by the headers that the new era's nodes will have.
+// The log can go on without them, so a failure of the store only ends the search. It adds to s.needed the folders with packs that fill in.
+func (s *survey) findCutOff(ctx context.Context, gaps blockstore.Ranges, given []givenFolder) error {
+	base := s.plan.Base()
+	linker := &archive.Linker{Reader: s.archive.reader}
+	linker.Local = append(linker.Local, s.certified.header) // the plan or the folders give those to the nodes
 	for _, g := range given {
 		linker.Local = append(linker.Local, g.header)
 	}
@@ -117,23 +118,23 @@ func (x *index) findCutOff(ctx context.Context, base *ledger.Header, gaps blocks
 	defer cancel()
 	var cut blockstore.Ranges
 	for _, gap := range slices.Backward(gaps) {
-		run, err := x.archive.cutOff(reading, linker, base, gap)
+		run, err := s.archive.cutOff(reading, linker, base, gap)
 		if err != nil {
-			d.Unread = blockstore.Range{Low: 1, High: max(d.Unread.High, gap.Low-1)}
+			s.Unread = blockstore.Range{Low: 1, High: max(s.Unread.High, gap.Low-1)}
 			break
 		}
 		cut = cut.With(run)
 	}
 	for _, g := range given {
-		sound, lenders, err := x.readShared(ctx, g.folder, cut.Without(blockstore.Range{Low: g.served + 1, High: base.Height}))
+		sound, lenders, err := s.readShared(ctx, g.folder, cut.Without(blockstore.Range{Low: g.served + 1, High: base.Height}))
 		if err != nil {
 			return fmt.Errorf("%s: %w", g.dir, err)
 		}
 		cut = without(cut, sound)
-		maps.Copy(needed, lenders)
+		maps.Copy(s.needed, lenders)
 	}
-	for _, run := range without(cut, d.Missing) {
-		d.Unlinked = d.Unlinked.With(run)
+	for _, run := range without(cut, s.Missing) {
+		s.Unlinked = s.Unlinked.With(run)
 	}
 	return nil
 }

@@ -37,6 +37,8 @@ func (x *index) declare(lost bool) {
 // allFolders returns every folder that may have a block or a body.
 func (x *index) allFolders() []*folder { return slices.Concat(x.folders, x.givenUp) }
 
+func (x *index) isGivenUp(f *folder) bool { return slices.Contains(x.givenUp, f) }
+
 // sources returns those of committed blocks, in the order in which they are asked. Each gives only the branch to keep.
 func (x *index) sources() (sources []source) {
 	for _, f := range x.folders {
@@ -84,6 +86,31 @@ func (k keptInArchive) span(ctx context.Context, from ledger.Height, maxBytes in
 		return nil, fmt.Errorf("the archive, at block %d: %w", from, err)
 	}
 	return span, nil
+}
+
+// A holding is what one folder has of the branch to keep.
+type holding struct {
+	runs    blockstore.Ranges // its headers, less any that an earlier recovery may have given up
+	held    blockstore.Ranges // those of the runs of which it has outlines
+	whole   blockstore.Ranges // those of the wanted blocks that have been read back, with every body
+	lenders map[*folder]bool  // the other folders that gave some of the bodies
+}
+
+// holdingOf looks in a folder for some blocks below the base.
+func (x *index) holdingOf(ctx context.Context, f *folder, base *ledger.Header, wanted blockstore.Ranges) (_ holding, err error) {
+	runs := f.Inventory().Runs()
+	if x.isGivenUp(f) {
+		if runs, err = x.keptRuns(ctx, f, base); err != nil {
+			return holding{}, err
+		}
+	}
+	sound, lenders, err := x.readShared(ctx, f, within(wanted, runs))
+	if err != nil {
+		return holding{}, fmt.Errorf("%s: %w", f.dir, err)
+	}
+	whole, err := x.onBranch(ctx, f, sound)
+	held := within(f.Inventory().Held, runs) // after the reading, which may have found rot
+	return holding{runs: runs, held: held, whole: whole, lenders: lenders}, err
 }
 
 // A query is all of an index as one source. It gives spans of which every body survives somewhere.

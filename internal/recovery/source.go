@@ -25,7 +25,7 @@ type source interface {
 // stepwise is part of a source that is asked for each height of a hole in turn.
 type stepwise struct{}
 
-func (stepwise) resume(_ context.Context, heights blockstore.Range) (ledger.Height, error) {
+func (stepwise) resume(_ context.Context, heights blockstore.Range) (ledger.Height, error) { //nolint:unparam // for the interface
 	return heights.Low + 1, nil
 }
 
