@@ -146,7 +146,8 @@ func (q query) span(ctx context.Context, from ledger.Height, maxBytes int) (*led
 			} else if span == nil {
 				continue
 			}
-			if span = q.complete(span, a.partial); span != nil && q.check(span) == nil {
+			span = q.complete(span, a.partial)
+			if span != nil && q.check(span) == nil {
 				return span, nil
 			}
 		}
@@ -156,7 +157,8 @@ func (q query) span(ctx context.Context, from ledger.Height, maxBytes int) (*led
 
 // complete cuts a span at the ceiling, and finds its bodies. It returns nil if nothing is left, or if a body is missing and partial is not set.
 func (q query) complete(span *ledger.Span, partial bool) *ledger.Span {
-	if span = underCeiling(span, q.ceiling); span == nil {
+	span = underCeiling(span, q.ceiling)
+	if span == nil {
 		return nil
 	}
 	folders := q.index.allFolders()
