@@ -115,7 +115,7 @@ func (a *appender) closeLate() {
 func (a *appender) useLate() {
 	if a.progressed { // the present stream is quick enough
 		a.closeLate()
-		a.slow = slowPacker{}
+		a.proven.slow = slowPacker{}
 	}
 	for _, l := range a.late {
 		l.listen()
@@ -138,8 +138,7 @@ func (a *appender) useLate() {
 	}
 	a.deliver()
 	if err != nil { // the present stream met a gap, which a late one has since filled
-		a.endMove()
-		a.use(a.next)
+		a.dropStream()
 	}
 }
 
@@ -175,7 +174,7 @@ func (a *appender) takeLate(p *pending) *packer.Answer {
 		answer, ok := l.answers[p.leaf]
 		delete(l.answers, p.leaf)
 		if ok && answer.Listed.Pack.SpeaksFor(&p.entry) && answer.Proves(p.leaf) {
-			a.slow = slowPacker{l.node, time.Now().Add(lateFor)}
+			a.proven.slow = slowPacker{l.node, time.Now().Add(lateFor)}
 			return &answer
 		}
 	}
