@@ -23,7 +23,7 @@ const (
 
 	// These bound what one key can make a node keep, and verify. An honest key signs a few claims a second.
 	maxClaimsOfSigner  = 2 * windowSegments
-	maxNoticeClaims    = 2 * windowSegments
+	maxNoticeClaims    = 192  // a longer notice is malformed
 	costPerSecond      = 1000 // a notice costs one, and so does each signature to verify
 	maxCost            = 4 * maxNoticeClaims
 	maxNoticeBytes     = maxNoticeClaims << 10

@@ -20,8 +20,8 @@ const (
 	// A segment with entries that the log has not closed in this time is closed here, for the log has gone idle.
 	flushAfter = (segmentMillis + segmentMillis/8) * time.Millisecond
 
-	// windowSegments is how far beyond KeepFrom the work goes: six seconds of the peak.
-	windowSegments = 96
+	// windowSegments is how far beyond KeepFrom the work goes: eight seconds at twice the peak. One slow turn holds KeepFrom back for three or more.
+	windowSegments = 256
 	// maxCutBlocks bounds the outlines that one tick reads.
 	maxCutBlocks = 256
 )

@@ -16,8 +16,8 @@ import (
 
 const (
 	// These bound the segments in flight.
-	maxUploads          = 3
-	maxChecks           = 6
+	maxUploads          = 5
+	maxChecks           = 10
 	maxChecksOfUploader = 3
 	spanBytes           = 512 << 10
 
