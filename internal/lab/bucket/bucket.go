@@ -104,7 +104,7 @@ func Serve(listener net.Listener, expire time.Duration) error { return serve(lis
 
 func serve(listener net.Listener, expire, delay time.Duration) error {
 	debug.SetGCPercent(gcPercent)
-	backend := s3mem.New()
+	backend := &store{Backend: s3mem.New()}
 	if err := backend.CreateBucket(name); err != nil {
 		return err
 	}
