@@ -39,7 +39,7 @@ func mllpCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "mllp",
 		Short: "Take HL7v2 messages into the log, or deliver them from it, until interrupted",
-		Long: `With --listen, take RDE, RDS, ORM and OMP messages, alone or in batches, as the profile's hospital.
+		Long: `With --listen, take RDE, RDS, RGV, RAS, ORM and OMP messages, alone or in batches, as the profile's hospital.
 Each is appended once, and acknowledged only when it is proved to be in the log.
 With --deliver, send the log's messages to an MLLP listener, in order. A message that the listener does not
 take is tried again while later ones wait. With --consumer the place is kept in the log, and several bridges

@@ -9,10 +9,11 @@ import (
 	"strings"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/bridge"
 	"example.com/kestrel/ledger"
 )
 
-var inboundTypes = []string{"RDE", "RDS", "ORM", "OMP"}
+var inboundTypes = []string{"RDE", "RDS", "ORM", "OMP", "RAS", "RGV"}
 
 // errUnread names both causes, since a lookup that is not answered does not show which it is.
 var errUnread = errors.New("the patient's earlier entries could not be looked up in time, which needs a quorum, and the archive if this hospital has no node with their digests: see kestrel status")
@@ -109,7 +110,7 @@ func (s *server) take(ctx context.Context, o order) (answer, error) {
 	defer slot.unlock()
 	for {
 		a, err := s.attempt(ctx, o, slot)
-		if !errors.Is(err, client.ErrConditionFailed) && !errors.Is(err, client.ErrExpired) {
+		if !bridge.DecideAgain(err) {
 			return a, err
 		}
 	}
@@ -245,19 +246,8 @@ func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*history,
 	return history, nil
 }
 
-func (s *server) appendByWriter(ctx context.Context, o order, mark ledger.Mark) (_ ledger.Position, err error) {
-	var writer *client.Writer
-	select {
-	case writer = <-s.writers:
-	default:
-		if writer, err = s.Client.NewWriter(ctx); err != nil {
-			return 0, err
-		}
-	}
-	receipt, err := writer.AppendIf(ctx, o.key, mark, o.payload)
-	if err == nil || errors.Is(err, client.ErrConditionFailed) { // any other error stops the writer
-		s.writers <- writer
-	}
+func (s *server) appendByWriter(ctx context.Context, o order, mark ledger.Mark) (ledger.Position, error) {
+	receipt, err := s.appender.AppendIf(ctx, o.key, mark, o.payload)
 	if err != nil {
 		return 0, err
 	}

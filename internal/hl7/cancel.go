@@ -20,6 +20,10 @@ var (
 	cancellingCodes = []string{"CA", "CR", "OC", "DC", "DR", "OD", "RP", "RQ", "RU"}
 )
 
+// An administration is a fact, like a dispense, so no cancellation keeps it out.
+// Its digest lists its ORC segments all the same, as the digests that nodes have stored do.
+var administration = tagOf("RAS")
+
 // Fields of both ORC and OBR.
 const placerNumber, fillerNumber = 2, 3
 
@@ -110,6 +114,9 @@ func (d *digest) cancels() bool {
 // Only an order within reach before it does, and it counts only within reach of the log's end. So every lookup that it counts in judges it alike.
 // No later entry lifts it, or a copy that got AE and still lies in a paused bridge would land.
 func (d *digest) overtakenBy(entries []earlier, end, reach ledger.Position) *earlier {
+	if d.code == administration {
+		return nil
+	}
 	placed := slices.DeleteFunc(slices.Clone(d.controls), func(c control) bool { return c.cancels })
 	open := make([]*earlier, len(placed))
 	early := make([]*earlier, len(placed))

@@ -107,3 +107,12 @@ func TestAMessageThatCancelsANumberAndPlacesItAgainBlocksNothing(t *testing.T) {
 	x.add("north", about("ORM", "2", "CA")+"\rORC|NW|7")
 	x.wants(t, about("RDE", "3", "NW"), "append since 2")
 }
+
+// A dose that was given is a fact. One that is only scheduled is an order.
+func TestACancellationKeepsOutAGiveButNoAdministration(t *testing.T) {
+	x := new(fakeIndex)
+	x.wants(t, about("RGV^O15", "2", "NW"), "append since 0")
+	x.add("north", about("RDE", "1", "CA"))
+	x.wants(t, about("RGV^O15", "2", "NW"), "AE ZKW|0|1|north")
+	x.wants(t, about("RAS^O17", "3", "NW"), "append since 1")
+}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/bridge"
 	"example.com/kestrel/internal/peer/handshake"
 	"example.com/kestrel/ledger"
 )
@@ -50,8 +51,8 @@ type server struct {
 	entryAt  func(context.Context, ledger.Position) (*ledger.Entry, error) // verified
 
 	stop     context.CancelCauseFunc
-	end      atomic.Uint64       // a length that the log has had
-	writers  chan *client.Writer // idle ones; there is at most one for each order in flight
+	end      atomic.Uint64 // a length that the log has had
+	appender *bridge.Appender
 	seed     maphash.Seed
 	slots    [patientSlots]slot
 	kept     keptLookups
@@ -61,7 +62,7 @@ type server struct {
 // Serve takes messages until ctx ends, or the client meets an error that no resend can cure. It closes the listener.
 func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 	serving, stop := context.WithCancelCause(ctx)
-	s := &server{Inbound: in, stop: stop, writers: make(chan *client.Writer, maxConnections*batchPatientsAtOnce), seed: maphash.MakeSeed()}
+	s := &server{Inbound: in, stop: stop, appender: bridge.NewAppender(in.Client, maxConnections*batchPatientsAtOnce), seed: maphash.MakeSeed()}
 	s.index = in.Client
 	s.appendIf = s.appendByWriter
 	s.entryAt = s.readEntry
@@ -217,7 +218,7 @@ func (s *server) ack(logger *slog.Logger, m message, a answer) string {
 
 // stopsBridge reports whether no resend can cure an error.
 func stopsBridge(err error) bool {
-	return errors.Is(err, client.ErrForked) || errors.Is(err, client.ErrNewEra) || errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrClosed)
+	return bridge.ClientEnded(err) || errors.Is(err, client.ErrDenied)
 }
 
 // settle answers an order, with AR if its outcome is unknown.

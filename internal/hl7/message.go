@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
+	"example.com/kestrel/internal/bridge"
 	"example.com/kestrel/ledger"
 )
 
@@ -177,17 +177,12 @@ func (m message) patient(authority, identifierType string) (string, error) {
 		return "", fmt.Errorf("PID-3 has no patient identifier whose assigning authority is %s", authority)
 	case len(ids) == 0 || ids[0] == "" || ids[0] == `""`:
 		return "", errors.New("PID-3 has no patient identifier")
-	case len(ids[0]) > ledger.MaxStringBytes || !utf8.ValidString(ids[0]):
-		return "", fmt.Errorf("the identifier in PID-3 must be at most %d bytes of UTF-8", ledger.MaxStringBytes)
-	case !oneSpelling.MatchString(ids[0]):
-		return "", errors.New("the identifier in PID-3 must be of ASCII, with no blank or subcomponent, and no escape but a delimiter's: it would not match the patient's other entries")
+	}
+	if err := bridge.CheckKey(ids[0]); err != nil {
+		return "", fmt.Errorf("the identifier in PID-3 %w", err)
 	}
 	return ids[0], nil
 }
-
-// oneSpelling matches a value that HL7 has no other way to write. A key is compared by its bytes, so padding or \X39\ would make a second patient.
-// Beyond ASCII there are characters that do not show, and several ways to write a letter.
-var oneSpelling = regexp.MustCompile(`^([^[:^graph:]\\&]|\\[FSTRE]\\)+$`)
 
 // Error codes, from HL7's table 0357.
 const (
