@@ -3,12 +3,9 @@ package main
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
-	"encoding/pem"
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"slices"
 	"strings"
 
@@ -17,17 +14,16 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/consumer"
-	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/hl7"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
 
 type bridgeFlags struct {
+	bridgeSecurity
 	listen, deliver, metrics string
-	certificate, key, ca     string
 	order                    string
-	insecure, nodeless       bool
+	nodeless                 bool
 	in                       hl7.Inbound
 	out                      hl7.Outbound
 	consumer                 consumer.Config
@@ -81,12 +77,7 @@ docs/use/hl7.md has the fields and the acknowledgements.`,
 	flags.IntVar(&f.out.Connections, "connections", 1, "deliver on this many connections at once; more than one implies --order patient")
 	flags.DurationVar(&f.out.RetryEvery, "retry-every", hl7.DefaultRetryEvery, "how often to try the messages that the listener has not taken")
 	flags.StringVar(&f.metrics, "metrics", "", "serve Prometheus metrics at this `HOST:PORT`")
-	flags.StringVar(&f.certificate, "tls-cert", "", "use TLS, with the certificate in this PEM `FILE`")
-	flags.StringVar(&f.key, "tls-key", "", "the PEM `FILE` with that certificate's key")
-	flags.StringVar(&f.ca, "tls-ca", "", "the PEM `FILE` of the authority that must have signed each sender's and listener's certificate")
-	// Serves systems that have no TLS. Off, since orders would cross the network in the clear, from anyone; turn it on only on a network that is protected
-	// otherwise. No gain was measured. No journal entry names it.
-	flags.BoolVar(&f.insecure, "insecure", false, "allow addresses beyond loopback without TLS")
+	f.addFlags(cmd)
 	return withClient(cmd, func(c *client.Client, _ []string) error { return f.run(cmd, c) })
 }
 
@@ -124,14 +115,9 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 	if err := f.check(cmd); err != nil {
 		return err
 	}
-	secure, err := f.tlsConfig()
+	secure, err := f.secure(&f.listen, &f.deliver, &f.metrics)
 	if err != nil {
-		return cli.Exit(cli.ExitUsage, err)
-	}
-	for _, address := range []*string{&f.listen, &f.deliver, &f.metrics} {
-		if *address, err = bridgeAddress(*address, secure != nil || f.insecure); err != nil {
-			return cli.Exit(cli.ExitUsage, err)
-		}
+		return err
 	}
 	logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	group, ctx := errgroup.WithContext(cmd.Context())
@@ -202,15 +188,6 @@ func (f *bridgeFlags) runDelivery(ctx context.Context, c *client.Client) error {
 	return f.out.Consume(ctx, f.consumer)
 }
 
-// bridgeListener listens with TLS, unless secure is nil.
-func bridgeListener(ctx context.Context, address string, secure *tls.Config) (net.Listener, error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
-	if err != nil || secure == nil {
-		return listener, err
-	}
-	return tls.NewListener(listener, secure), nil
-}
-
 // showLag prints each lag that differs from the last.
 func showLag(cmd *cobra.Command) func(hl7.Lag) {
 	var last *hl7.Lag
@@ -221,63 +198,4 @@ func showLag(cmd *cobra.Command) func(hl7.Lag) {
 		}
 		last = &lag
 	}
-}
-
-// bridgeAddress takes a missing host to be loopback, and allows no other unless anywhere is set.
-func bridgeAddress(address string, anywhere bool) (string, error) {
-	if address == "" {
-		return "", nil
-	}
-	host, port, err := net.SplitHostPort(address)
-	switch {
-	case err != nil || anywhere:
-		return address, err
-	case host == "" || host == "localhost":
-		return net.JoinHostPort("127.0.0.1", port), nil
-	case !net.ParseIP(host).IsLoopback():
-		return "", cli.Usagef("%s is not a loopback address, and plain MLLP is neither encrypted nor authenticated: give --tls-cert, --tls-key and --tls-ca, or --insecure",
-			address)
-	}
-	return address, nil
-}
-
-// tlsConfig returns nil if no TLS flag is given. Both sides show certificates, because a sender writes as the hospital.
-func (f *bridgeFlags) tlsConfig() (*tls.Config, error) {
-	if f.certificate+f.key+f.ca == "" {
-		return nil, nil
-	} else if f.certificate == "" || f.key == "" || f.ca == "" {
-		return nil, cli.Usagef("--tls-cert, --tls-key and --tls-ca go together")
-	}
-	pair, err := tls.LoadX509KeyPair(f.certificate, f.key)
-	if err != nil {
-		return nil, err
-	}
-	authorities, err := os.ReadFile(f.ca)
-	if err != nil {
-		return nil, err
-	}
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(authorities) {
-		return nil, cli.Usagef("%s holds no certificate", f.ca)
-	}
-	if holdsConsortiumRoot(authorities) {
-		return nil, cli.Usagef("%s holds a consortium's root, so every hospital's keys, even revoked ones, could write as yours: give --tls-ca an authority of your own", f.ca)
-	}
-	return &tls.Config{
-		Certificates: []tls.Certificate{pair},
-		RootCAs:      pool,
-		ClientCAs:    pool,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-		MinVersion:   tls.VersionTLS12,
-	}, nil
-}
-
-func holdsConsortiumRoot(authorities []byte) bool {
-	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
-		certificate, err := x509.ParseCertificate(block.Bytes)
-		if err == nil && enrol.IsRoot(certificate) {
-			return true
-		}
-	}
-	return false
 }

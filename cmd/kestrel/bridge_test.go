@@ -40,7 +40,12 @@ type bridge struct {
 
 func (c cluster) bridge(profile string, args ...string) *bridge {
 	c.t.Helper()
-	cmd := exec.CommandContext(deadline(c.t), program(c.t), append([]string{"bridge", "mllp", "--json", "--profile", profile, "--timeout", "1m"}, args...)...)
+	return c.bridgeOf("mllp", profile, args...)
+}
+
+func (c cluster) bridgeOf(protocol, profile string, args ...string) *bridge {
+	c.t.Helper()
+	cmd := exec.CommandContext(deadline(c.t), program(c.t), append([]string{"bridge", protocol, "--json", "--profile", profile, "--timeout", "1m"}, args...)...)
 	var log strings.Builder
 	cmd.Env, cmd.Stderr = append(os.Environ(), asProgram+"=1"), &log
 	out, err := cmd.StdoutPipe()
@@ -415,7 +420,7 @@ func TestBridgeRefusesTheConsortiumsRootAsItsAuthority(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Dir(startCluster(t, 1, 0).ProfilePath())
 	for _, root := range []string{"root.pem", "p256-root.pem"} {
-		f := bridgeFlags{certificate: filepath.Join(dir, "certificate.pem"), key: filepath.Join(dir, "key.pem"), ca: filepath.Join(dir, root)}
+		f := bridgeSecurity{certificate: filepath.Join(dir, "certificate.pem"), key: filepath.Join(dir, "key.pem"), ca: filepath.Join(dir, root)}
 		if _, err := f.tlsConfig(); !strings.Contains(fmt.Sprint(err), "an authority of your own") {
 			t.Errorf("with %s as --tls-ca, the error is %v", root, err)
 		}

@@ -21,7 +21,7 @@ func rootCommand() *cobra.Command {
 		cli.Group("profile", "Set up a client", profileInitCommand()),
 		// Using the log.
 		appendCommand(), readCommand(), lookupCommand(), consumeCommand(),
-		cli.Group("bridge", "Connect systems that speak other protocols", mllpCommand()),
+		cli.Group("bridge", "Connect systems that speak other protocols", mllpCommand(), fhirCommand()),
 		// Operating.
 		statusCommand(), consoleCommand(), memberCommand(), upgradeCommand(), vouchCommand(), revokeCommand(), shutOutCommand(), actionsCommand(),
 		// Checking and blaming.

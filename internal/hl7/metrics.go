@@ -2,13 +2,12 @@ package hl7
 
 import (
 	"context"
-	"errors"
 	"net"
-	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"example.com/kestrel/internal/bridge"
 )
 
 // Metrics are one bridge's Prometheus metrics. They say nothing of any patient.
@@ -51,13 +50,5 @@ func (m *Metrics) watch(lag func() Lag) {
 
 // Serve answers GET /metrics until ctx ends. It closes the listener.
 func (m *Metrics) Serve(ctx context.Context, listener net.Listener) error {
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}))
-	server := &http.Server{Handler: mux, ReadTimeout: frameTimeout, WriteTimeout: frameTimeout}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	err := server.Serve(listener)
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
-	}
-	return err
+	return bridge.ServeMetrics(ctx, listener, m.registry)
 }

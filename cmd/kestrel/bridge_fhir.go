@@ -1,0 +1,102 @@
+package main
+
+import (
+	"log/slog"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/client"
+	bridges "example.com/kestrel/internal/bridge"
+	"example.com/kestrel/internal/fhir"
+	"example.com/kestrel/internal/hl7"
+	"example.com/kestrel/internal/tools/cli"
+)
+
+type fhirFlags struct {
+	listen, metrics string
+	bridgeSecurity
+	bridge fhir.Bridge
+}
+
+func fhirCommand() *cobra.Command {
+	var f fhirFlags
+	cmd := &cobra.Command{
+		Use:   "fhir",
+		Short: "Serve the log as a FHIR R4 server, until interrupted",
+		Long: `Create, update, read and search MedicationRequests and MedicationDispenses at /fhir, as the profile's hospital.
+Each write is appended once, and answered only when it is proved to be in the log.
+The bridge keeps nothing on disk, so several can stand in for each other.
+docs/use/fhir.md has the requests and the answers.`,
+		Example: "  kestrel bridge fhir --listen 127.0.0.1:8080 --system https://fhir.nhs.uk/Id/nhs-number",
+		Args:    cobra.NoArgs,
+		PreRunE: func(*cobra.Command, []string) error { return f.check() },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.listen, "listen", "", "serve at this `HOST:PORT`")
+	flags.StringSliceVar(&f.bridge.Patients.Systems, "system", nil,
+		"key resources by the patient's identifier whose system has one of these `URIS` (default: any identifier or id, which must all be the same)")
+	flags.BoolVar(&f.bridge.Patients.ByID, "patient-ids", false, "with --system, take the ID in Patient/ID for that identifier too")
+	flags.Uint64Var(&f.bridge.ResendWindow, "resend-window", hl7.DefaultResendWindow,
+		"create a resource only if a resend would be recognised among this many of the log's last `ENTRIES`")
+	flags.StringVar(&f.bridge.BaseURL, "base-url", "", "the `URL` at which clients reach /fhir through a proxy (default: from each request)")
+	flags.StringVar(&f.metrics, "metrics", "", "serve Prometheus metrics at this `HOST:PORT`")
+	f.addFlags(cmd)
+	return withClient(cmd, func(c *client.Client, _ []string) error { return f.run(cmd, c) })
+}
+
+func (f *fhirFlags) check() error {
+	base, err := url.Parse(f.bridge.BaseURL)
+	switch {
+	case f.listen == "":
+		return cli.Usagef("give --listen")
+	case f.bridge.ResendWindow == 0:
+		return cli.Usagef("--resend-window must not be 0")
+	case slices.ContainsFunc(f.bridge.Patients.Systems, func(system string) bool { return !strings.Contains(system, ":") }):
+		return cli.Usagef("--system takes URIs, such as urn:oid:2.16.840.1.113883.2.1.4.1")
+	case f.bridge.BaseURL == "":
+	case err != nil || base.Host == "" || base.Scheme != "http" && base.Scheme != "https" || base.RawQuery != "":
+		return cli.Usagef("--base-url must be like https://orders.example/fhir")
+	}
+	return nil
+}
+
+func (f *fhirFlags) run(cmd *cobra.Command, c *client.Client) error {
+	secure, err := f.secure(&f.listen, &f.metrics)
+	if err != nil {
+		return err
+	}
+	metrics := prometheus.NewRegistry()
+	b := f.bridge
+	b.Client = c
+	b.Metrics = metrics
+	b.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	b.Timeout, _ = cmd.Flags().GetDuration("timeout")
+	b.BaseURL = strings.TrimSuffix(b.BaseURL, "/")
+	b.LoopbackOnly = secure == nil && !f.insecure
+	if len(b.Patients.Systems) == 0 {
+		b.Logger.Warn("with no --system, the key is whatever identifier or id names the patient, which hospitals may not share")
+	}
+	group, ctx := errgroup.WithContext(cmd.Context())
+	if f.metrics != "" {
+		listener, err := bridgeListener(ctx, f.metrics, secure)
+		if err != nil {
+			return err
+		}
+		_ = cli.Print(cmd, map[string]string{"metrics": listener.Addr().String()}, "Serving /metrics at %s.", listener.Addr())
+		group.Go(func() error { return bridges.ServeMetrics(ctx, listener, metrics) })
+	}
+	listener, err := bridgeListener(ctx, f.listen, secure)
+	if err != nil {
+		return err
+	}
+	address := listener.Addr().String()
+	base := fhir.BaseURL(address, secure != nil)
+	_ = cli.Print(cmd, map[string]string{"listen": address, "url": base}, "Serving FHIR R4 at %s, as %s.", base, c.Hospital())
+	group.Go(func() error { return b.Serve(ctx, listener) })
+	return group.Wait()
+}

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"net"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/tools/cli"
+)
+
+// bridgeSecurity is the flags that say who may connect to a bridge.
+type bridgeSecurity struct {
+	certificate, key, ca string
+	insecure             bool
+}
+
+func (f *bridgeSecurity) addFlags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.certificate, "tls-cert", "", "use TLS, with the certificate in this PEM `FILE`")
+	flags.StringVar(&f.key, "tls-key", "", "the PEM `FILE` with that certificate's key")
+	flags.StringVar(&f.ca, "tls-ca", "", "the PEM `FILE` of the authority that must have signed the other side's certificate")
+	// Serves systems that have no TLS. Off, since orders would cross the network in the clear, from anyone; turn it on only on a network that is protected
+	// otherwise. No gain was measured. No journal entry names it.
+	flags.BoolVar(&f.insecure, "insecure", false, "allow addresses beyond loopback without TLS")
+}
+
+// secure returns the TLS settings, if there are any. It checks and completes each address by them.
+func (f *bridgeSecurity) secure(addresses ...*string) (*tls.Config, error) {
+	secure, err := f.tlsConfig()
+	if err != nil {
+		return nil, cli.Exit(cli.ExitUsage, err)
+	}
+	for _, address := range addresses {
+		if *address, err = bridgeAddress(*address, secure != nil || f.insecure); err != nil {
+			return nil, cli.Exit(cli.ExitUsage, err)
+		}
+	}
+	return secure, nil
+}
+
+// bridgeListener listens with TLS, unless secure is nil.
+func bridgeListener(ctx context.Context, address string, secure *tls.Config) (net.Listener, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil || secure == nil {
+		return listener, err
+	}
+	return tls.NewListener(listener, secure), nil
+}
+
+// bridgeAddress takes a missing host to be loopback, and allows no other unless anywhere is set.
+func bridgeAddress(address string, anywhere bool) (string, error) {
+	if address == "" {
+		return "", nil
+	}
+	host, port, err := net.SplitHostPort(address)
+	switch {
+	case err != nil || anywhere:
+		return address, err
+	case host == "" || host == "localhost":
+		return net.JoinHostPort("127.0.0.1", port), nil
+	case !net.ParseIP(host).IsLoopback():
+		return "", cli.Usagef("%s is not a loopback address, and a plain connection is neither encrypted nor authenticated: give --tls-cert, --tls-key and --tls-ca, or --insecure",
+			address)
+	}
+	return address, nil
+}
+
+// tlsConfig returns nil if no TLS flag is given. Both sides show certificates, because a sender writes as the hospital.
+func (f *bridgeSecurity) tlsConfig() (*tls.Config, error) {
+	if f.certificate+f.key+f.ca == "" {
+		return nil, nil
+	} else if f.certificate == "" || f.key == "" || f.ca == "" {
+		return nil, cli.Usagef("--tls-cert, --tls-key and --tls-ca go together")
+	}
+	pair, err := tls.LoadX509KeyPair(f.certificate, f.key)
+	if err != nil {
+		return nil, err
+	}
+	authorities, err := os.ReadFile(f.ca)
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(authorities) {
+		return nil, cli.Usagef("%s holds no certificate", f.ca)
+	}
+	if holdsConsortiumRoot(authorities) {
+		return nil, cli.Usagef("%s holds a consortium's root, so every hospital's keys, even revoked ones, could write as yours: give --tls-ca an authority of your own", f.ca)
+	}
+	return &tls.Config{
+		Certificates: []tls.Certificate{pair},
+		RootCAs:      pool,
+		ClientCAs:    pool,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		MinVersion:   tls.VersionTLS12,
+	}, nil
+}
+
+func holdsConsortiumRoot(authorities []byte) bool {
+	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err == nil && enrol.IsRoot(certificate) {
+			return true
+		}
+	}
+	return false
+}

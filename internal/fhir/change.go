@@ -1,0 +1,176 @@
+package fhir
+
+import (
+	"bytes"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/internal/fhir/r4"
+	"example.com/kestrel/ledger"
+)
+
+const maxIdentifiers = 100
+
+// parseChange checks all of a create or an update that needs no lookup.
+func (s *server) parseChange(r *request) (*change, error) {
+	resource, err := r.resource()
+	if err != nil {
+		return nil, err
+	}
+	ch := &change{
+		kind: r.kind, content: contentOf(resource), hospital: s.log.Hospital(),
+		idempotencyKey: r.Header.Get("Idempotency-Key"), isUpdate: r.Method == http.MethodPut,
+	}
+	if ch.key, err = s.Patients.keyOf(resource); err != nil {
+		return nil, &problem{http.StatusUnprocessableEntity, "business-rule", r.kind + ".subject: " + err.Error(), r.kind + ".subject"}
+	}
+	if ch.isUpdate { // the standard has a create ignore the id
+		ch.id = resource.Text("id")
+	}
+	if err := ch.checkIDs(r.id); err != nil {
+		return nil, err
+	}
+	if err := ch.parseIfMatch(r.Header); err != nil {
+		return nil, err
+	}
+	query, err := conditionalQuery(r)
+	if err != nil || query == nil {
+		return ch, err
+	}
+	if ch.matching, err = s.Patients.parseCriteria(ch.kind, query); err != nil {
+		return nil, err
+	}
+	return ch, ch.checkMatching()
+}
+
+// resource returns the body, if it is a valid resource of the type in the path.
+func (r *request) resource() (r4.Object, error) {
+	if !r.hasType(jsonTypes...) {
+		return nil, unsupported(http.StatusUnsupportedMediaType, "the Content-Type must be %s, in UTF-8, of FHIR 4.0", fhirJSON)
+	}
+	if bytes.IndexByte(r.body, 0) >= 0 {
+		return nil, problemf(http.StatusBadRequest, "structure", "the body has a zero byte, as UTF-16 does: send UTF-8")
+	}
+	resource, err := r4.Parse(bytes.TrimPrefix(r.body, []byte("\ufeff")))
+	if err != nil {
+		return nil, problemf(http.StatusBadRequest, "structure", "the body is not FHIR's JSON: %.300v", err)
+	}
+	if resource.Text("resourceType") != r.kind {
+		return nil, invalid("the resourceType must be %s, as in the path", r.kind)
+	}
+	if fault := r4.Validate(resource); fault != nil {
+		return nil, &problem{http.StatusBadRequest, "structure", fault.Path + " " + fault.Rule, fault.Path}
+	}
+	return resource, nil
+}
+
+// checkIDs requires each of the bridge's own ids in a change to be of the same patient as its subject.
+func (ch *change) checkIDs(inPath string) error {
+	isAnothers := func(t token) bool {
+		key, ok := keyOfID(t.code)
+		return ok && key != ch.key
+	}
+	_, isOurs := keyOfID(ch.id)
+	switch {
+	case inPath != "" && ch.id != inPath:
+		return invalid("the resource must have the same id as the path")
+	case inPath != "" && !isOurs:
+		return unsupported(http.StatusMethodNotAllowed, "no %s has that id, and only the bridge gives ids: create it with POST", ch.kind)
+	case ch.id != "" && !isOurs:
+		return invalid("only the bridge gives ids: leave this one out")
+	case isAnothers(token{code: ch.id}):
+		return problemf(http.StatusUnprocessableEntity, "business-rule",
+			"a resource has one patient for good: mark this one entered-in-error, and create another")
+	case slices.ContainsFunc(ch.terms["prescription"], isAnothers):
+		return problemf(http.StatusUnprocessableEntity, "business-rule", "the authorizingPrescription is another patient's")
+	case len(ch.terms["identifier"]) > maxIdentifiers:
+		return problemf(http.StatusUnprocessableEntity, "too-costly", "a resource may have %d identifiers", maxIdentifiers)
+	}
+	return nil
+}
+
+// A chart's tag is the ETag of a search. It has the form of an id, since it is also the Bundle's versionId.
+const chartTagPrefix = "chart-"
+
+func chartTag(mark ledger.Mark) string {
+	return chartTagPrefix + strings.Replace(mark.String(), ":", ".", 1)
+}
+
+// parseChartTag takes a bare mark too.
+func parseChartTag(text string) (ledger.Mark, error) {
+	return ledger.ParseMark(strings.Replace(strings.TrimPrefix(text, chartTagPrefix), ".", ":", 1))
+}
+
+var entityTag = regexp.MustCompile(`^(?:W/)?"?([^",]*)"?$`)
+
+// parseIfMatch refuses a condition that it cannot read, which would otherwise leave its change with none.
+func (ch *change) parseIfMatch(header http.Header) error {
+	for _, name := range []string{"If-None-Match", "If-Unmodified-Since"} {
+		if header[name] != nil {
+			return unsupported(http.StatusBadRequest, "a write takes no %s: use If-Match or If-None-Exist", name)
+		}
+	}
+	if header["If-Match"] == nil {
+		return nil
+	}
+	text := entityTag.ReplaceAllString(strings.Join(header["If-Match"], ","), "$1")
+	number, isVersion := parseVersionID(text)
+	mark, err := parseChartTag(text)
+	switch {
+	case ch.isUpdate && text == "*":
+		ch.ifExists = true
+	case ch.isUpdate && isVersion:
+		ch.ifVersion = &number
+	case err == nil:
+		ch.ifChart = &mark
+	default:
+		return invalid(`If-Match must be one ETag: of a search, like W/"chart-5120", or of the resource to update, like W/"1"`)
+	}
+	return nil
+}
+
+// conditionalQuery returns the search of a conditional create or update, or nil.
+func conditionalQuery(r *request) (url.Values, error) {
+	isUpdate := r.Method == http.MethodPut
+	ifNoneExist := r.Header["If-None-Exist"]
+	switch {
+	case len(ifNoneExist) > 1, isUpdate && ifNoneExist != nil:
+		return nil, invalid("only a POST takes If-None-Exist, and only one")
+	case isUpdate && r.id == "":
+		return r.query, nil
+	case len(r.query) > 0:
+		return nil, invalid("this write takes no search in its URL: use If-None-Exist, or PUT with no id")
+	case ifNoneExist == nil:
+		return nil, nil
+	}
+	text := ifNoneExist[0]
+	if path, rest, found := strings.Cut(text, "?"); found && !strings.Contains(path, "=") { // some clients give a whole URL
+		text = rest
+	}
+	query, err := url.ParseQuery(text)
+	if err != nil {
+		return nil, invalid("If-None-Exist must be a search, like identifier=SYSTEM|VALUE")
+	}
+	dropFormatting(query)
+	return query, nil
+}
+
+// checkMatching allows only criteria that name a resource for good. With a status, say, a copy that was turned away could land later.
+func (ch *change) checkMatching() error {
+	c := ch.matching
+	isLoose := func(one criterion) bool {
+		return one.negated || one.name != "identifier" && one.name != "_id" ||
+			slices.ContainsFunc(one.alternatives, func(w wantedToken) bool { return w.code == "" })
+	}
+	switch {
+	case len(c.all) == 0 || slices.ContainsFunc(c.all, isLoose):
+		return unsupported(http.StatusBadRequest, "a conditional write takes only identifier or _id, with or without the patient: "+
+			"to depend on anything else, search, and give the search's ETag in If-Match")
+	case c.key != "" && c.key != ch.key:
+		return invalid("the criteria are for another patient than the subject")
+	}
+	return nil
+}

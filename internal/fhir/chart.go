@@ -1,0 +1,230 @@
+package fhir
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	maxChartBytes = 256 << 20
+	// A lookup ends once it has this much, and the next goes on from there. So a request that runs out of time has not read in vain.
+	lookupStepBytes = 4 << 20
+	// The cache has two generations of this size.
+	generationBytes = 64 << 20
+	// entryBytes is about what an entry or a chart takes in memory, besides payloads.
+	entryBytes = 1 << 10
+)
+
+// A chart is a patient's entries from completeFrom up to asOf. It never changes.
+type chart struct {
+	entries      []*entry
+	completeFrom ledger.Position
+	asOf         ledger.Mark
+	bytes        int
+}
+
+// A reader is who reads a chart, and why.
+type reader struct{ user, purpose string }
+
+// A chartName says whose chart it is, and on whose word it is whole.
+type chartName struct {
+	key string
+	// ownWord takes the word of this hospital's node alone. That suits a write, since that node could anyway pass its condition.
+	ownWord bool
+	// hasUser keeps what was given to a named user from a reader with none, whom a node might refuse.
+	hasUser bool
+}
+
+// lookUp returns a chart that has every append which was acknowledged before the call. Nothing else in the bridge reads the log.
+func (s *server) lookUp(ctx context.Context, name chartName, by reader) (*chart, error) {
+	c := s.charts.get(name)
+	if c == nil {
+		c = new(chart)
+	}
+	for from := c.reread(); ; from = c.asOf.Position {
+		cut := false
+		options := by.lookupOptions()
+		options.From = from
+		options.OwnWord = name.ownWord
+		bytes := 0
+		options.Until = func(e client.Entry) bool {
+			bytes += entryBytes + len(e.Payload)
+			cut = bytes >= lookupStepBytes
+			return cut
+		}
+		found, err := s.log.Lookup(ctx, name.key, options)
+		if err != nil {
+			return nil, err
+		}
+		if found.CompleteFrom > c.asOf.Position {
+			c = &chart{completeFrom: found.CompleteFrom}
+		}
+		c = c.extended(found)
+		if c.bytes > maxChartBytes {
+			return nil, problemf(http.StatusInternalServerError, "too-costly", "the patient has over %d MiB of entries", maxChartBytes>>20)
+		}
+		s.charts.put(name, c)
+		if !cut {
+			return c, nil
+		}
+	}
+}
+
+// lookupOptions returns the options that all of a reader's lookups have.
+func (by reader) lookupOptions() client.LookupOptions {
+	return client.LookupOptions{Fresh: true}
+}
+
+// reread returns where the next request's lookup begins. It takes in the last entry again, so that
+// a node is asked for this patient's data on behalf of each reader, though the chart has not changed.
+func (c *chart) reread() ledger.Position {
+	if len(c.entries) == 0 {
+		return c.asOf.Position
+	}
+	return c.entries[len(c.entries)-1].position
+}
+
+// extended returns the chart with those of a lookup's entries that are new to it.
+func (c *chart) extended(found *client.History) *chart {
+	var added []*entry
+	for i := range found.Entries {
+		if e := &found.Entries[i]; e.Position >= c.asOf.Position {
+			added = append(added, readEntry(e))
+		}
+	}
+	if len(added) > 0 {
+		c.dropStale(added)
+	}
+	return c.with(found.AsOf, added...)
+}
+
+// dropStale takes an entry for no version unless its number is the highest yet. An old payload that
+// someone appends again would otherwise undo a cancellation.
+func (c *chart) dropStale(added []*entry) {
+	highest := map[string]uint64{}
+	for _, e := range added {
+		if e.version != nil {
+			highest[e.id] = 0
+		}
+	}
+	for _, e := range c.entries {
+		if e.version == nil {
+			continue
+		}
+		if _, wanted := highest[e.id]; wanted {
+			highest[e.id] = e.versionID.number
+		}
+	}
+	for _, e := range added {
+		if e.version != nil && e.versionID.number > highest[e.id] {
+			highest[e.id] = e.versionID.number
+		} else {
+			e.version = nil
+		}
+	}
+}
+
+func (c *chart) with(asOf ledger.Mark, added ...*entry) *chart {
+	next := &chart{entries: append(slices.Clip(c.entries), added...), completeFrom: c.completeFrom, asOf: asOf, bytes: c.bytes}
+	for _, e := range added {
+		next.bytes += entryBytes
+		if e.version != nil {
+			next.bytes += len(e.meta) + len(e.body)
+		}
+	}
+	return next
+}
+
+// versions returns the entries that are versions of resources of one type, and are wanted.
+func (c *chart) versions(kind string, wanted func(*entry) bool) (found []*entry) {
+	for _, e := range c.entries {
+		if e.version != nil && e.kind == kind && wanted(e) {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
+// versionsOf returns at least one version, oldest first.
+func (c *chart) versionsOf(kind, id string) ([]*entry, error) {
+	found := c.versions(kind, func(e *entry) bool { return e.id == id })
+	if len(found) == 0 {
+		return nil, c.lacks("no " + kind + " has that id")
+	}
+	return found, nil
+}
+
+// latest keeps the last of each resource's versions, in order.
+func latest(versions []*entry) []*entry {
+	last := make(map[string]*entry, len(versions))
+	for _, e := range versions {
+		last[e.id] = e
+	}
+	return slices.DeleteFunc(versions, func(e *entry) bool { return last[e.id] != e })
+}
+
+// lacks answers that something is not found, if the chart can show that.
+func (c *chart) lacks(text string) error {
+	if c.completeFrom > 0 {
+		return c.incomplete("from there on " + text)
+	}
+	return problemf(http.StatusNotFound, "not-found", "%s", text)
+}
+
+const codeIncomplete = "incomplete"
+
+func (c *chart) incomplete(so string) error {
+	return problemf(http.StatusServiceUnavailable, codeIncomplete, "the log shows the patient's entries only from position %d: %s", c.completeFrom, so)
+}
+
+// A chartCache spares a request the reading of a long history. No answer rests on it alone: a read brings its chart
+// up to date, and an append is conditional on its chart's mark. It forgets the older half when the newer is full.
+type chartCache struct {
+	mu           sync.Mutex
+	newer, older map[chartName]*chart
+	bytes        int // of newer
+}
+
+func (cache *chartCache) get(name chartName) *chart {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	if c := cache.newer[name]; c != nil {
+		return c
+	}
+	return cache.older[name]
+}
+
+func (cache *chartCache) put(name chartName, c *chart) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	cache.remove(name)
+	if cache.newer == nil || cache.bytes > generationBytes {
+		cache.older, cache.newer, cache.bytes = cache.newer, map[chartName]*chart{}, 0
+	}
+	cache.newer[name] = c
+	cache.bytes += entryBytes + c.bytes
+}
+
+// forgetIfIncomplete lets the next request try again for a whole chart, since a new index grows backwards.
+func (cache *chartCache) forgetIfIncomplete(name chartName, err error) {
+	if p, ok := errors.AsType[*problem](err); !ok || p.code != codeIncomplete {
+		return
+	}
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	cache.remove(name)
+}
+
+func (cache *chartCache) remove(name chartName) {
+	if c := cache.newer[name]; c != nil {
+		cache.bytes -= entryBytes + c.bytes
+	}
+	delete(cache.newer, name)
+	delete(cache.older, name)
+}

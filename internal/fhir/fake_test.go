@@ -1,0 +1,174 @@
+package fhir
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/fhir/r4"
+	"example.com/kestrel/ledger"
+)
+
+// A fakeLog is a cluster in memory. Each entry of a lookup is a page of its own.
+type fakeLog struct {
+	mu           sync.Mutex
+	era          uint64
+	entries      []client.Entry
+	completeFrom ledger.Position
+	given        int   // entries, by all lookups
+	lookupErr    error // if set, of every lookup
+	// If intercept is set, it is given the next append, whose outcome is then unknown.
+	intercept func(land func())
+}
+
+type fakeClient struct {
+	*fakeLog
+	hospital string
+}
+
+func (c fakeClient) Hospital() string { return c.hospital }
+
+func (l *fakeLog) add(hospital, key, payload string) ledger.Position {
+	position := ledger.Position(len(l.entries))
+	l.entries = append(l.entries, client.Entry{
+		Position: position, Time: time.UnixMilli(0), Entry: ledger.Entry{Origin: hospital, Key: key, Payload: []byte(payload)},
+	})
+	return position
+}
+
+func (l *fakeLog) Lookup(_ context.Context, key string, options client.LookupOptions) (*client.History, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	h := &client.History{AsOf: ledger.Mark{Era: l.era, Position: ledger.Position(len(l.entries))}, CompleteFrom: max(l.completeFrom, options.From)}
+	for _, e := range l.entries[h.CompleteFrom:] {
+		if e.Key != key {
+			continue
+		}
+		l.given++
+		h.Entries = append(h.Entries, e)
+		if options.Until(e) {
+			h.AsOf.Position = e.Position + 1
+			break
+		}
+	}
+	return h, l.lookupErr
+}
+
+func (c fakeClient) AppendIf(ctx context.Context, key string, since ledger.Mark, payload []byte) (*ledger.Receipt, error) {
+	if intercept := c.intercept; intercept != nil {
+		c.intercept = nil
+		intercept(func() { _, _ = c.AppendIf(ctx, key, since, payload) })
+		return nil, client.ErrOutcomeUnknown
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(payload) > ledger.MaxPayloadBytes {
+		return nil, client.ErrInvalid
+	}
+	for _, e := range c.entries[since.Position:] {
+		if e.Key == key {
+			return nil, client.ErrConditionFailed
+		}
+	}
+	return &ledger.Receipt{Position: c.add(c.hospital, key, string(payload)), Commit: ledger.Commit{Proposals: make([]ledger.Proposal, 1)}}, nil
+}
+
+func (l *fakeLog) has(t *testing.T, entries int) {
+	t.Helper()
+	if len(l.entries) != entries {
+		t.Fatalf("the log has %d entries, want %d", len(l.entries), entries)
+	}
+}
+
+type testBridge struct {
+	*server
+	t *testing.T
+}
+
+func (l *fakeLog) bridge(t *testing.T, hospital string) testBridge {
+	b := Bridge{ResendWindow: 3, LoopbackOnly: true, Logger: slog.New(slog.DiscardHandler)}
+	return testBridge{b.newServer(fakeClient{l, hospital}, func(error) {}), t}
+}
+
+const testBase = "http://localhost/fhir/"
+
+type reply struct {
+	*httptest.ResponseRecorder
+	t *testing.T
+}
+
+// do takes headers as "Name: value".
+func (b testBridge) do(method, path, body string, headers ...string) reply {
+	if !strings.HasPrefix(path, "http:") {
+		path = testBase + path
+	}
+	r := httptest.NewRequest(method, path, strings.NewReader(body))
+	r.Header.Set("Content-Type", fhirJSON)
+	for _, header := range headers {
+		name, value, _ := strings.Cut(header, ": ")
+		r.Header.Set(name, value)
+	}
+	w := httptest.NewRecorder()
+	b.ServeHTTP(w, r)
+	return reply{w, b.t}
+}
+
+func (b testBridge) get(path string, headers ...string) reply {
+	return b.do(http.MethodGet, path, "", headers...)
+}
+
+func (b testBridge) create(body string, headers ...string) reply {
+	return b.do(http.MethodPost, medicationRequest, body, headers...)
+}
+
+// update puts an order of Ann's, with the given id and status.
+func (b testBridge) update(id, status string, headers ...string) reply {
+	body := strings.Replace(order("1"), `"active"`, fmt.Sprintf(`%q,"id":%q`, status, id), 1)
+	return b.do(http.MethodPut, medicationRequest+"/"+id, body, headers...)
+}
+
+func (r reply) is(status int, words ...string) reply {
+	r.t.Helper()
+	if status >= http.StatusBadRequest {
+		words = append(words, `"resourceType":"OperationOutcome"`)
+	}
+	for _, word := range append(words, "") {
+		if r.Code != status || !strings.Contains(r.Body.String(), word) {
+			r.t.Fatalf("the answer is %d %.2000s; want %d and %q", r.Code, r.Body, status, word)
+		}
+	}
+	return r
+}
+
+func (r reply) json() r4.Object {
+	r.t.Helper()
+	object, err := r4.Parse(r.Body.Bytes())
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return object
+}
+
+func (r reply) id() string      { return r.json().Text("id") }
+func (r reply) ifMatch() string { return "If-Match: " + r.Header().Get("ETag") }
+
+const ann = `{"reference":"Patient/ann"}`
+
+// orderFor returns an order with no identifier.
+func orderFor(subject string) string {
+	return `{"resourceType":"MedicationRequest","status":"active","intent":"order",` +
+		`"medicationCodeableConcept":{"coding":[{"system":"urn:drugs","code":"warfarin"}]},"subject":` + subject + "}"
+}
+
+func order(number string) string {
+	return orderFor(ann + `,"identifier":[{"system":"urn:orders","value":"` + number + `"}]`)
+}
+
+const hl7Order = "MSH|^~\\&|CPOE|NORTH|||20270104||RDE^O11|1|P|2.5\rPID|1||ann\r"

@@ -1,0 +1,95 @@
+package fhir
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/internal/fhir/r4"
+)
+
+// maxNamedEntries bounds the positions that a warning lists.
+const maxNamedEntries = 20
+
+// searchByForm serves a search whose parameters are in the body, where no proxy logs them.
+func (s *server) searchByForm(r *request) (*answer, error) {
+	const formType = "application/x-www-form-urlencoded"
+	if len(r.body) > 0 && !r.hasType(formType) {
+		return nil, unsupported(http.StatusUnsupportedMediaType, "the Content-Type of a search must be %s", formType)
+	}
+	form, err := url.ParseQuery(string(r.body))
+	if err != nil || len(r.body) > maxHeaderBytes {
+		return nil, invalid("the body must be a form of at most %d bytes", maxHeaderBytes)
+	}
+	dropFormatting(form)
+	for name, values := range form {
+		r.query[name] = append(r.query[name], values...)
+	}
+	return s.search(r)
+}
+
+func (s *server) search(r *request) (*answer, error) {
+	if r.preference("handling") == "lenient" {
+		maps.DeleteFunc(r.query, func(name string, _ []string) bool {
+			return !isCriterion(r.kind, name) && !slices.Contains(pagingParameters, name)
+		})
+	}
+	p, rest, err := parsePaging(r, r.kind)
+	if err != nil {
+		return nil, err
+	}
+	wanted, err := s.Patients.parseCriteria(r.kind, rest)
+	if err != nil {
+		return nil, err
+	} else if wanted.key == "" {
+		return nil, problemf(http.StatusBadRequest, "required", "a search must name one patient, like patient.identifier=SYSTEM|VALUE")
+	}
+	return s.view(r, wanted.key, func(c *chart) (*answer, error) {
+		warnings, err := p.pin(c, c.completeFrom == 0)
+		if err != nil {
+			return nil, err
+		}
+		warnings = append(warnings, unshown(c, p)...)
+		matches := slices.DeleteFunc(latest(c.versions(r.kind, p.sees)), func(e *entry) bool { return !wanted.match(e) })
+		bundle := p.bundle("searchset", matches, warnings, func(*entry) r4.Object { return searchMode("match") })
+		bundle["meta"] = r4.Object{"versionId": chartTag(*p.asOf)}
+		a := &answer{status: http.StatusOK, header: http.Header{}, body: bundle.JSON()}
+		a.header.Set("ETag", etag(chartTag(*p.asOf)))
+		return a, nil
+	})
+}
+
+func searchMode(mode string) r4.Object { return r4.Object{"search": r4.Object{"mode": mode}} }
+
+// unshown warns of the patient's entries that no search can show. HL7 messages are not translated:
+// a dose that is mapped wrongly does more harm than one that a pharmacist must read as it was sent.
+func unshown(c *chart, p *paging) (warnings []r4.Object) {
+	var messages, others []*entry
+	for _, e := range c.entries {
+		switch {
+		case e.version != nil || !p.sees(e):
+		case e.isHL7:
+			messages = append(messages, e)
+		default:
+			others = append(others, e)
+		}
+	}
+	warn := func(entries []*entry, what string) {
+		if len(entries) == 0 {
+			return
+		}
+		var places []string
+		for _, e := range slices.Backward(entries[max(0, len(entries)-maxNamedEntries):]) {
+			places = append(places, fmt.Sprintf("position %d from %s", e.position, e.hospital))
+		}
+		warnings = append(warnings, issue("warning", codeIncomplete, fmt.Sprintf(
+			"the patient also has %s, which may be orders, and are not shown: read them with kestrel lookup. %d in all, latest first: %s",
+			what, len(entries), strings.Join(places, ", "))))
+	}
+	warn(messages, "HL7v2 messages")
+	warn(others, "entries in other formats")
+	return warnings
+}

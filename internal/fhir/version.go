@@ -1,0 +1,159 @@
+package fhir
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/bridge"
+	"example.com/kestrel/internal/fhir/r4"
+	"example.com/kestrel/internal/hl7"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	medicationRequest  = "MedicationRequest"
+	medicationDispense = "MedicationDispense"
+)
+
+var resourceTypes = []string{medicationRequest, medicationDispense}
+
+// The systems of the bridge's own tags. Only the request's hash is stored: the others come from the entry's proof.
+const (
+	ownTags     = "urn:kestrel:"
+	requestTag  = ownTags + "request"
+	hospitalTag = ownTags + "hospital"
+	positionTag = ownTags + "position"
+)
+
+// A versionID counts a resource's versions from 1. It has the era, or a restore could give a lost version's id to another.
+type versionID struct{ era, number uint64 }
+
+func (v versionID) String() string {
+	if v.era == 0 {
+		return strconv.FormatUint(v.number, 10)
+	}
+	return fmt.Sprintf("%d.%d", v.era, v.number)
+}
+
+// parseVersionID reads exactly what String writes.
+func parseVersionID(text string) (_ versionID, ok bool) {
+	mark, _ := ledger.ParseMark(strings.Replace(text, ".", ":", 1)) // an error fails the comparison
+	v := versionID{mark.Era, uint64(mark.Position)}
+	return v, v.String() == text
+}
+
+// An entry is what the bridge keeps of one of a patient's entries. It never changes.
+type entry struct {
+	position ledger.Position
+	hospital string
+	time     time.Time
+	isHL7    bool
+	*version // nil unless it is a version of a resource
+}
+
+// A version is one state of a resource. Its payload in the log is the whole resource, in JSON.
+type version struct {
+	kind, id  string
+	versionID versionID
+	request   string // the hash of the request that wrote it
+	*content
+}
+
+// A content is the sender's part of a resource.
+type content struct {
+	meta  []byte             // an object: the meta element, less what the bridge sets
+	body  []byte             // an object: all but the resourceType, id and meta
+	terms map[string][]token // by search parameter
+}
+
+// contentOf takes a valid resource.
+func contentOf(resource r4.Object) *content {
+	meta := r4.Object{}
+	maps.Copy(meta, resource.Child("meta"))
+	tags := slices.DeleteFunc(meta.Children("tag"), func(tag r4.Object) bool { return strings.HasPrefix(tag.Text("system"), ownTags) })
+	for _, name := range []string{"versionId", "_versionId", "lastUpdated", "_lastUpdated", "tag"} {
+		delete(meta, name)
+	}
+	if len(tags) > 0 {
+		meta["tag"] = tags
+	}
+	body := maps.Clone(resource)
+	for _, name := range []string{"resourceType", "id", "meta"} {
+		delete(body, name)
+	}
+	return &content{meta: meta.JSON(), body: body.JSON(), terms: termsOf(resource)}
+}
+
+func (c *content) equal(other *content) bool {
+	return bytes.Equal(c.body, other.body) && bytes.Equal(c.meta, other.meta)
+}
+
+// readEntry does not trust a payload: any hospital's writer can append any bytes under any key.
+func readEntry(e *client.Entry) *entry {
+	return &entry{
+		position: e.Position, hospital: strings.Clone(e.Origin), time: e.Time,
+		isHL7: hl7.Digest(e.Payload, false) != nil, version: readVersion(e.Key, e.Payload),
+	}
+}
+
+// readVersion returns nil unless some bridge, with some flags, could have written the payload under the key.
+func readVersion(key string, payload []byte) *version {
+	resource, err := r4.Parse(payload)
+	if err != nil || !slices.Contains(resourceTypes, resource.Text("resourceType")) || r4.Validate(resource) != nil {
+		return nil
+	}
+	meta := resource.Child("meta")
+	number, numbered := parseVersionID(meta.Text("versionId"))
+	idKey, hasID := keyOfID(resource.Text("id"))
+	names, _ := namesIn(resource) // an error leaves none
+	isSubject := slices.ContainsFunc(names, func(name patientName) bool {
+		named, _ := bridge.Key(name.code)
+		return named == key
+	})
+	if !numbered || !hasID || idKey != key || !isSubject {
+		return nil
+	}
+	v := &version{kind: resource.Text("resourceType"), id: resource.Text("id"), versionID: number, content: contentOf(resource)}
+	for _, tag := range tokensOf(meta.Children("tag"), "code") {
+		if tag.system == requestTag {
+			v.request = tag.code
+		}
+	}
+	return v
+}
+
+func (v *version) path() string { return v.kind + "/" + v.id }
+
+// payload returns the resource as the log has it.
+func (v *version) payload() []byte { return v.json(nil, tag(requestTag, v.request)) }
+
+// resource returns the resource as a client is given it.
+func (e *entry) resource() []byte {
+	return e.json(r4.Object{"lastUpdated": instant(e.time)}, tag(hospitalTag, e.hospital), tag(positionTag, fmt.Sprint(e.position)))
+}
+
+func (v *version) json(moreMeta r4.Object, moreTags ...any) []byte {
+	meta, err := r4.Parse(v.meta)
+	if err != nil {
+		panic(err)
+	}
+	maps.Copy(meta, moreMeta)
+	tags, _ := meta["tag"].([]any)
+	meta["tag"] = append(tags, moreTags...)
+	meta["versionId"] = v.versionID.String()
+	// No type or id needs an escape, and no body is empty.
+	head := fmt.Appendf(nil, `{"resourceType":"%s","id":"%s","meta":%s,`, v.kind, v.id, meta.JSON())
+	return append(head, v.body[len("{"):]...)
+}
+
+func tag(system, code string) r4.Object { return r4.Object{"system": system, "code": code} }
+
+func instant(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
+
+func etag(id string) string { return `W/"` + id + `"` }
