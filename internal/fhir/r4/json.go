@@ -6,8 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
@@ -44,13 +45,55 @@ func (o Object) Children(name string) (children []Object) {
 	return children
 }
 
-// JSON returns the same bytes for equal objects.
-func (o Object) JSON() []byte {
-	data, err := json.Marshal(o, json.Deterministic(true), jsontext.AllowInvalidUTF8(true))
-	if err != nil {
-		panic(err)
+// JSON returns the same bytes for equal objects. Besides what Parse makes, a value may be an int, a []string or a []Object.
+func (o Object) JSON() []byte { return appendValue(nil, o) }
+
+func appendValue(text []byte, value any) []byte {
+	switch value := value.(type) {
+	case string:
+		text, _ = jsontext.AppendQuote(text, value) // it replaces invalid UTF-8
+		return text
+	case jsontext.Value:
+		return append(text, value...)
+	case bool, int:
+		return fmt.Append(text, value)
+	case nil:
+		return append(text, "null"...)
+	case Object:
+		return appendMembers(text, value)
+	case []any:
+		return appendItems(text, value)
+	case []string:
+		return appendItems(text, value)
+	case []Object:
+		return appendItems(text, value)
 	}
-	return data
+	panic(fmt.Sprintf("r4: an Object holds a %T", value))
+}
+
+func appendMembers(text []byte, object Object) []byte {
+	names := slices.AppendSeq(make([]string, 0, len(object)), maps.Keys(object))
+	slices.Sort(names)
+	text = append(text, '{')
+	for i, name := range names {
+		if i > 0 {
+			text = append(text, ',')
+		}
+		text, _ = jsontext.AppendQuote(text, name)
+		text = appendValue(append(text, ':'), object[name])
+	}
+	return append(text, '}')
+}
+
+func appendItems[T any](text []byte, items []T) []byte {
+	text = append(text, '[')
+	for i, item := range items {
+		if i > 0 {
+			text = append(text, ',')
+		}
+		text = appendValue(text, item)
+	}
+	return append(text, ']')
 }
 
 // Parse reads one JSON object. It refuses invalid UTF-8, and a name that an object has twice.
