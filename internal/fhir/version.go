@@ -148,8 +148,7 @@ func (v *version) json(moreMeta r4.Object, moreTags ...any) []byte {
 	meta["tag"] = append(tags, moreTags...)
 	meta["versionId"] = v.versionID.String()
 	// No type or id needs an escape, and no body is empty.
-	head := fmt.Appendf(nil, `{"resourceType":"%s","id":"%s","meta":%s,`, v.kind, v.id, meta.JSON())
-	return append(head, v.body[len("{"):]...)
+	return fmt.Appendf(nil, `{"resourceType":"%s","id":"%s","meta":%s,%s`, v.kind, v.id, meta.JSON(), v.body[len("{"):])
 }
 
 func tag(system, code string) r4.Object { return r4.Object{"system": system, "code": code} }

@@ -8,7 +8,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -47,17 +46,7 @@ func (o Object) Children(name string) (children []Object) {
 }
 
 // JSON returns the same bytes for equal objects. Besides what Parse makes, a value may be an int, a []string or a []Object.
-func (o Object) JSON() []byte {
-	buffer := buffers.Get().(*[]byte)
-	defer buffers.Put(buffer)
-	*buffer = appendValue((*buffer)[:0], o)
-	return slices.Clone(*buffer)
-}
-
-var (
-	buffers  = sync.Pool{New: func() any { return new([]byte) }}
-	decoders = sync.Pool{New: func() any { return new(jsontext.Decoder) }}
-)
+func (o Object) JSON() []byte { return appendValue(nil, o) }
 
 func appendValue(text []byte, value any) []byte {
 	switch value := value.(type) {
@@ -109,9 +98,7 @@ func appendItems[T any](text []byte, items []T) []byte {
 
 // Parse reads one JSON object. It refuses invalid UTF-8, and a name that an object has twice.
 func Parse(data []byte) (Object, error) {
-	decoder := decoders.Get().(*jsontext.Decoder)
-	defer decoders.Put(decoder)
-	decoder.Reset(bytes.NewBuffer(data))
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(data))
 	value, err := parseValue(decoder)
 	if errors.Is(err, io.EOF) {
 		return nil, errors.New("it is empty")
