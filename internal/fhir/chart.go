@@ -1,6 +1,7 @@
 package fhir
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -15,6 +16,8 @@ const (
 	maxChartBytes = 256 << 20
 	// A lookup ends once it has this much, and the next goes on from there. So a request that runs out of time has not read in vain.
 	lookupStepBytes = 4 << 20
+	// maxLongReads bounds the requests that are past their first lookup, and so the memory that they hold.
+	maxLongReads = 4
 	// The cache has two generations of this size.
 	generationBytes = 64 << 20
 	// entryBytes is about what an entry or a chart takes in memory, besides payloads.
@@ -41,39 +44,49 @@ type chartName struct {
 	hasUser bool
 }
 
-// lookUp returns a chart that has every append which was acknowledged before the call. Nothing else in the bridge reads the log.
+// lookUp returns a chart that has every append which was acknowledged before the call.
 func (s *server) lookUp(ctx context.Context, name chartName, by reader) (*chart, error) {
-	c := s.charts.get(name)
-	if c == nil {
-		c = new(chart)
+	c := cmp.Or(s.charts.get(name), new(chart))
+	c, more, err := s.readOn(ctx, name, by, c, c.reread())
+	if !more {
+		return c, err
 	}
-	for from := c.reread(); ; from = c.asOf.Position {
-		cut := false
-		options := by.lookupOptions()
-		options.From = from
-		options.OwnWord = name.ownWord
-		bytes := 0
-		options.Until = func(e client.Entry) bool {
-			bytes += entryBytes + len(e.Payload)
-			cut = bytes >= lookupStepBytes
-			return cut
-		}
-		found, err := s.log.Lookup(ctx, name.key, options)
-		if err != nil {
-			return nil, err
-		}
-		if found.CompleteFrom > c.asOf.Position {
-			c = &chart{completeFrom: found.CompleteFrom}
-		}
-		c = c.extended(found)
-		if c.bytes > maxChartBytes {
-			return nil, problemf(http.StatusInternalServerError, "too-costly", "the patient has over %d MiB of entries", maxChartBytes>>20)
-		}
-		s.charts.put(name, c)
-		if !cut {
-			return c, nil
-		}
+	if err := s.longReads.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
+	defer s.longReads.Release(1)
+	for more {
+		if cached := s.charts.get(name); cached != nil && cached.asOf.Position > c.asOf.Position { // another request has got further
+			c = cached
+		}
+		c, more, err = s.readOn(ctx, name, by, c, c.asOf.Position)
+	}
+	return c, err
+}
+
+// readOn extends a chart by one lookup. Nothing else in the bridge reads the log.
+func (s *server) readOn(ctx context.Context, name chartName, by reader, c *chart, from ledger.Position) (_ *chart, more bool, _ error) {
+	options := by.lookupOptions()
+	options.From = from
+	options.OwnWord = name.ownWord
+	bytes := 0
+	options.Until = func(e client.Entry) bool {
+		bytes += entryBytes + len(e.Payload)
+		return bytes >= lookupStepBytes
+	}
+	found, err := s.log.Lookup(ctx, name.key, options)
+	if err != nil {
+		return nil, false, err
+	}
+	if found.CompleteFrom > c.asOf.Position {
+		c = &chart{completeFrom: found.CompleteFrom}
+	}
+	c = c.extended(found)
+	if c.bytes > maxChartBytes {
+		return nil, false, problemf(http.StatusInternalServerError, "too-costly", "the patient has over %d MiB of entries", maxChartBytes>>20)
+	}
+	s.charts.put(name, c)
+	return c, bytes >= lookupStepBytes, nil
 }
 
 // lookupOptions returns the options that all of a reader's lookups have.

@@ -76,8 +76,8 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		header.Set("X-Content-Type-Options", "nosniff")
 	}
 	s.answers.WithLabelValues(strconv.Itoa(a.status)).Inc()
-	w.WriteHeader(a.status)
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
+	w.WriteHeader(a.status)
 	_, _ = w.Write(a.body)
 }
 

@@ -71,15 +71,17 @@ type server struct {
 	answers  *prometheus.CounterVec
 	warnings rate.Sometimes
 
-	charts chartCache
-	seed   maphash.Seed
-	turns  [patientTurns]chan struct{} // by the key's hash; they only keep one patient's writes from failing each other's appends
+	charts    chartCache
+	longReads *semaphore.Weighted
+	seed      maphash.Seed
+	turns     [patientTurns]chan struct{} // by the key's hash; they only keep one patient's writes from failing each other's appends
 }
 
 func (b Bridge) newServer(log sharedLog, stop context.CancelCauseFunc) *server {
 	s := &server{
 		Bridge: b, log: log, stop: stop, started: time.Now(), seed: maphash.MakeSeed(),
-		pending: semaphore.NewWeighted(maxPendingBytes), warnings: rate.Sometimes{Interval: time.Second},
+		pending: semaphore.NewWeighted(maxPendingBytes), longReads: semaphore.NewWeighted(maxLongReads),
+		warnings: rate.Sometimes{Interval: time.Second},
 	}
 	if base, err := url.Parse(b.BaseURL); err == nil {
 		s.baseHost = base.Host
