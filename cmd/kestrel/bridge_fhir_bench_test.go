@@ -121,6 +121,17 @@ func BenchmarkFHIRCreate(tb *testing.B) {
 	}
 }
 
+// BenchmarkFHIRUncached gives b.N patients ten orders each, and then times one more for each through a new bridge.
+func BenchmarkFHIRUncached(tb *testing.B) {
+	b := newFHIRBench(tb)
+	patient := func(order int) int { return order % b.N }
+	b.create(b.bridge(), 10*b.N, fhirConnections, 500, patient)
+	b.ResetTimer()
+	b.create(b.bridge(), b.N, 64, 500, patient)
+	b.StopTimer()
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "orders/s")
+}
+
 // BenchmarkFHIRHistory gives one patient b.N orders, and then times a new bridge's first and second requests about that patient.
 func BenchmarkFHIRHistory(tb *testing.B) {
 	b := newFHIRBench(tb)

@@ -86,7 +86,7 @@ func (ch *change) checkIDs(inPath string) error {
 			"a resource has one patient for good: mark this one entered-in-error, and create another")
 	case slices.ContainsFunc(ch.terms["prescription"], isAnothers):
 		return problemf(http.StatusUnprocessableEntity, "business-rule", "the authorizingPrescription is another patient's")
-	case len(ch.terms["identifier"]) > maxIdentifiers:
+	case len(ch.identifiers) > maxIdentifiers:
 		return problemf(http.StatusUnprocessableEntity, "too-costly", "a resource may have %d identifiers", maxIdentifiers)
 	}
 	return nil

@@ -18,10 +18,9 @@ const (
 	lookupStepBytes = 4 << 20
 	// maxLongReads bounds the requests that are past their first lookup, and so the memory that they hold.
 	maxLongReads = 4
-	// The cache has two generations of this size.
-	generationBytes = 64 << 20
-	// entryBytes is about what an entry or a chart takes in memory, besides payloads.
-	entryBytes = 1 << 10
+	cacheBytes   = 256 << 20
+	// entryBytes is about what a looked-up entry takes besides its payload, and chartBytes a cached chart besides its entries.
+	entryBytes, chartBytes = 1 << 10, 200
 )
 
 // A chart is a patient's entries from completeFrom up to asOf. It never changes.
@@ -35,11 +34,12 @@ type chart struct {
 // A reader is who reads a chart, and why.
 type reader struct{ user, purpose string }
 
-// A chartName says whose chart it is, and on whose word it is whole.
+// A chartName says whose chart it is, and what it is for.
 type chartName struct {
 	key string
-	// ownWord takes the word of this hospital's node alone. That suits a write, since that node could anyway pass its condition.
-	ownWord bool
+	// toJudge is for writes. Such a chart has no texts, so that many fit in the cache.
+	// It takes the word of this hospital's node alone, which could anyway pass a write's condition.
+	toJudge bool
 	// hasUser keeps what was given to a named user from a reader with none, whom a node might refuse.
 	hasUser bool
 }
@@ -64,29 +64,45 @@ func (s *server) lookUp(ctx context.Context, name chartName, by reader) (*chart,
 	return c, err
 }
 
-// readOn extends a chart by one lookup. Nothing else in the bridge reads the log.
+// readOn extends a chart by one lookup.
 func (s *server) readOn(ctx context.Context, name chartName, by reader, c *chart, from ledger.Position) (_ *chart, more bool, _ error) {
-	options := by.lookupOptions()
-	options.From = from
-	options.OwnWord = name.ownWord
 	bytes := 0
-	options.Until = func(e client.Entry) bool {
+	found, err := s.ask(ctx, name, by, from, func(e client.Entry) bool {
 		bytes += entryBytes + len(e.Payload)
 		return bytes >= lookupStepBytes
-	}
-	found, err := s.log.Lookup(ctx, name.key, options)
+	})
 	if err != nil {
 		return nil, false, err
 	}
 	if found.CompleteFrom > c.asOf.Position {
 		c = &chart{completeFrom: found.CompleteFrom}
 	}
-	c = c.extended(found)
+	c = c.extended(found, name.toJudge)
 	if c.bytes > maxChartBytes {
 		return nil, false, problemf(http.StatusInternalServerError, "too-costly", "the patient has over %d MiB of entries", maxChartBytes>>20)
 	}
 	s.charts.put(name, c)
 	return c, bytes >= lookupStepBytes, nil
+}
+
+// withText reads an entry of a chart again, whole.
+func (s *server) withText(ctx context.Context, name chartName, by reader, e *entry) (*entry, error) {
+	found, err := s.ask(ctx, name, by, e.position, func(client.Entry) bool { return true })
+	if err != nil {
+		return nil, err
+	} else if len(found.Entries) == 0 || found.Entries[0].Position != e.position {
+		return nil, problemf(http.StatusServiceUnavailable, codeIncomplete, "the log no longer shows the resource at position %d", e.position)
+	}
+	return readEntry(&found.Entries[0]), nil
+}
+
+// ask makes one lookup for a reader. Nothing else in the bridge reads the log.
+func (s *server) ask(ctx context.Context, name chartName, by reader, from ledger.Position, until func(client.Entry) bool) (*client.History, error) {
+	options := by.lookupOptions()
+	options.From = from
+	options.Until = until
+	options.OwnWord = name.toJudge
+	return s.log.Lookup(ctx, name.key, options)
 }
 
 // lookupOptions returns the options that all of a reader's lookups have.
@@ -104,12 +120,17 @@ func (c *chart) reread() ledger.Position {
 }
 
 // extended returns the chart with those of a lookup's entries that are new to it.
-func (c *chart) extended(found *client.History) *chart {
+func (c *chart) extended(found *client.History, toJudge bool) *chart {
 	var added []*entry
 	for i := range found.Entries {
-		if e := &found.Entries[i]; e.Position >= c.asOf.Position {
-			added = append(added, readEntry(e))
+		if found.Entries[i].Position < c.asOf.Position {
+			continue
 		}
+		e := readEntry(&found.Entries[i])
+		if toJudge {
+			e = e.withoutText()
+		}
+		added = append(added, e)
 	}
 	if len(added) > 0 {
 		c.dropStale(added)
@@ -146,10 +167,7 @@ func (c *chart) dropStale(added []*entry) {
 func (c *chart) with(asOf ledger.Mark, added ...*entry) *chart {
 	next := &chart{entries: append(slices.Clip(c.entries), added...), completeFrom: c.completeFrom, asOf: asOf, bytes: c.bytes}
 	for _, e := range added {
-		next.bytes += entryBytes
-		if e.version != nil {
-			next.bytes += len(e.meta) + len(e.body)
-		}
+		next.bytes += e.size()
 	}
 	return next
 }
@@ -197,31 +215,31 @@ func (c *chart) incomplete(so string) error {
 }
 
 // A chartCache spares a request the reading of a long history. No answer rests on it alone: a read brings its chart
-// up to date, and an append is conditional on its chart's mark. It forgets the older half when the newer is full.
+// up to date, and an append is conditional on its chart's mark. When it is full, it forgets charts at random.
 type chartCache struct {
-	mu           sync.Mutex
-	newer, older map[chartName]*chart
-	bytes        int // of newer
+	mu     sync.Mutex
+	charts map[chartName]*chart
+	bytes  int
 }
 
 func (cache *chartCache) get(name chartName) *chart {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	if c := cache.newer[name]; c != nil {
-		return c
-	}
-	return cache.older[name]
+	return cache.charts[name]
 }
 
 func (cache *chartCache) put(name chartName, c *chart) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	cache.remove(name)
-	if cache.newer == nil || cache.bytes > generationBytes {
-		cache.older, cache.newer, cache.bytes = cache.newer, map[chartName]*chart{}, 0
+	cache.bytes += chartBytes + c.bytes
+	for other := range cache.charts {
+		if cache.bytes <= cacheBytes {
+			break
+		}
+		cache.remove(other)
 	}
-	cache.newer[name] = c
-	cache.bytes += entryBytes + c.bytes
+	cache.charts[name] = c
 }
 
 // forgetIfIncomplete lets the next request try again for a whole chart, since a new index grows backwards.
@@ -235,9 +253,8 @@ func (cache *chartCache) forgetIfIncomplete(name chartName, err error) {
 }
 
 func (cache *chartCache) remove(name chartName) {
-	if c := cache.newer[name]; c != nil {
-		cache.bytes -= entryBytes + c.bytes
+	if c := cache.charts[name]; c != nil {
+		cache.bytes -= chartBytes + c.bytes
+		delete(cache.charts, name)
 	}
-	delete(cache.newer, name)
-	delete(cache.older, name)
 }

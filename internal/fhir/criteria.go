@@ -43,10 +43,9 @@ func termsOf(resource r4.Object) map[string][]token {
 		}
 	}
 	terms := map[string][]token{
-		"identifier": tokensOf(resource.Children("identifier"), "value"),
-		"status":     {{statusSystems[resource.Text("resourceType")], resource.Text("status")}},
-		"intent":     {{"http://hl7.org/fhir/CodeSystem/medicationrequest-intent", resource.Text("intent")}},
-		"code":       tokensOf(drug.Children("coding"), "code"),
+		"status": {{statusSystems[resource.Text("resourceType")], resource.Text("status")}},
+		"intent": {{"http://hl7.org/fhir/CodeSystem/medicationrequest-intent", resource.Text("intent")}},
+		"code":   tokensOf(drug.Children("coding"), "code"),
 	}
 	for _, prescription := range resource.Children("authorizingPrescription") {
 		terms["prescription"] = append(terms["prescription"], token{code: prescriptionID(prescription.Text("reference"))})
@@ -104,9 +103,14 @@ type criterion struct {
 }
 
 func (c criterion) matches(e *entry) bool {
-	terms := e.terms[c.name]
-	if c.name == "_id" {
+	var terms []token
+	switch c.name {
+	case "_id":
 		terms = []token{{code: e.id}}
+	case "identifier":
+		terms = e.identifiers
+	default:
+		terms = e.terms[c.name]
 	}
 	found := slices.ContainsFunc(c.alternatives, func(w wantedToken) bool { return slices.ContainsFunc(terms, w.matches) })
 	return found != c.negated

@@ -43,7 +43,7 @@ func (ch *change) hash(id string) string {
 	} else if ch.ifChart != nil {
 		condition = chartTag(*ch.ifChart)
 	}
-	return hashOf(ch.kind, id, ch.hospital, condition, string(ch.meta), string(ch.body))
+	return hashOf(ch.kind, id, ch.hospital, condition, string(ch.sum[:]))
 }
 
 func (ch *change) judge(c *chart, resendWindow uint64) (verdict, error) {
@@ -89,11 +89,11 @@ func (ch *change) judgeAmbiguous(c *chart, matches []*entry) (verdict, error) {
 func (ch *change) judgeNew(c *chart, resendWindow uint64) (verdict, error) {
 	hash := ch.hash("")
 	id := newID(ch.key, hash)
-	identifiers := ch.terms["identifier"]
+	identifiers := ch.identifiers
 	// With no system, an identifier means something only at its own hospital.
 	isGlobal := slices.ContainsFunc(identifiers, func(t token) bool { return t.system != "" })
 	var namesake *entry
-	for _, e := range c.versions(ch.kind, func(e *entry) bool { return e.id == id || sameIdentifiers(identifiers, e.terms["identifier"]) }) {
+	for _, e := range c.versions(ch.kind, func(e *entry) bool { return e.id == id || sameIdentifiers(identifiers, e.identifiers) }) {
 		isOwn := e.hospital == ch.hospital || e.id == id
 		if (isOwn || isGlobal) && e.equal(ch.content) {
 			versions, err := c.versionsOf(ch.kind, e.id)
@@ -156,7 +156,7 @@ func (ch *change) judgeUpdate(c *chart, versions []*entry) (verdict, error) {
 		}
 		return verdict{}, conditionFailed("the current version is %v, from %s, at position %d: read it, and decide again",
 			current.versionID, current.hospital, current.position)
-	case isBlind && !ch.hasEnded() && slices.ContainsFunc(versions, func(e *entry) bool { return e.hasEnded() }):
+	case isBlind && !ch.hasEnded && slices.ContainsFunc(versions, func(e *entry) bool { return e.hasEnded }):
 		return verdict{}, problemf(http.StatusConflict, "business-rule",
 			"the %s has been cancelled or has ended, so an update that leaves it open needs If-Match", ch.kind)
 	}
@@ -164,10 +164,6 @@ func (ch *change) judgeUpdate(c *chart, versions []*entry) (verdict, error) {
 	next := &version{kind: ch.kind, id: current.id, versionID: number, request: hash, content: ch.content}
 	return verdict{next: next}, ch.checkChart(c)
 }
-
-var endedStatuses = []string{"cancelled", "stopped", "completed", "declined", "entered-in-error"}
-
-func (c *content) hasEnded() bool { return slices.Contains(endedStatuses, c.terms["status"][0].code) }
 
 // checkChart judges a condition on the whole chart, with its HL7 messages.
 func (ch *change) checkChart(c *chart) error {

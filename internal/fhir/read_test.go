@@ -129,3 +129,21 @@ func TestALongHistoryIsReadOnce(t *testing.T) {
 		t.Errorf("a node gave %d entries for a reader of an unchanged chart, want 1", l.given)
 	}
 }
+
+func TestTheCacheIsBoundedAndAWriteKeepsNoText(t *testing.T) {
+	l := new(fakeLog)
+	for _, status := range []int{201, 200} {
+		b := l.bridge(t, "north")
+		b.create(orderOfSize(10_000)).is(status, "<<<")
+		if b.charts.bytes > 1000 {
+			t.Errorf("one order takes %d bytes of the cache", b.charts.bytes)
+		}
+	}
+	cache := &l.bridge(t, "north").charts
+	for i := range 10 {
+		cache.put(chartName{key: fmt.Sprint(i)}, &chart{bytes: cacheBytes / 4})
+	}
+	if len(cache.charts) != 3 || cache.get(chartName{key: "9"}) == nil {
+		t.Errorf("the cache has %v, want the last chart and two more", cache.charts)
+	}
+}

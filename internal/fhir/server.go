@@ -83,6 +83,7 @@ func (b Bridge) newServer(log sharedLog, stop context.CancelCauseFunc) *server {
 		pending: semaphore.NewWeighted(maxPendingBytes), longReads: semaphore.NewWeighted(maxLongReads),
 		warnings: rate.Sometimes{Interval: time.Second},
 	}
+	s.charts.charts = map[chartName]*chart{}
 	if base, err := url.Parse(b.BaseURL); err == nil {
 		s.baseHost = base.Host
 	}

@@ -1,7 +1,7 @@
 package fhir
 
 import (
-	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -67,10 +67,19 @@ type version struct {
 
 // A content is the sender's part of a resource.
 type content struct {
+	sum         [sha256.Size]byte // of meta and body
+	identifiers []token
+	hasEnded    bool
+	*text       // nil in an entry that is kept only to judge changes by
+}
+
+type text struct {
 	meta  []byte             // an object: the meta element, less what the bridge sets
 	body  []byte             // an object: all but the resourceType, id and meta
 	terms map[string][]token // by search parameter
 }
+
+var endedStatuses = []string{"cancelled", "stopped", "completed", "declined", "entered-in-error"}
 
 // contentOf takes a valid resource.
 func contentOf(resource r4.Object) *content {
@@ -87,11 +96,38 @@ func contentOf(resource r4.Object) *content {
 	for _, name := range []string{"resourceType", "id", "meta"} {
 		delete(body, name)
 	}
-	return &content{meta: meta.JSON(), body: body.JSON(), terms: termsOf(resource)}
+	t := &text{meta: meta.JSON(), body: body.JSON(), terms: termsOf(resource)}
+	return &content{
+		sum: sha256.Sum256(slices.Concat(t.meta, t.body)), identifiers: tokensOf(resource.Children("identifier"), "value"),
+		hasEnded: slices.Contains(endedStatuses, resource.Text("status")), text: t,
+	}
 }
 
-func (c *content) equal(other *content) bool {
-	return bytes.Equal(c.body, other.body) && bytes.Equal(c.meta, other.meta)
+func (c *content) equal(other *content) bool { return c.sum == other.sum }
+
+func (e *entry) withoutText() *entry {
+	if e.version == nil {
+		return e
+	}
+	short, v, c := *e, *e.version, *e.content
+	short.version, v.content, c.text = &v, &c, nil
+	return &short
+}
+
+// size returns about how many bytes of memory an entry takes.
+func (e *entry) size() int {
+	const fixedBytes, tokenBytes, termsBytes = 300, 48, 600
+	size := fixedBytes
+	if e.version == nil {
+		return size
+	}
+	for _, t := range e.identifiers {
+		size += tokenBytes + len(t.system) + len(t.code)
+	}
+	if e.text != nil {
+		size += termsBytes + cap(e.meta) + cap(e.body)
+	}
+	return size
 }
 
 // readEntry does not trust a payload: any hospital's writer can append any bytes under any key.

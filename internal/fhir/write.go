@@ -72,7 +72,7 @@ func (s *server) apply(ctx context.Context, ch *change, by reader) (_ *entry, ap
 		if err == nil {
 			at := time.UnixMilli(int64(receipt.Commit.Proposals[0].Time))
 			e := &entry{position: receipt.Position, hospital: ch.hospital, time: at, version: v.next}
-			s.charts.put(name, c.with(ledger.Mark{Era: c.asOf.Era, Position: e.position + 1}, e))
+			s.charts.put(name, c.with(ledger.Mark{Era: c.asOf.Era, Position: e.position + 1}, e.withoutText()))
 			return e, true, nil
 		}
 		if !bridge.DecideAgain(err) || !await.Sleep(ctx, rand.N(backoff.Next())) {
@@ -81,7 +81,7 @@ func (s *server) apply(ctx context.Context, ch *change, by reader) (_ *entry, ap
 	}
 }
 
-func (ch *change) chartName() chartName { return chartName{key: ch.key, ownWord: true, hasUser: true} }
+func (ch *change) chartName() chartName { return chartName{key: ch.key, toJudge: true, hasUser: true} }
 
 // decide lets a cached chart lead only to an append, whose condition fails if the chart is stale.
 func (s *server) decide(ctx context.Context, ch *change, cached *chart, by reader) (*chart, verdict, error) {
@@ -95,5 +95,8 @@ func (s *server) decide(ctx context.Context, ch *change, cached *chart, by reade
 		return nil, verdict{}, err
 	}
 	v, err := ch.judge(c, s.ResendWindow)
+	if v.existing != nil {
+		v.existing, err = s.withText(ctx, ch.chartName(), by, v.existing)
+	}
 	return c, v, err
 }
