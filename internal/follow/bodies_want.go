@@ -45,6 +45,7 @@ type bodyRequest struct {
 type way struct {
 	class      class
 	holders    []ledger.Key // that are said to have it; no others are asked if it is urgent
+	blockTime  uint64
 	stripe     stripe
 	forwarders []rota // a replica's own group, and then those above it
 }
@@ -58,7 +59,7 @@ func (g *BodyFetcher) requestsFor(b *ledger.Block, needed archive.Choice, c clas
 	first := b.First
 	for i := range b.Packs {
 		if p := &b.Packs[i].Pack; p.Body == nil && needed(&b.Packs[i], first) {
-			via := way{class: c, holders: holders[i], stripe: stripeOf(&b.Header, bytes, &p.PackHeader), forwarders: forwarders}
+			via := way{class: c, holders: holders[i], blockTime: b.Time, stripe: stripeOf(&b.Header, bytes, &p.PackHeader), forwarders: forwarders}
 			requests = append(requests, bodyRequest{pack: p, key: packstore.KeyOf(&p.PackHeader), height: b.Height, way: via, keep: keep})
 		}
 		first += ledger.Position(b.Packs[i].Taken())
@@ -110,6 +111,9 @@ type want struct {
 	detoured bool          // its forwarder has been passed by
 	placedAt time.Duration // when it was given to that line
 	askedAt  time.Duration // 0 while it waits in the line's queue
+
+	hurriedFrom []ledger.Key // the holders that have been asked as well, for a reader
+	hurriedAt   time.Duration
 }
 
 // A scheduler is the asking side.
@@ -127,11 +131,13 @@ type scheduler struct {
 	paused   time.Duration
 	matesLag time.Duration // the typical lag in this node's group
 	aboveLag time.Duration // and above it
+	hurried  hurryBudget
 
 	// As of the last lock.
 	now  time.Duration
 	view FetchView
 	plan *groupPlan
+	shed []ledger.Key
 }
 
 func newScheduler(g *BodyFetcher) *scheduler {
@@ -143,6 +149,7 @@ func (f *scheduler) lock() {
 	f.now = time.Since(f.start) - f.paused
 	f.view = f.config.View()
 	f.plan = f.currentPlan(f.view)
+	f.reroute()
 }
 
 // unlock sends the asks that have become possible.
@@ -380,6 +387,7 @@ func (f *scheduler) tick(overslept time.Duration) bool {
 	defer f.unlock()
 	f.judge()
 	for _, w := range f.wants {
+		f.hurryAgain(w)
 		switch {
 		case w.line == nil && f.hopeless(w):
 			f.finish(w, nil)
