@@ -56,6 +56,8 @@ const (
 	LogReadPageProcedure = "/kestrel.v1.Log/ReadPage"
 	// LogLookupProcedure is the fully-qualified name of the Log's Lookup RPC.
 	LogLookupProcedure = "/kestrel.v1.Log/Lookup"
+	// LogEntriesProcedure is the fully-qualified name of the Log's Entries RPC.
+	LogEntriesProcedure = "/kestrel.v1.Log/Entries"
 	// LogCopyIndexProcedure is the fully-qualified name of the Log's CopyIndex RPC.
 	LogCopyIndexProcedure = "/kestrel.v1.Log/CopyIndex"
 	// LogReceiptProcedure is the fully-qualified name of the Log's Receipt RPC.
@@ -114,6 +116,9 @@ type LogClient interface {
 	// Lookup returns one key's entries from the node's index, and the mark to append with. It fails,
 	// and may be tried again, while the index is behind or is being built. Reader.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
+	// Entries returns entries with their paths, to a caller that has their blocks' outlines. It waits for blocks that
+	// this node is yet to get. It fails if a scoped caller asks for one that its hospital is not owed. A node.
+	Entries(context.Context, *EntriesRequest) (*ProvedEntries, error)
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
 	// cover the position before `until`. A node of the same hospital.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
@@ -197,6 +202,12 @@ func NewLogClient(httpClient connect.HTTPClient, baseURL string, opts ...connect
 			connect.WithSchema(logMethods.ByName("Lookup")),
 			connect.WithClientOptions(opts...),
 		),
+		entries: connect.NewClient[EntriesRequest, ProvedEntries](
+			httpClient,
+			baseURL+LogEntriesProcedure,
+			connect.WithSchema(logMethods.ByName("Entries")),
+			connect.WithClientOptions(opts...),
+		),
 		copyIndex: connect.NewClient[CopyIndexRequest, CopyIndexResponse](
 			httpClient,
 			baseURL+LogCopyIndexProcedure,
@@ -258,6 +269,7 @@ type logClient struct {
 	read         *connect.Client[ReadRequest, ReadResponse]
 	readPage     *connect.Client[ReadRequest, ReadResponse]
 	lookup       *connect.Client[LookupRequest, LookupResponse]
+	entries      *connect.Client[EntriesRequest, ProvedEntries]
 	copyIndex    *connect.Client[CopyIndexRequest, CopyIndexResponse]
 	receipt      *connect.Client[ReceiptRequest, ReceiptResponse]
 	head         *connect.Client[HeadRequest, HeadResponse]
@@ -326,6 +338,15 @@ func (c *logClient) ReadPage(ctx context.Context, req *ReadRequest) (*ReadRespon
 // Lookup calls kestrel.v1.Log.Lookup.
 func (c *logClient) Lookup(ctx context.Context, req *LookupRequest) (*LookupResponse, error) {
 	response, err := c.lookup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Entries calls kestrel.v1.Log.Entries.
+func (c *logClient) Entries(ctx context.Context, req *EntriesRequest) (*ProvedEntries, error) {
+	response, err := c.entries.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -432,6 +453,9 @@ type LogHandler interface {
 	// Lookup returns one key's entries from the node's index, and the mark to append with. It fails,
 	// and may be tried again, while the index is behind or is being built. Reader.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
+	// Entries returns entries with their paths, to a caller that has their blocks' outlines. It waits for blocks that
+	// this node is yet to get. It fails if a scoped caller asks for one that its hospital is not owed. A node.
+	Entries(context.Context, *EntriesRequest) (*ProvedEntries, error)
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
 	// cover the position before `until`. A node of the same hospital.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
@@ -511,6 +535,12 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 		connect.WithSchema(logMethods.ByName("Lookup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	logEntriesHandler := connect.NewUnaryHandlerSimple(
+		LogEntriesProcedure,
+		svc.Entries,
+		connect.WithSchema(logMethods.ByName("Entries")),
+		connect.WithHandlerOptions(opts...),
+	)
 	logCopyIndexHandler := connect.NewUnaryHandlerSimple(
 		LogCopyIndexProcedure,
 		svc.CopyIndex,
@@ -577,6 +607,8 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 			logReadPageHandler.ServeHTTP(w, r)
 		case LogLookupProcedure:
 			logLookupHandler.ServeHTTP(w, r)
+		case LogEntriesProcedure:
+			logEntriesHandler.ServeHTTP(w, r)
 		case LogCopyIndexProcedure:
 			logCopyIndexHandler.ServeHTTP(w, r)
 		case LogReceiptProcedure:
@@ -632,6 +664,10 @@ func (UnimplementedLogHandler) ReadPage(context.Context, *ReadRequest) (*ReadRes
 
 func (UnimplementedLogHandler) Lookup(context.Context, *LookupRequest) (*LookupResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Lookup is not implemented"))
+}
+
+func (UnimplementedLogHandler) Entries(context.Context, *EntriesRequest) (*ProvedEntries, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Entries is not implemented"))
 }
 
 func (UnimplementedLogHandler) CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error) {

@@ -53,6 +53,9 @@ const (
 	// Final. The log no longer has the block that a read goes on from, so entries that the caller has read may
 	// be lost. Go on from an earlier page, or from position 0. (failed_precondition, 400)
 	Reason_REASON_ABANDONED Reason = 21
+	// Final. The caller is scoped, and has asked for an entry that its hospital is not owed.
+	// Make a lookup that names a user and a purpose. (permission_denied, 403)
+	Reason_REASON_OUT_OF_SCOPE Reason = 22
 	// Retry, with the earlier entries first. The log lacks some. (aborted, 409)
 	Reason_REASON_GAP Reason = 6
 	// Retry after a pause. The node did not take this request. (resource_exhausted, 429)
@@ -82,6 +85,7 @@ var (
 		12: "REASON_CONDITION_FAILED",
 		20: "REASON_UNLINKED",
 		21: "REASON_ABANDONED",
+		22: "REASON_OUT_OF_SCOPE",
 		6:  "REASON_GAP",
 		7:  "REASON_BUSY",
 		8:  "REASON_OUTCOME_UNKNOWN",
@@ -99,6 +103,7 @@ var (
 		"REASON_CONDITION_FAILED": 12,
 		"REASON_UNLINKED":         20,
 		"REASON_ABANDONED":        21,
+		"REASON_OUT_OF_SCOPE":     22,
 		"REASON_GAP":              6,
 		"REASON_BUSY":             7,
 		"REASON_OUTCOME_UNKNOWN":  8,
@@ -1781,7 +1786,7 @@ type ReadRequest struct {
 	Spans bool `protobuf:"varint,6,opt,name=spans,proto3" json:"spans,omitempty"`
 	// If set, send only the entries from this hospital, or with this key, or both.
 	// From, last and limit still count positions. With spans, a selection comes in
-	// place of each span. Nothing proves that the node has left no entry out.
+	// place of each span. Nothing proves that the node has left no entry out: for that, see outlined.
 	Origin string `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	Key    string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
 	// If not 0, start at the first entry whose block's time is at least this, in place of from or last.
@@ -1792,7 +1797,10 @@ type ReadRequest struct {
 	Selections bool `protobuf:"varint,10,opt,name=selections,proto3" json:"selections,omitempty"`
 	// The last_block of the page that this read goes on from. If the log no longer has that block, as after a
 	// recovery, the read fails with REASON_ABANDONED.
-	AfterBlock    string `protobuf:"bytes,11,opt,name=after_block,json=afterBlock,proto3" json:"after_block,omitempty"`
+	AfterBlock string `protobuf:"bytes,11,opt,name=after_block,json=afterBlock,proto3" json:"after_block,omitempty"`
+	// With spans, and in place of origin, key and selections: send every block's outline, and the entries that this picks.
+	// The outlines show whether any is left out. A node of protocol version 6 ignores it, and sends every entry.
+	Outlined      *Filter `protobuf:"bytes,12,opt,name=outlined,proto3" json:"outlined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1904,6 +1912,66 @@ func (x *ReadRequest) GetAfterBlock() string {
 	return ""
 }
 
+func (x *ReadRequest) GetOutlined() *Filter {
+	if x != nil {
+		return x.Outlined
+	}
+	return nil
+}
+
+// A Filter picks the entries from one hospital, or with one key's hash, or both. An empty field picks any.
+type Filter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        string                 `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Filter) Reset() {
+	*x = Filter{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Filter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Filter) ProtoMessage() {}
+
+func (x *Filter) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Filter.ProtoReflect.Descriptor instead.
+func (*Filter) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Filter) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *Filter) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 // A ReadResponse delivers the positions from `from` up to, but not, `next`.
 // Each response of a stream starts where the one before it stopped.
 type ReadResponse struct {
@@ -1929,14 +1997,18 @@ type ReadResponse struct {
 	Era uint64 `protobuf:"varint,9,opt,name=era,proto3" json:"era,omitempty"`
 	// Names the last block that the read has covered, by its hash. Send it as after_block when you go on from next.
 	// It may be empty until the read has covered a position.
-	LastBlock     string `protobuf:"bytes,11,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
+	LastBlock string `protobuf:"bytes,11,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
+	// With outlined: the entries that are picked, unless the span has their packs' bodies.
+	Proved *ProvedEntries `protobuf:"bytes,12,opt,name=proved,proto3" json:"proved,omitempty"`
+	// Set if the caller is scoped: its hospital. The response leaves out the entries that this hospital is not owed.
+	Scope         *string `protobuf:"bytes,13,opt,name=scope,proto3,oneof" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2020,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2033,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadResponse) GetFrom() uint64 {
@@ -2034,6 +2106,20 @@ func (x *ReadResponse) GetLastBlock() string {
 	return ""
 }
 
+func (x *ReadResponse) GetProved() *ProvedEntries {
+	if x != nil {
+		return x.Proved
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetScope() string {
+	if x != nil && x.Scope != nil {
+		return *x.Scope
+	}
+	return ""
+}
+
 // A Selection is the entries of a span that were picked, in order, each with its proof.
 type Selection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2046,7 +2132,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2144,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2157,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Selection) GetCommit() []byte {
@@ -2107,7 +2193,7 @@ type SelectedPack struct {
 
 func (x *SelectedPack) Reset() {
 	*x = SelectedPack{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2205,7 @@ func (x *SelectedPack) String() string {
 func (*SelectedPack) ProtoMessage() {}
 
 func (x *SelectedPack) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2218,7 @@ func (x *SelectedPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SelectedPack.ProtoReflect.Descriptor instead.
 func (*SelectedPack) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SelectedPack) GetBlock() uint32 {
@@ -2170,6 +2256,213 @@ func (x *SelectedPack) GetPaths() [][]byte {
 	return nil
 }
 
+type EntriesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order of height. At most 1,024 blocks, and 65,536 positions in all.
+	Blocks        []*BlockPositions `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntriesRequest) Reset() {
+	*x = EntriesRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntriesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntriesRequest) ProtoMessage() {}
+
+func (x *EntriesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntriesRequest.ProtoReflect.Descriptor instead.
+func (*EntriesRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *EntriesRequest) GetBlocks() []*BlockPositions {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+// BlockPositions names some entries of one block.
+type BlockPositions struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// In order.
+	Positions     []uint64 `protobuf:"fixed64,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockPositions) Reset() {
+	*x = BlockPositions{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockPositions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockPositions) ProtoMessage() {}
+
+func (x *BlockPositions) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockPositions.ProtoReflect.Descriptor instead.
+func (*BlockPositions) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *BlockPositions) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *BlockPositions) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+type ProvedEntries struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order. From Entries, the first of those asked for, and at least one: ask again for the rest.
+	Entries       []*ProvedEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProvedEntries) Reset() {
+	*x = ProvedEntries{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProvedEntries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProvedEntries) ProtoMessage() {}
+
+func (x *ProvedEntries) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProvedEntries.ProtoReflect.Descriptor instead.
+func (*ProvedEntries) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ProvedEntries) GetEntries() []*ProvedEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// A ProvedEntry can be checked against its block's outline.
+type ProvedEntry struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// An encoded ledger.Entry.
+	Entry []byte `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	// Its Merkle path in its pack: hashes of 32 bytes, from the leaf up.
+	Path          []byte `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProvedEntry) Reset() {
+	*x = ProvedEntry{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProvedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProvedEntry) ProtoMessage() {}
+
+func (x *ProvedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProvedEntry.ProtoReflect.Descriptor instead.
+func (*ProvedEntry) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ProvedEntry) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ProvedEntry) GetEntry() []byte {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *ProvedEntry) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 // An Entry is a decoded entry. Unlike a span or a receipt it proves nothing.
 type Entry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2190,7 +2483,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2495,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2508,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -2303,14 +2596,18 @@ type LookupRequest struct {
 	Briefs Briefs `protobuf:"varint,8,opt,name=briefs,proto3,enum=kestrel.v1.Briefs" json:"briefs,omitempty"`
 	// Take the answer of an index that has been growing for half a minute, and does not reach `from` yet.
 	// Check complete_from.
-	Partial       bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Who asks, and why: both or neither, each at most 255 bytes. They go in the record of access.
+	// A scoped caller needs them for any entry that its hospital is not owed, and otherwise gets REASON_OUT_OF_SCOPE.
+	User          string `protobuf:"bytes,10,opt,name=user,proto3" json:"user,omitempty"`
+	Purpose       string `protobuf:"bytes,11,opt,name=purpose,proto3" json:"purpose,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2619,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2632,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LookupRequest) GetKey() string {
@@ -2401,6 +2698,20 @@ func (x *LookupRequest) GetPartial() bool {
 	return false
 }
 
+func (x *LookupRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *LookupRequest) GetPurpose() string {
+	if x != nil {
+		return x.Purpose
+	}
+	return ""
+}
+
 // A Brief is the word of a node's index on an entry, which may be only in the archive. It has no proof.
 type Brief struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2414,7 +2725,7 @@ type Brief struct {
 
 func (x *Brief) Reset() {
 	*x = Brief{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2737,7 @@ func (x *Brief) String() string {
 func (*Brief) ProtoMessage() {}
 
 func (x *Brief) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2750,7 @@ func (x *Brief) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Brief.ProtoReflect.Descriptor instead.
 func (*Brief) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Brief) GetPosition() uint64 {
@@ -2488,7 +2799,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2811,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2824,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LookupResponse) GetEntries() []*Entry {
@@ -2591,7 +2902,7 @@ type CopyIndexRequest struct {
 
 func (x *CopyIndexRequest) Reset() {
 	*x = CopyIndexRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2914,7 @@ func (x *CopyIndexRequest) String() string {
 func (*CopyIndexRequest) ProtoMessage() {}
 
 func (x *CopyIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2927,7 @@ func (x *CopyIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyIndexRequest.ProtoReflect.Descriptor instead.
 func (*CopyIndexRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CopyIndexRequest) GetDigests() bool {
@@ -2683,7 +2994,7 @@ type CopyIndexResponse struct {
 
 func (x *CopyIndexResponse) Reset() {
 	*x = CopyIndexResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +3006,7 @@ func (x *CopyIndexResponse) String() string {
 func (*CopyIndexResponse) ProtoMessage() {}
 
 func (x *CopyIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +3019,7 @@ func (x *CopyIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyIndexResponse.ProtoReflect.Descriptor instead.
 func (*CopyIndexResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CopyIndexResponse) GetFrom() uint64 {
@@ -2751,7 +3062,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +3074,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +3087,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReceiptRequest) GetPosition() uint64 {
@@ -2803,7 +3114,7 @@ type ReceiptResponse struct {
 
 func (x *ReceiptResponse) Reset() {
 	*x = ReceiptResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +3126,7 @@ func (x *ReceiptResponse) String() string {
 func (*ReceiptResponse) ProtoMessage() {}
 
 func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +3139,7 @@ func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReceiptResponse) GetReceipt() string {
@@ -2853,7 +3164,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +3176,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +3189,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -2931,7 +3242,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3254,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3267,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -3015,7 +3326,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3027,7 +3338,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3040,7 +3351,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -3072,7 +3383,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3395,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3408,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 type LineageRequest struct {
@@ -3120,7 +3431,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3443,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3456,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -3197,7 +3508,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3520,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3533,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -3256,7 +3567,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3579,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3592,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *EvidenceRequest) GetPart() *EvidencePart {
@@ -3303,7 +3614,7 @@ type EvidencePart struct {
 
 func (x *EvidencePart) Reset() {
 	*x = EvidencePart{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3315,7 +3626,7 @@ func (x *EvidencePart) String() string {
 func (*EvidencePart) ProtoMessage() {}
 
 func (x *EvidencePart) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3328,7 +3639,7 @@ func (x *EvidencePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidencePart.ProtoReflect.Descriptor instead.
 func (*EvidencePart) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *EvidencePart) GetHeights() []*HeightRun {
@@ -3357,7 +3668,7 @@ type HeightRun struct {
 
 func (x *HeightRun) Reset() {
 	*x = HeightRun{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3680,7 @@ func (x *HeightRun) String() string {
 func (*HeightRun) ProtoMessage() {}
 
 func (x *HeightRun) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3693,7 @@ func (x *HeightRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRun.ProtoReflect.Descriptor instead.
 func (*HeightRun) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HeightRun) GetLow() uint64 {
@@ -3411,7 +3722,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3734,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3747,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -3466,7 +3777,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3478,7 +3789,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3491,7 +3802,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -3527,7 +3838,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3850,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3863,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -3622,15 +3933,17 @@ type Member struct {
 	// It is among the acceptors that last certified a block. A leaver is a good gateway until that ends.
 	Voting bool `protobuf:"varint,16,opt,name=voting,proto3" json:"voting,omitempty"`
 	// Its program's version, and the latest protocol version that the program has, as it last signed them.
-	Version       string `protobuf:"bytes,17,opt,name=version,proto3" json:"version,omitempty"`
-	Protocol      uint32 `protobuf:"varint,18,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	Version  string `protobuf:"bytes,17,opt,name=version,proto3" json:"version,omitempty"`
+	Protocol uint32 `protobuf:"varint,18,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// It holds only its hospital's patients' entries, and serves only that hospital's scoped readers.
+	Scoped        bool `protobuf:"varint,19,opt,name=scoped,proto3" json:"scoped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +3955,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +3968,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Member) GetName() string {
@@ -3770,6 +4083,13 @@ func (x *Member) GetProtocol() uint32 {
 	return 0
 }
 
+func (x *Member) GetScoped() bool {
+	if x != nil {
+		return x.Scoped
+	}
+	return false
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3778,7 +4098,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3790,7 +4110,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3803,7 +4123,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 type StatusResponse struct {
@@ -3862,7 +4182,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3874,7 +4194,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3887,7 +4207,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -4081,7 +4401,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4093,7 +4413,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4106,7 +4426,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -4157,7 +4477,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4169,7 +4489,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4182,7 +4502,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Peer) GetName() string {
@@ -4254,7 +4574,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4586,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4599,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -4307,7 +4627,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4319,7 +4639,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4332,7 +4652,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Seat) GetName() string {
@@ -4361,7 +4681,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4373,7 +4693,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4386,7 +4706,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -4412,7 +4732,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4424,7 +4744,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4437,7 +4757,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -4471,7 +4791,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4483,7 +4803,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4496,7 +4816,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -4514,7 +4834,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4526,7 +4846,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4539,7 +4859,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
 }
 
 type ShutOutRequest struct {
@@ -4554,7 +4874,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4566,7 +4886,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4579,7 +4899,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -4606,7 +4926,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4618,7 +4938,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4631,7 +4951,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -4652,7 +4972,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4664,7 +4984,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4677,7 +4997,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -4705,7 +5025,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4717,7 +5037,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4730,7 +5050,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -4779,7 +5099,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4791,7 +5111,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4804,7 +5124,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -4953,7 +5273,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\vuntraceable\x18\x03 \x03(\x04R\vuntraceable\x1a9\n" +
 	"\vOthersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9e\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xce\x02\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
@@ -4969,7 +5289,11 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"selections\x12\x1f\n" +
 	"\vafter_block\x18\v \x01(\tR\n" +
-	"afterBlock\"\xb1\x02\n" +
+	"afterBlock\x12.\n" +
+	"\boutlined\x18\f \x01(\v2\x12.kestrel.v1.FilterR\boutlined\"2\n" +
+	"\x06Filter\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\x89\x03\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x10\n" +
@@ -4981,7 +5305,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aleaving\x18\b \x01(\bR\aleaving\x12\x10\n" +
 	"\x03era\x18\t \x01(\x04R\x03era\x12\x1d\n" +
 	"\n" +
-	"last_block\x18\v \x01(\tR\tlastBlockJ\x04\b\n" +
+	"last_block\x18\v \x01(\tR\tlastBlock\x121\n" +
+	"\x06proved\x18\f \x01(\v2\x19.kestrel.v1.ProvedEntriesR\x06proved\x12\x19\n" +
+	"\x05scope\x18\r \x01(\tH\x00R\x05scope\x88\x01\x01B\b\n" +
+	"\x06_scopeJ\x04\b\n" +
 	"\x10\vR\bera_from\"S\n" +
 	"\tSelection\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12.\n" +
@@ -4991,7 +5318,18 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\tplacement\x18\x02 \x01(\fR\tplacement\x12\x18\n" +
 	"\aindexes\x18\x03 \x03(\x04R\aindexes\x12\x18\n" +
 	"\aentries\x18\x04 \x03(\fR\aentries\x12\x14\n" +
-	"\x05paths\x18\x05 \x03(\fR\x05paths\"\xf5\x01\n" +
+	"\x05paths\x18\x05 \x03(\fR\x05paths\"D\n" +
+	"\x0eEntriesRequest\x122\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x1a.kestrel.v1.BlockPositionsR\x06blocks\"F\n" +
+	"\x0eBlockPositions\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1c\n" +
+	"\tpositions\x18\x02 \x03(\x06R\tpositions\"B\n" +
+	"\rProvedEntries\x121\n" +
+	"\aentries\x18\x01 \x03(\v2\x17.kestrel.v1.ProvedEntryR\aentries\"S\n" +
+	"\vProvedEntry\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\fR\x04path\"\xf5\x01\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +
@@ -5001,7 +5339,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12\x16\n" +
 	"\x06system\x18\a \x01(\tR\x06system\x12'\n" +
 	"\x0funchanged_since\x18\b \x01(\tR\x0eunchangedSince\x12\x17\n" +
-	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\x83\x02\n" +
+	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\xb1\x02\n" +
 	"\rLookupRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x12\n" +
@@ -5013,7 +5351,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\rwith_receipts\x18\x06 \x01(\bR\fwithReceipts\x12\x16\n" +
 	"\x06origin\x18\a \x01(\tR\x06origin\x12*\n" +
 	"\x06briefs\x18\b \x01(\x0e2\x12.kestrel.v1.BriefsR\x06briefs\x12\x18\n" +
-	"\apartial\x18\t \x01(\bR\apartial\"S\n" +
+	"\apartial\x18\t \x01(\bR\apartial\x12\x12\n" +
+	"\x04user\x18\n" +
+	" \x01(\tR\x04user\x12\x18\n" +
+	"\apurpose\x18\v \x01(\tR\apurpose\"S\n" +
 	"\x05Brief\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +
@@ -5095,7 +5436,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12,\n" +
 	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\x12\x18\n" +
-	"\acharter\x18\x06 \x01(\fR\acharter\"\xd1\x03\n" +
+	"\acharter\x18\x06 \x01(\fR\acharter\"\xe9\x03\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +
@@ -5114,7 +5455,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\tnode_info\x18\x0f \x01(\fR\bnodeInfo\x12\x16\n" +
 	"\x06voting\x18\x10 \x01(\bR\x06voting\x12\x18\n" +
 	"\aversion\x18\x11 \x01(\tR\aversion\x12\x1a\n" +
-	"\bprotocol\x18\x12 \x01(\rR\bprotocol\"\x0f\n" +
+	"\bprotocol\x18\x12 \x01(\rR\bprotocol\x12\x16\n" +
+	"\x06scoped\x18\x13 \x01(\bR\x06scoped\"\x0f\n" +
 	"\rStatusRequest\"\xa2\x06\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
@@ -5194,7 +5536,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\tR\acommand\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x1c\n" +
-	"\twitnesses\x18\x05 \x03(\tR\twitnesses*\xce\x02\n" +
+	"\twitnesses\x18\x05 \x03(\tR\twitnesses*\xe7\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x13\n" +
@@ -5204,7 +5546,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\vREASON_GONE\x10\x05\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10\f\x12\x13\n" +
 	"\x0fREASON_UNLINKED\x10\x14\x12\x14\n" +
-	"\x10REASON_ABANDONED\x10\x15\x12\x0e\n" +
+	"\x10REASON_ABANDONED\x10\x15\x12\x17\n" +
+	"\x13REASON_OUT_OF_SCOPE\x10\x16\x12\x0e\n" +
 	"\n" +
 	"REASON_GAP\x10\x06\x12\x0f\n" +
 	"\vREASON_BUSY\x10\a\x12\x1a\n" +
@@ -5234,7 +5577,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fSTAGE_COMMITTED\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_SWITCHED\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STAGE_DONE\x10\x052\xd7\b\n" +
+	"STAGE_DONE\x10\x052\x99\t\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12N\n" +
 	"\vAppendBatch\x12\x1e.kestrel.v1.AppendBatchRequest\x1a\x1f.kestrel.v1.AppendBatchResponse\x12U\n" +
@@ -5243,7 +5586,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x05Trace\x12\x18.kestrel.v1.TraceRequest\x1a\x19.kestrel.v1.TraceResponse\x12;\n" +
 	"\x04Read\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse0\x01\x12=\n" +
 	"\bReadPage\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse\x12?\n" +
-	"\x06Lookup\x12\x19.kestrel.v1.LookupRequest\x1a\x1a.kestrel.v1.LookupResponse\x12H\n" +
+	"\x06Lookup\x12\x19.kestrel.v1.LookupRequest\x1a\x1a.kestrel.v1.LookupResponse\x12@\n" +
+	"\aEntries\x12\x1a.kestrel.v1.EntriesRequest\x1a\x19.kestrel.v1.ProvedEntries\x12H\n" +
 	"\tCopyIndex\x12\x1c.kestrel.v1.CopyIndexRequest\x1a\x1d.kestrel.v1.CopyIndexResponse\x12B\n" +
 	"\aReceipt\x12\x1a.kestrel.v1.ReceiptRequest\x1a\x1b.kestrel.v1.ReceiptResponse\x129\n" +
 	"\x04Head\x12\x17.kestrel.v1.HeadRequest\x1a\x18.kestrel.v1.HeadResponse\x12?\n" +
@@ -5271,7 +5615,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -5298,46 +5642,51 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*Resent)(nil),               // 22: kestrel.v1.Resent
 	(*TraceResponse)(nil),        // 23: kestrel.v1.TraceResponse
 	(*ReadRequest)(nil),          // 24: kestrel.v1.ReadRequest
-	(*ReadResponse)(nil),         // 25: kestrel.v1.ReadResponse
-	(*Selection)(nil),            // 26: kestrel.v1.Selection
-	(*SelectedPack)(nil),         // 27: kestrel.v1.SelectedPack
-	(*Entry)(nil),                // 28: kestrel.v1.Entry
-	(*LookupRequest)(nil),        // 29: kestrel.v1.LookupRequest
-	(*Brief)(nil),                // 30: kestrel.v1.Brief
-	(*LookupResponse)(nil),       // 31: kestrel.v1.LookupResponse
-	(*CopyIndexRequest)(nil),     // 32: kestrel.v1.CopyIndexRequest
-	(*CopyIndexResponse)(nil),    // 33: kestrel.v1.CopyIndexResponse
-	(*ReceiptRequest)(nil),       // 34: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 35: kestrel.v1.ReceiptResponse
-	(*HeadRequest)(nil),          // 36: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 37: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 38: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 39: kestrel.v1.ReportResponse
-	(*LineageRequest)(nil),       // 40: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 41: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 42: kestrel.v1.EvidenceRequest
-	(*EvidencePart)(nil),         // 43: kestrel.v1.EvidencePart
-	(*HeightRun)(nil),            // 44: kestrel.v1.HeightRun
-	(*EvidenceResponse)(nil),     // 45: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 46: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 47: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 48: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 49: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 50: kestrel.v1.StatusResponse
-	(*ArchiveStatus)(nil),        // 51: kestrel.v1.ArchiveStatus
-	(*Peer)(nil),                 // 52: kestrel.v1.Peer
-	(*Campaign)(nil),             // 53: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 54: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 55: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 56: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 57: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 58: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 59: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 60: kestrel.v1.ShutOutResponse
-	(*ActionsRequest)(nil),       // 61: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 62: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 63: kestrel.v1.Action
-	nil,                          // 64: kestrel.v1.TraceResponse.OthersEntry
+	(*Filter)(nil),               // 25: kestrel.v1.Filter
+	(*ReadResponse)(nil),         // 26: kestrel.v1.ReadResponse
+	(*Selection)(nil),            // 27: kestrel.v1.Selection
+	(*SelectedPack)(nil),         // 28: kestrel.v1.SelectedPack
+	(*EntriesRequest)(nil),       // 29: kestrel.v1.EntriesRequest
+	(*BlockPositions)(nil),       // 30: kestrel.v1.BlockPositions
+	(*ProvedEntries)(nil),        // 31: kestrel.v1.ProvedEntries
+	(*ProvedEntry)(nil),          // 32: kestrel.v1.ProvedEntry
+	(*Entry)(nil),                // 33: kestrel.v1.Entry
+	(*LookupRequest)(nil),        // 34: kestrel.v1.LookupRequest
+	(*Brief)(nil),                // 35: kestrel.v1.Brief
+	(*LookupResponse)(nil),       // 36: kestrel.v1.LookupResponse
+	(*CopyIndexRequest)(nil),     // 37: kestrel.v1.CopyIndexRequest
+	(*CopyIndexResponse)(nil),    // 38: kestrel.v1.CopyIndexResponse
+	(*ReceiptRequest)(nil),       // 39: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),      // 40: kestrel.v1.ReceiptResponse
+	(*HeadRequest)(nil),          // 41: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 42: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 43: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 44: kestrel.v1.ReportResponse
+	(*LineageRequest)(nil),       // 45: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 46: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 47: kestrel.v1.EvidenceRequest
+	(*EvidencePart)(nil),         // 48: kestrel.v1.EvidencePart
+	(*HeightRun)(nil),            // 49: kestrel.v1.HeightRun
+	(*EvidenceResponse)(nil),     // 50: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 51: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 52: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 53: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 54: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 55: kestrel.v1.StatusResponse
+	(*ArchiveStatus)(nil),        // 56: kestrel.v1.ArchiveStatus
+	(*Peer)(nil),                 // 57: kestrel.v1.Peer
+	(*Campaign)(nil),             // 58: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 59: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 60: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 61: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 62: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 63: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 64: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 65: kestrel.v1.ShutOutResponse
+	(*ActionsRequest)(nil),       // 66: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 67: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 68: kestrel.v1.Action
+	nil,                          // 69: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -5352,71 +5701,77 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 9: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	22, // 10: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	13, // 11: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	64, // 12: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
-	28, // 13: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
-	26, // 14: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
-	27, // 15: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
-	1,  // 16: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
-	28, // 17: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
-	26, // 18: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
-	30, // 19: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
-	2,  // 20: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	43, // 21: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	44, // 22: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	48, // 23: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 24: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	48, // 25: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	52, // 26: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	53, // 27: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	51, // 28: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	54, // 29: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 30: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	63, // 31: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	6,  // 32: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	8,  // 33: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	11, // 34: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	15, // 35: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	21, // 36: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	24, // 37: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	24, // 38: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	29, // 39: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	32, // 40: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	34, // 41: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	36, // 42: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	38, // 43: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	40, // 44: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	42, // 45: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	46, // 46: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	49, // 47: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	55, // 48: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	57, // 49: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	59, // 50: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	61, // 51: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	7,  // 52: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	9,  // 53: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	12, // 54: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	16, // 55: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	23, // 56: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	25, // 57: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	25, // 58: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	31, // 59: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	33, // 60: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	35, // 61: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	37, // 62: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	39, // 63: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	41, // 64: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	45, // 65: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	47, // 66: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	50, // 67: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	56, // 68: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	58, // 69: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	60, // 70: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	62, // 71: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	52, // [52:72] is the sub-list for method output_type
-	32, // [32:52] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	69, // 12: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	25, // 13: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
+	33, // 14: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
+	27, // 15: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
+	31, // 16: kestrel.v1.ReadResponse.proved:type_name -> kestrel.v1.ProvedEntries
+	28, // 17: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
+	30, // 18: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
+	32, // 19: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
+	1,  // 20: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
+	33, // 21: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
+	27, // 22: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
+	35, // 23: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
+	2,  // 24: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	48, // 25: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	49, // 26: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	53, // 27: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 28: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	53, // 29: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	57, // 30: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	58, // 31: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	56, // 32: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	59, // 33: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 34: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	68, // 35: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	6,  // 36: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	8,  // 37: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	11, // 38: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	15, // 39: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	21, // 40: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	24, // 41: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	24, // 42: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	34, // 43: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	29, // 44: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	37, // 45: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	39, // 46: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	41, // 47: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	43, // 48: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	45, // 49: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	47, // 50: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	51, // 51: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	54, // 52: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	60, // 53: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	62, // 54: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	64, // 55: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	66, // 56: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	7,  // 57: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	9,  // 58: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	12, // 59: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	16, // 60: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	23, // 61: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	26, // 62: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	26, // 63: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	36, // 64: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	31, // 65: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	38, // 66: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	40, // 67: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	42, // 68: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	44, // 69: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	46, // 70: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	50, // 71: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	52, // 72: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	55, // 73: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	61, // 74: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	63, // 75: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	65, // 76: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	67, // 77: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	57, // [57:78] is the sub-list for method output_type
+	36, // [36:57] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -5427,15 +5782,16 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[0].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[1].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[5].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[45].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[46].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[21].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[50].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   60,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

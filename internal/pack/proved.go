@@ -1,0 +1,82 @@
+package pack
+
+import (
+	"fmt"
+
+	"example.com/kestrel/ledger"
+)
+
+// A Proved entry can be checked against its block's outline, with no other entry of its pack.
+type Proved struct {
+	Position ledger.Position
+	Entry    []byte        // encoded
+	Path     []ledger.Hash // from the entry to its pack's root
+}
+
+// A Place is where a block lists an entry.
+type Place struct {
+	Listing int    // an index into the block's packs
+	Index   uint64 // of the entry in that pack
+}
+
+// Places finds positions in a block, in one pass. It fails unless they ascend, and the block holds them all.
+func Places(b *ledger.Block, positions []ledger.Position) ([]Place, error) {
+	places := make([]Place, len(positions))
+	listing, first, least := 0, b.First, b.First
+	for i, position := range positions {
+		if position < least || position >= b.End() {
+			return nil, fmt.Errorf("position %d is out of order, or is not in block %d", position, b.Height)
+		}
+		for uint64(position-first) >= b.Packs[listing].Taken() {
+			first += ledger.Position(b.Packs[listing].Taken())
+			listing++
+		}
+		places[i] = Place{listing, b.Packs[listing].Skips.Index(uint64(position - first))}
+		least = position + 1
+	}
+	return places, nil
+}
+
+// Prove returns the entries at some ascending positions, from a block that has their packs' bodies.
+// Each shares memory with the rest of its pack.
+func Prove(b *ledger.Block, positions []ledger.Position) ([]Proved, error) {
+	places, err := Places(b, positions)
+	if err != nil {
+		return nil, err
+	}
+	proved := make([]Proved, len(places))
+	var entries [][]byte
+	var tree ledger.Tree
+	for i, at := range places {
+		if i == 0 || at.Listing != places[i-1].Listing {
+			if entries, tree, err = Open(&b.Packs[at.Listing].Pack); err != nil {
+				return nil, fmt.Errorf("block %d: %w", b.Height, err)
+			}
+		}
+		proved[i] = Proved{positions[i], entries[at.Index], tree.Path(int(at.Index))}
+	}
+	return proved, nil
+}
+
+// CheckProved requires that a block holds the entries, in order, and returns their places. The caller has verified the outline.
+func CheckProved(outline *ledger.Block, proved []Proved) ([]Place, error) {
+	places, err := Places(outline, Positions(proved))
+	if err != nil {
+		return nil, err
+	}
+	for i, at := range places {
+		if p := &proved[i]; !outline.Packs[at.Listing].Holds(at.Index, ledger.LeafHash(p.Entry), p.Path) {
+			return nil, fmt.Errorf("the log does not hold the entry that is given for position %d", p.Position)
+		}
+	}
+	return places, nil
+}
+
+// Positions returns those of the entries.
+func Positions(proved []Proved) []ledger.Position {
+	positions := make([]ledger.Position, len(proved))
+	for i := range proved {
+		positions[i] = proved[i].Position
+	}
+	return positions
+}
