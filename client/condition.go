@@ -78,16 +78,22 @@ func (c *Client) RefusalWithLineage(refusal *ledger.Refusal) *ledger.Refusal {
 }
 
 // Winner reads the entry that a refusal names, and requires that it does fail the condition. That takes a reader's right.
+// A scoped reader gets a [*ScopeError] if its hospital is not owed the entry.
 func (c *Client) Winner(ctx context.Context, refused *ConditionError) (Entry, error) {
 	position, ok := refused.Winner()
 	if !ok {
 		return Entry{}, fmt.Errorf("%w: no entry won: %s", ErrInvalid, refused.Error())
 	}
 	loser := &refused.Refusal.Listing.Entry
-	for e, err := range c.Read(ctx, Query{From: position, Limit: 1}) {
+	withheld := c.Scoped()
+	for e, err := range c.Read(ctx, Query{From: position, Before: position + 1}) {
 		if err != nil || e.Key == loser.Key && position >= loser.Condition.Position {
 			return e, err
 		}
+		withheld = false
+	}
+	if withheld {
+		return Entry{}, &ScopeError{position}
 	}
 	return Entry{}, fmt.Errorf("the entry at position %d does not fail the condition: %s, which signed the pack, has a bad index or lies",
 		position, refused.Refusal.Listing.Pack.Signer.Name)

@@ -44,6 +44,8 @@ var (
 	ErrExpired = errors.New("the writer's session has expired")
 	// ErrDenied reports credentials that lack the right to do what was asked.
 	ErrDenied = errors.New("permission denied")
+	// ErrOutOfScope reports an entry that a scoped reader's hospital is not owed. It is also [ErrDenied]. See [ScopeError].
+	ErrOutOfScope = fmt.Errorf("%w: outside this hospital's scope", ErrDenied)
 	// ErrForked reports that two certified blocks hold one position, which
 	// cannot happen unless a node has lied or lost its state. See [ForkError].
 	ErrForked = errors.New("the log has forked")
@@ -114,6 +116,9 @@ func (r refusal) Error() string {
 func failureError(f *api.Failure) error {
 	if f.GetReason() == api.Reason_REASON_GONE {
 		return &GoneError{ledger.Position(f.GetFirstPosition())}
+	}
+	if f.GetReason() == api.Reason_REASON_OUT_OF_SCOPE {
+		return &ScopeError{ledger.Position(f.GetFirstPosition())}
 	}
 	if kind, ok := reasons[f.GetReason()]; ok {
 		return refusal{kind, f.GetMessage()}

@@ -80,17 +80,7 @@ func (c *Client) receivePages(ctx context.Context, from link, asked pageRequest,
 			checked <- answer[*page]{value: p, err: err}
 		}()
 	}
-	request := &api.ReadRequest{From: uint64(asked.from), Follow: true, Spans: true, Origin: asked.origin, Key: asked.key}
-	if asked.stop != noStop {
-		request.Limit = uint64(asked.stop - asked.from)
-		request.Selections = request.Limit <= maxSelected
-	}
-	if asked.whole {
-		request.Origin = ""
-		request.Key = ""
-		request.Selections = false
-	}
-	call, err := from.Read(ctx, request)
+	call, err := from.Read(ctx, asked.wire())
 	if err == nil {
 		defer call.Close() //nolint:errcheck // the stream is over
 		for first := true; ctx.Err() == nil && call.Receive(); {

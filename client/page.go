@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"example.com/kestrel/internal/api"
@@ -13,12 +12,17 @@ import (
 	"example.com/kestrel/ledger"
 )
 
+var errLeftOut = errors.New("entries are left out")
+
 // A page is one verified response to a read.
 type page struct {
 	commit  ledger.Commit // has no blocks if the response is only a sign of life
 	beyond  int           // how many of the commit's last blocks are not delivered, and only lead to its certificate
 	entries []Entry       // in order: all that the request asks for of the other blocks, unless it has a filter
 	bytes   int
+
+	// withheld is what the outlines show of the entries that a scoped reader asked for, and was not given.
+	withheld []pack.Outlined
 
 	// cut is where the page ends inside its last block, the rest of which is discarded. It is 0 if the page ends with that block.
 	cut ledger.Position
@@ -55,11 +59,29 @@ type pageRequest struct {
 	from, stop  ledger.Position
 	origin, key string
 
-	// whole has the node send every entry, and the client apply the filter, so that none can be left out.
-	whole bool
+	scoped bool // the node sends only what the client's hospital is owed
+
+	// outlined has the node send every outline, which shows whether an entry is left out.
+	outlined bool
 
 	// after is the reader's anchor, if from lies beyond it. The first block that comes must then be shown to descend from it.
 	after *ledger.Commit
+}
+
+func (r pageRequest) filtered() bool { return r.origin != "" || r.key != "" || r.scoped }
+
+func (r pageRequest) wire() *api.ReadRequest {
+	request := &api.ReadRequest{From: uint64(r.from), Follow: true, Spans: true}
+	if r.stop != noStop {
+		request.Limit = uint64(r.stop - r.from)
+	}
+	if r.outlined {
+		request.Outlined = &api.Filter{Origin: r.origin, Key: r.key}
+	} else {
+		request.Origin, request.Key = r.origin, r.key
+		request.Selections = r.scoped || r.stop-r.from <= maxSelected
+	}
+	return request
 }
 
 func (r pageRequest) selects(e *ledger.Entry) bool {
@@ -115,8 +137,10 @@ func (v *verifier) openPage(ctx context.Context, from link, asked pageRequest, r
 	selection := response.GetSelection()
 	var err error
 	switch {
-	case selection != nil && asked.whole:
-		err = errors.New("it sent a selection in place of whole blocks")
+	case response.GetScope() != "" && !asked.scoped:
+		err = errors.New("it sent only one hospital's patients")
+	case selection != nil && asked.outlined:
+		err = errors.New("it sent a selection in place of outlines")
 	case selection != nil:
 		err = ledger.Unmarshal(selection.GetCommit(), &p.commit)
 	case p.bytes > 0:
@@ -142,11 +166,9 @@ func (v *verifier) openPage(ctx context.Context, from link, asked pageRequest, r
 	for _, selected := range selection.GetPacks() {
 		err = cmp.Or(err, p.addSelected(asked, selected))
 	}
-	for i, b := range span.Blocks {
-		err = cmp.Or(err, p.addBlock(asked, b, ledger.Commit{Proposals: p.commit.Proposals[i:], Certificate: p.commit.Certificate}))
-	}
-	if err == nil && asked.origin+asked.key == "" && asked.from+ledger.Position(len(p.entries)) < asked.stop {
-		err = errors.New("entries are left out")
+	err = cmp.Or(err, p.addBlocks(asked, span.Blocks, response.GetProved()))
+	if err == nil && !asked.filtered() && asked.from+ledger.Position(len(p.entries)) < asked.stop {
+		err = errLeftOut
 	}
 	if err != nil {
 		return nil, fmt.Errorf("it sent a bad proof: %w", err)
@@ -154,15 +176,33 @@ func (v *verifier) openPage(ctx context.Context, from link, asked pageRequest, r
 	return p, v.saved.failure()
 }
 
-// addBlock opens the packs that hold the positions asked for. Acceptors have checked the packs' signatures.
-func (p *page) addBlock(asked pageRequest, b *ledger.Block, commit ledger.Commit) error {
-	// A body that is opened is checked against its root, so there is no need to hash it twice.
-	if err := b.Outline().CheckBody(); err != nil {
-		return err
+// addBlocks takes the entries that are asked for, from the blocks' bodies or from those that come beside them. Acceptors have checked the packs' signatures.
+func (p *page) addBlocks(asked pageRequest, blocks []*ledger.Block, beside *api.ProvedEntries) error {
+	rest := beside.Proved()
+	for i, b := range blocks {
+		// A body that is opened is checked against its root, so there is no need to hash it twice.
+		err := b.Outline().CheckBody()
+		if err == nil && asked.outlined {
+			var given []pack.Proved
+			given, rest = pack.CutProved(rest, b.End())
+			err = p.addPicked(asked, b, ledger.Commit{Proposals: p.commit.Proposals[i:], Certificate: p.commit.Certificate}, given, beside == nil)
+		} else if err == nil {
+			err = p.addBodies(asked, b)
+		}
+		if err != nil {
+			return err
+		}
 	}
+	if len(rest) > 0 {
+		return fmt.Errorf("position %d was not asked for", rest[0].Position)
+	}
+	return nil
+}
+
+// addBodies opens the packs that hold the positions asked for.
+func (p *page) addBodies(asked pageRequest, b *ledger.Block) error {
 	e := Entry{Time: timeOf(&b.Header), Block: b.Hash()}
 	end := b.First
-	packs := sync.OnceValue(func() *ledger.PackTree { return ledger.NewPackTree(b.Packs) })
 	for i := range b.Packs {
 		l := &b.Packs[i]
 		first := end
@@ -173,25 +213,14 @@ func (p *page) addBlock(asked pageRequest, b *ledger.Block, commit ledger.Commit
 			}
 			continue
 		}
-		entries, tree, err := pack.Open(&l.Pack)
+		entries, _, err := pack.Open(&l.Pack)
 		if err != nil {
 			return err
 		}
-		var placement *ledger.Placement // its entries' receipts share it
 		for e.Position = max(first, asked.from); e.Position < min(end, asked.stop); e.Position++ {
-			index := l.Skips.Index(uint64(e.Position - first))
-			if err := e.Decode(entries[index]); err != nil {
+			if err := e.Decode(entries[l.Skips.Index(uint64(e.Position-first))]); err != nil {
 				return fmt.Errorf("position %d: %w", e.Position, err)
-			}
-			if asked.whole && !asked.selects(&e.Entry) {
-				continue
-			} else if asked.whole {
-				if placement == nil {
-					placement = packs().Place(i)
-				}
-				e.Receipt = &ledger.Receipt{Position: e.Position, Entry: e.Entry, Index: index, Path: tree.Path(int(index)), Pack: placement, Commit: commit}
-			}
-			if err := p.add(asked, &l.PackHeader, &e); err != nil {
+			} else if err := p.add(asked, &l.PackHeader, &e); err != nil {
 				return err
 			}
 		}
@@ -205,7 +234,7 @@ func (p *page) addSelected(asked pageRequest, s *api.SelectedPack) error {
 	for i := 0; i < len(receipts) && err == nil; i++ {
 		r := &receipts[i]
 		e := Entry{Entry: r.Entry, Position: r.Position, Time: timeOf(&r.Commit.Proposals[0].Header), Block: r.Commit.Proposals[0].Hash()}
-		if asked.origin+asked.key != "" {
+		if asked.filtered() {
 			e.Receipt = r
 		}
 		err = p.add(asked, &r.Pack.PackHeader, &e)

@@ -24,8 +24,8 @@ func TestAFreshFilteredReadProvesEachPackOnce(t *testing.T) {
 		packs = append(packs, l.Pack(entries...))
 	}
 	b := l.List(state.Controls{}, packs...)
-	var p page
-	if err := p.addBlock(pageRequest{stop: b.End(), key: "patient", whole: true}, b.Block, *l.Commit(b.Height, b.Height)); err != nil {
+	p := page{commit: *l.Commit(b.Height, b.Height)}
+	if err := p.addBlocks(pageRequest{stop: b.End(), key: "patient", outlined: true}, []*ledger.Block{b.Block}, nil); err != nil {
 		t.Fatal(err)
 	}
 	placements := map[*ledger.Placement]bool{}

@@ -119,7 +119,7 @@ func (r *reader) review(ctx context.Context) error {
 		r.move(ctx, ahead.node)
 	case standby != nil && len(r.feeds) == 1 && (f.leaving || r.better(standby, f.node) && r.standby.value >= r.goalFrom):
 		r.move(ctx, standby)
-	case !late || r.query.filtered() || r.spread(ctx):
+	case !late || r.filtered() || r.spread(ctx):
 	case f.last == nil && r.timeout.Wait() == maxTimeoutTicks: // all are slow to begin, as from a far archive, so one must be given the time
 	case standby != nil && r.standby.value > r.next && r.flowed < flowingBytes:
 		r.timeout.Grow()
@@ -135,7 +135,7 @@ func (r *reader) review(ctx context.Context) error {
 
 func (r *reader) waitsForOwnNode(f *feed) bool {
 	waitedEnough := r.late >= ownNodeTicks || r.silent >= r.timeout.Wait()
-	if len(r.feeds) > 1 || f.leaving || r.query.filtered() || waitedEnough {
+	if len(r.feeds) > 1 || f.leaving || r.filtered() || waitedEnough {
 		return false
 	}
 	behind := r.knownEnd() - min(r.next, r.knownEnd())
@@ -198,7 +198,7 @@ func (r *reader) usable() filter {
 		}
 	}
 	return func(n *node) bool {
-		return r.client.nodes.following(n) && !n.failedLately() && !slices.Contains(avoided, n)
+		return r.client.nodes.following(n) && r.client.servesReads(n) && !n.failedLately() && !slices.Contains(avoided, n)
 	}
 }
 
@@ -273,7 +273,7 @@ func (r *reader) failOver(ctx context.Context, failure error) error {
 	} else {
 		r.lastFailure = r.client.nodes.blame(f.node, failure)
 	}
-	source := r.client.pickByEnd(ctx, r.refused.lacks, false)
+	source := r.client.pickByEnd(ctx, func(n *node) bool { return r.refused.lacks(n) && r.client.servesReads(n) }, false)
 	if source.err != nil {
 		return noting(source.err, r.lastFailure)
 	}

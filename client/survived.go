@@ -35,12 +35,14 @@ func (c *Client) Survived(ctx context.Context, era uint64, landmarks []Landmark)
 		if l.Next > most || l.Next <= began {
 			continue
 		}
-		for e, err := range c.Read(ctx, Query{From: l.Next - 1, Limit: 1}) {
+		var now Landmark
+		for _, err := range c.Read(ctx, Query{From: l.Next - 1, Before: l.Next, Progress: func(at Landmark) { now = at }}) {
 			if _, gone := errors.AsType[*GoneError](err); err != nil && !gone {
 				return 0, err
-			} else if err == nil && e.Landmark() == l {
-				return l.Next, nil
 			}
+		}
+		if now == l {
+			return l.Next, nil
 		}
 	}
 	return began, nil

@@ -121,6 +121,9 @@ func commonRefusal(a, b error) (_ error, ok bool) { //nolint:staticcheck // the 
 	if isGoneA && isGoneB {
 		return &GoneError{min(goneA.First, goneB.First)}, true
 	}
+	if errors.Is(a, ErrOutOfScope) && errors.Is(b, ErrOutOfScope) {
+		return a, true
+	}
 	if said, ok := errors.AsType[refusal](a); ok && errors.Is(b, said.kind) {
 		return a, true
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -21,9 +22,11 @@ func lookupCommand() *cobra.Command {
 		Long: "Print a key's verified entries, and the mark to give to `kestrel append --unchanged-since`.\n\n" +
 			"Each entry is proved to hold its position. That none is left out is the word of two hospitals' nodes,\n" +
 			"or of the one that --node names. The answer names them, and says from which position it is complete.\n" +
-			"If that is later than --from, it gives no mark, and fails.",
-		Example: "  kestrel lookup patient-17 --fresh\n  kestrel lookup patient-17 --receipts proofs --json",
-		Args:    cobra.ExactArgs(1),
+			"If that is later than --from, it gives no mark, and fails.\n\n" +
+			"A scoped key needs --user and --purpose if the history has any entry that its hospital is not owed. The lookup is then recorded.",
+		Example: "  kestrel lookup patient-17 --fresh\n  kestrel lookup patient-17 --receipts proofs --json\n" +
+			"  kestrel lookup patient-52 --user nurse-204 --purpose 'emergency admission'",
+		Args: cobra.ExactArgs(1),
 	}
 	flags := cmd.Flags()
 	// Includes every acknowledged append. Off, since it needs a quorum and a wait for a commit; turn it on before acting on the answer. No gain was
@@ -31,12 +34,18 @@ func lookupCommand() *cobra.Command {
 	flags.BoolVar(&options.Fresh, "fresh", false, "include every append acknowledged before now")
 	flags.Uint64Var((*uint64)(&options.From), "from", 0, "leave out the entries before this `POSITION`")
 	flags.StringVar(&receipts, "receipts", "", "save each entry's proof as `DIR`/POSITION.json")
+	flags.StringVar(&options.User, "user", "", "the `NAME` of the person who asks, for the record of access")
+	flags.StringVar(&options.Purpose, "purpose", "", "why they ask, as `TEXT`")
+	cmd.MarkFlagsRequiredTogether("user", "purpose")
 	return withClient(cmd, func(c *client.Client, args []string) error {
 		queue, err := newReceiptQueue(c, receipts)
 		if err != nil {
 			return err
 		}
 		history, err := c.Lookup(cmd.Context(), args[0], options)
+		if errors.Is(err, client.ErrOutOfScope) {
+			return fmt.Errorf("%w. Add --user NAME --purpose TEXT", err)
+		}
 		var unsaved error
 		for i := 0; err == nil && i < len(history.Entries); i++ {
 			queue.add(history.Entries[i].Receipt, func(err error) { unsaved = cmp.Or(unsaved, err) })

@@ -24,8 +24,9 @@ func readCommand() *cobra.Command {
 		Use:   "read",
 		Short: "Print verified entries, in order and with no gaps",
 		Long: "Print verified entries, in order and with no gaps.\n\n" +
-			"With --hospital or --key, the command fetches the whole range and picks the entries itself, so none is left out.\n" +
-			"With --node too, that node picks them, which is quicker and rests on its word.",
+			"With --hospital or --key, the command checks the entries against the range's outlines, so none is left out.\n" +
+			"With --node too, it fetches no outlines, which is quicker and rests on that node's word.\n" +
+			"A scoped key is given only its hospital's entries, and others' on its patients. --last counts every entry of the log.",
 		Example: "  kestrel read --fresh --last 10\n  kestrel read --key patient-17 --receipts proofs\n  kestrel read --from 5000 --follow --raw",
 		Args:    cobra.NoArgs,
 		PreRunE: func(cmd *cobra.Command, _ []string) error {
@@ -61,6 +62,9 @@ func readCommand() *cobra.Command {
 			if err := checkHospital(cmd.Context(), c, query.Origin); err != nil {
 				return err
 			}
+		}
+		if query.Key != "" && c.Scoped() {
+			cmd.PrintErrln("This key is scoped, so entries from outside its hospital's care of the patient are left out. `kestrel lookup` gives the whole history.")
 		}
 		return read(cmd, c, query, raw, receipts)
 	})

@@ -13,6 +13,12 @@ type Proved struct {
 	Path     []ledger.Hash // from the entry to its pack's root
 }
 
+func (p *Proved) Code(c *ledger.Codec) {
+	ledger.Uint64(c, &p.Position)
+	c.Bytes(&p.Entry)
+	ledger.List(c, &p.Path)
+}
+
 // A Place is where a block lists an entry.
 type Place struct {
 	Listing int    // an index into the block's packs
@@ -70,6 +76,15 @@ func CheckProved(outline *ledger.Block, proved []Proved) ([]Place, error) {
 		}
 	}
 	return places, nil
+}
+
+// CutProved splits entries at the first that is not before a position.
+func CutProved(proved []Proved, at ledger.Position) (before, rest []Proved) {
+	n := 0
+	for n < len(proved) && proved[n].Position < at {
+		n++
+	}
+	return proved[:n], proved[n:]
 }
 
 // Positions returns those of the entries.

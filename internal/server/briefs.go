@@ -29,7 +29,7 @@ func (s *server) answerHits(ctx context.Context, req *api.LookupRequest, era uin
 		}
 		switch b := known[0]; {
 		case req.Origin != "" && b.Origin != req.Origin:
-		case req.Briefs == api.Briefs_BRIEFS_DIGESTS && !b.Digested:
+		case req.Briefs == api.Briefs_BRIEFS_DIGESTS && (!b.Digested || !s.mayGiveDigest(ctx, b.Origin)):
 			unread = append(unread, hit)
 		default:
 			brief := &api.Brief{Position: uint64(b.Position), Origin: b.Origin}
@@ -46,4 +46,10 @@ func (s *server) answerHits(ctx context.Context, req *api.LookupRequest, era uin
 	}
 	res.Briefs = slices.DeleteFunc(briefs, func(b *api.Brief) bool { return b.Position < res.CompleteFrom || b.Position >= res.Next })
 	return nil
+}
+
+// mayGiveDigest reports whether the caller is sure to be owed an entry that the index has a digest of. A digest is drawn from the payload.
+func (s *server) mayGiveDigest(ctx context.Context, origin string) bool {
+	id := caller(ctx)
+	return !id.Scoped || s.held != nil || origin == id.Hospital
 }

@@ -1,12 +1,101 @@
 package server
 
 import (
+	"cmp"
 	"context"
-	"errors"
+
+	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/ledger"
 )
 
-func (f forwarder) Entries(context.Context, *api.EntriesRequest) (*api.ProvedEntries, error) {
-	return nil, errors.ErrUnsupported
+// Entries is how scoped nodes fetch what they are owed.
+func (f forwarder) Entries(ctx context.Context, req *api.EntriesRequest) (res *api.ProvedEntries, err error) {
+	if f.gatewayOnly {
+		return nil, wire(errNoLog)
+	} else if err := checkWanted(req.Blocks); err != nil {
+		return nil, wire(err)
+	}
+	err = f.useChain(ctx, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, logTimeout)
+		defer cancel()
+		return f.allowance(ctx, heldPages).during(ctx, func() error {
+			res, err = f.entries(ctx, req.Blocks)
+			return err
+		})
+	})
+	return res, err
+}
+
+func checkWanted(blocks []*api.BlockPositions) error {
+	var height uint64
+	positions := 0
+	for _, b := range blocks {
+		if b.GetHeight() <= height || len(b.Positions) == 0 {
+			return invalid("give blocks in order of height, each with a position")
+		}
+		height = b.Height
+		positions += len(b.Positions)
+	}
+	if len(blocks) == 0 || len(blocks) > api.MaxEntriesBlocks || positions > api.MaxEntriesPositions {
+		return invalid("give 1 to %d blocks, and at most %d positions", api.MaxEntriesBlocks, api.MaxEntriesPositions)
+	}
+	return nil
+}
+
+// entries waits only for the first block, and fails only if it has no entry to give.
+func (s *server) entries(ctx context.Context, wanted []*api.BlockPositions) (*api.ProvedEntries, error) {
+	for head := s.holder.Head(); uint64(head.Height) < wanted[0].Height; head = s.holder.Head() {
+		select {
+		case <-head.Moved():
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	res := new(api.ProvedEntries)
+	size := 0
+	for i := 0; i < len(wanted) && size < pageBytes && wanted[i].Height <= uint64(s.holder.Head().Height); i++ {
+		proved, err := s.entriesOf(ctx, wanted[i])
+		res.Add(proved...)
+		for _, p := range proved {
+			size += len(p.Entry)
+		}
+		if len(res.Entries) == 0 {
+			return nil, err
+		} else if err != nil {
+			break
+		}
+	}
+	if size < pageBytes {
+		return res, nil
+	}
+	return res, s.awaitLink(ctx, proto.Size(res)) // the caller is catching up, so appends come first
+}
+
+// entriesOf returns the first of one block's entries. The error says why no more.
+func (s *server) entriesOf(ctx context.Context, wanted *api.BlockPositions) ([]pack.Proved, error) {
+	positions := make([]ledger.Position, len(wanted.Positions))
+	for i, p := range wanted.Positions {
+		positions[i] = ledger.Position(p)
+	}
+	span, err := s.readBlock(ctx, ledger.Height(wanted.Height), holding(positions))
+	if err != nil {
+		return nil, err
+	} else if s.meters.readBytes.spend(ctx, spanCost(span)) != nil {
+		return nil, errOverRate
+	}
+	b := span.Blocks[0]
+	if _, err := pack.Places(b, positions); err != nil {
+		return nil, invalid("%w", err)
+	}
+	n, refusal := s.grant(ctx, b, positions)
+	var proved []pack.Proved
+	if s.held == nil {
+		proved, err = pack.Prove(b, positions[:n])
+	} else if n > 0 {
+		proved, err = s.held.Read(ctx, span.Blocks[:1], positions[:n])
+	}
+	return proved, cmp.Or(err, refusal)
 }

@@ -45,6 +45,7 @@ var codes = map[api.Reason]connect.Code{
 	api.Reason_REASON_OUTCOME_UNKNOWN:  connect.CodeUnavailable,
 	api.Reason_REASON_RELEASED:         connect.CodeUnavailable,
 	api.Reason_REASON_OTHER_HOSPITAL:   connect.CodePermissionDenied,
+	api.Reason_REASON_OUT_OF_SCOPE:     connect.CodePermissionDenied,
 	api.Reason_REASON_FORKED:           connect.CodeFailedPrecondition,
 }
 
@@ -53,6 +54,7 @@ var codes = map[api.Reason]connect.Code{
 func classify(err error) *api.Failure {
 	f := &api.Failure{Message: err.Error()}
 	gone, isGone := errors.AsType[*history.GoneError](err)
+	outside, isOutside := errors.AsType[outOfScopeError](err)
 	switch {
 	case errors.Is(err, errInvalid):
 		f.Reason = api.Reason_REASON_INVALID
@@ -67,7 +69,10 @@ func classify(err error) *api.Failure {
 		f.Reason = api.Reason_REASON_FORKED
 	case errors.Is(err, errReleased):
 		f.Reason = api.Reason_REASON_RELEASED
-	case errors.Is(err, errOtherHospital):
+	case isOutside:
+		f.Reason = api.Reason_REASON_OUT_OF_SCOPE
+		f.FirstPosition = uint64(outside.position)
+	case errors.Is(err, errOtherHospital), errors.Is(err, errScopedNode):
 		f.Reason = api.Reason_REASON_OTHER_HOSPITAL
 	default:
 		f = packer.Failure(err)

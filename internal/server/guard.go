@@ -49,7 +49,7 @@ func rule(procedure string, c *call) (uses resource, right string, has bool) {
 		return appendCalls, "a writer", id.Writer
 	case api.LogReadProcedure, api.LogReadPageProcedure, api.LogLookupProcedure, api.LogReceiptProcedure:
 		return readCalls, "a reader", id.Reader
-	case api.LogCopyIndexProcedure:
+	case api.LogCopyIndexProcedure, api.LogEntriesProcedure:
 		return readCalls, "a node, on its own connection", id.Node && !c.passedOn()
 	case api.LogReportProcedure, api.LogEvidenceProcedure:
 		return otherCalls, "a writer, a reader or an operator", id.Writer || id.Reader || id.Operator || id.Node
@@ -144,6 +144,10 @@ func (s *server) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) erro
 		s.recorder.record.Note(c.event("denied", r.URL.Path), 0, 1)
 		return connect.NewError(connect.CodePermissionDenied,
 			fmt.Errorf("%s is for %s, and the certificate of %s does not give that right", r.URL.Path, right, c.caller.Name))
+	case !s.scopedNodesServe(c):
+		err := wire(errScopedNode)
+		s.recorder.noteDenial(c, r.URL.Path, err)
+		return err
 	case r.ContentLength > api.MaxRequestBytes && uses != appendStreams:
 		return invalid("it has %d bytes, and may have %d; a payload may have 1 MiB", r.ContentLength, api.MaxRequestBytes)
 	}

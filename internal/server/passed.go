@@ -90,13 +90,13 @@ func withProofs(req *api.ReadRequest) *api.ReadRequest {
 }
 
 // asAsked turns a response to [withProofs] into the form that the client asked for.
-func asAsked(req *api.ReadRequest, res *api.ReadResponse) (err error) {
+func asAsked(req *api.ReadRequest, res *api.ReadResponse, scoped bool) (err error) {
 	if req.Spans {
 		return nil
 	}
 	want := choice{newFilter(req.Origin, req.Key), ledger.Position(res.From), ledger.Position(res.Next)}
 	res.Entries, err = want.proved(nil, res.Selection)
-	if err == nil && !want.any() && uint64(len(res.Entries)) != res.Next-res.From {
+	if err == nil && !want.any() && !scoped && uint64(len(res.Entries)) != res.Next-res.From {
 		err = errors.New("it left entries out")
 	}
 	res.Span = nil
@@ -146,7 +146,7 @@ func (s *server) takePage(ctx context.Context, from api.LogClient, req *api.Read
 	if err := cmp.Or(checkSince(req, res), s.keepAll(ctx, from, res), namePassedBlock(req, res)); err != nil {
 		return err
 	}
-	return asAsked(req, res)
+	return asAsked(req, res, caller(ctx).Scoped)
 }
 
 // checkSince requires that a read from some time on passes over only entries that are earlier.

@@ -94,9 +94,18 @@ func (s *server) inTurn(ctx context.Context, work func() error) error {
 // pay waits until the node can spare the outlines and bodies that it has read for a page. The page is sent only then,
 // so its reader asks for the next no sooner.
 func (s *server) pay(ctx context.Context, span *ledger.Span) error {
-	if s.meters.readBytes.spend(ctx, spanCost(span)) != nil {
+	return s.payBytes(ctx, spanCost(span), ledger.Size(span))
+}
+
+func (s *server) payBytes(ctx context.Context, read, sent int) error {
+	if s.meters.readBytes.spend(ctx, max(read, sent)) != nil {
 		return errOverRate
 	}
+	return s.awaitLink(ctx, sent)
+}
+
+// awaitLink waits until a node that votes can spare its link for an answer of the given size.
+func (s *server) awaitLink(ctx context.Context, bytes int) error {
 	q := s.reads
 	if !s.votes() || q.spare == nil {
 		return nil
@@ -117,7 +126,7 @@ func (s *server) pay(ctx context.Context, span *ledger.Span) error {
 	case <-ctx.Done():
 		return errReadsWait
 	}
-	cost := pageCost + ledger.Size(span)
+	cost := pageCost + bytes
 	wait := q.spare(min(cost, mostPrepaidBytes))
 	if cost > mostPrepaidBytes {
 		q.spare(cost - mostPrepaidBytes)

@@ -1,0 +1,109 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/ledger"
+)
+
+// outlineShare is about how many times larger a block is than its outline.
+const outlineShare = 8
+
+// readOwed reads a page for a scoped caller. It returns how many of the span's blocks the page covers, which is at least one.
+// It stops before any block with an entry that it cannot give now.
+func (s *server) readOwed(ctx context.Context, from ledger.Height, maxBytes int, want choice) (_ found, blocks int, _ error) {
+	span, err := s.blocks.Outlines(ctx, from, maxBytes/outlineShare)
+	if err != nil {
+		return found{}, 0, err
+	}
+	positions, blocks, err := s.grantOwed(ctx, span.Blocks, want)
+	if blocks == 0 {
+		return found{}, 0, err
+	}
+	proved := []pack.Proved{}
+	if len(positions) > 0 {
+		read, unread := cmp.Or[Held](s.held, fullLog{s}).Read(ctx, span.Blocks[:blocks], positions)
+		if len(read) < len(positions) {
+			blocks = blockWith(span.Blocks, positions[len(read)])
+			whole, _ := slices.BinarySearch(positions, span.Blocks[blocks].First)
+			read, err = read[:whole], unread
+		}
+		proved = append(proved, read...)
+	}
+	if blocks == 0 {
+		return found{}, 0, err
+	}
+	return found{span: span, want: want, proved: proved}, blocks, nil
+}
+
+// grantOwed returns the positions that the caller is to be given of the first so many blocks. If those are none, the error says why.
+func (s *server) grantOwed(ctx context.Context, outlines []*ledger.Block, want choice) (positions []ledger.Position, blocks int, _ error) {
+	size := 0
+	for n, b := range outlines {
+		owed, err := s.owed(ctx, b, want)
+		if err != nil || size > filteredPageBytes && len(owed) > 0 {
+			return positions, n, err
+		} else if _, err := s.grant(ctx, b, owed); err != nil {
+			return positions, n, err
+		}
+		positions = append(positions, owed...)
+		size += packBytes(b, holding(owed))
+	}
+	return positions, len(outlines), nil
+}
+
+// blockWith returns the index of the block that has a position, among consecutive ones.
+func blockWith(blocks []*ledger.Block, position ledger.Position) int {
+	return slices.IndexFunc(blocks, func(b *ledger.Block) bool { return position < b.End() })
+}
+
+// holding chooses the packs that hold any of some ascending positions.
+func holding(positions []ledger.Position) func(*ledger.Listing, ledger.Position) bool {
+	return func(l *ledger.Listing, first ledger.Position) bool {
+		i, _ := slices.BinarySearch(positions, first)
+		return i < len(positions) && uint64(positions[i]-first) < l.Taken()
+	}
+}
+
+// packBytes returns what the chosen packs of a block unpack to.
+func packBytes(b *ledger.Block, chosen func(*ledger.Listing, ledger.Position) bool) (size int) {
+	first := b.First
+	for i := range b.Packs {
+		if l := &b.Packs[i]; chosen(l, first) {
+			size += int(l.Bytes)
+		}
+		first += ledger.Position(b.Packs[i].Taken())
+	}
+	return size
+}
+
+// A fullLog is the [Held] of a node that is not scoped.
+type fullLog struct{ *server }
+
+func (l fullLog) Read(ctx context.Context, blocks []*ledger.Block, positions []ledger.Position) (proved []pack.Proved, _ error) {
+	for len(proved) < len(positions) {
+		rest := positions[len(proved):]
+		span, err := l.blocks.ReadSome(ctx, blocks[blockWith(blocks, rest[0])].Height, bytesFor(rest[len(rest)-1]-rest[0]+1, filteredPageBytes), holding(rest))
+		if err != nil {
+			return proved, err
+		}
+		err = l.inTurn(ctx, func() error {
+			for _, b := range span.Blocks[:wholeBlocks(span, holding(rest))] {
+				end, _ := slices.BinarySearch(positions, b.End())
+				more, err := pack.Prove(b, positions[len(proved):end])
+				if err != nil {
+					return err
+				}
+				proved = append(proved, more...)
+			}
+			return nil
+		})
+		if err = cmp.Or(err, l.meters.readBytes.spend(ctx, spanCost(span))); err != nil {
+			return proved, err
+		}
+	}
+	return proved, nil
+}
