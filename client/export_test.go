@@ -38,5 +38,5 @@ func (c *Client) HangLineageFolder() (undo func()) {
 
 // ReadWithNoTimeout is for a read that must succeed, by a client whose short timeout is meant for another call.
 func (c *Client) ReadWithNoTimeout(ctx context.Context, query Query) iter.Seq2[Entry, error] {
-	return c.read(ctx, query, 0)
+	return c.read(ctx, query, func(Landmark) {}, 0)
 }

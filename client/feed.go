@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/kestrel/internal/api"
 	"example.com/kestrel/ledger"
 )
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/lab/ledgertest"
 )
 
@@ -18,14 +19,14 @@ func TestEmptyBlocksThatComeAgainAreProgressOnce(t *testing.T) {
 	v := newVerifier(l.Genesis)
 	v.lineage, v.head = l.Lineage, l.Head().Header
 	dog := &watchdog{timer: time.NewTimer(time.Hour), limit: time.Hour}
-	r := &reader{client: &Client{verifier: v}, dog: dog, stop: noStop, sources: newSources()}
+	r := &reader{client: &Client{verifier: v, credentials: new(enrol.Credentials)}, dog: dog, stop: noStop, sources: newSources()}
 
 	for turn, want := range []int{3, 2, 0} {
 		f, got := &feed{stop: noStop}, 0
 		for height := first; height <= last; height++ {
 			r.quiet = 1
 			dog.rest()
-			if err := r.take(f, &page{commit: *l.Commit(height, height)}); err != nil {
+			if err := r.take(t.Context(), f, &page{commit: *l.Commit(height, height)}); err != nil {
 				t.Fatal(err)
 			}
 			if fed := dog.timer.Stop(); fed && r.quiet == 0 {

@@ -36,7 +36,7 @@ func (c *Client) Survived(ctx context.Context, era uint64, landmarks []Landmark)
 			continue
 		}
 		var now Landmark
-		for _, err := range c.Read(ctx, Query{From: l.Next - 1, Before: l.Next, Progress: func(at Landmark) { now = at }}) {
+		for _, err := range c.ReadWithProgress(ctx, Query{From: l.Next - 1, Before: l.Next}, func(at Landmark) { now = at }) {
 			if _, gone := errors.AsType[*GoneError](err); err != nil && !gone {
 				return 0, err
 			}

@@ -70,7 +70,8 @@ func (f *feed) read(ctx context.Context) error {
 	f.endRead = cancel
 	from := f.readTo
 	f.mu.Unlock()
-	for e, err := range f.log.Read(ctx, client.Query{From: from, Follow: true}) {
+	passed := func(at client.Landmark) { f.passOver(ctx, at.Next) }
+	for e, err := range f.log.ReadWithProgress(ctx, client.Query{From: from, Follow: true}, passed) {
 		if ctx.Err() != nil {
 			break
 		} else if err != nil {
@@ -88,6 +89,15 @@ func (f *feed) read(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// passOver moves past entries that a scoped key is not given.
+func (f *feed) passOver(ctx context.Context, next ledger.Position) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if ctx.Err() == nil {
+		f.readTo = next
+	}
 }
 
 // take reports false if there is no room for the entry, or the read that brought it has been interrupted.

@@ -129,7 +129,7 @@ func (in *instance) create(ctx context.Context) (err error) {
 	if next > in.asOf.Position {
 		return fmt.Errorf("%w: the consumer would begin at position %d, and the log has only %d entries", client.ErrInvalid, next, in.asOf.Position)
 	}
-	for _, err := range in.log.Read(ctx, client.Query{From: next, Limit: 1}) {
+	for _, err := range in.log.Read(ctx, client.Query{From: next, Before: next + 1}) {
 		if err != nil {
 			return fmt.Errorf("the consumer cannot begin at position %d: %w", next, err)
 		}

@@ -18,6 +18,7 @@ type log interface {
 	Hospital() string
 	End(ctx context.Context, fresh bool) (ledger.Position, error)
 	Read(context.Context, client.Query) iter.Seq2[client.Entry, error]
+	ReadWithProgress(context.Context, client.Query, func(client.Landmark)) iter.Seq2[client.Entry, error]
 	Lookup(ctx context.Context, key string, options client.LookupOptions) (*client.History, error)
 	append(ctx context.Context, key string, payload []byte) error
 }
@@ -117,7 +118,7 @@ func (s *store) scan(ctx context.Context, from, until ledger.Position) (complete
 	if from >= until {
 		return until, nil
 	}
-	for e, err := range s.log.Read(ctx, client.Query{From: from, Limit: uint64(until - from), Follow: true}) {
+	for e, err := range s.log.Read(ctx, client.Query{From: from, Before: until, Follow: true}) {
 		if gone, ok := errors.AsType[*client.GoneError](err); ok && gone.First > from {
 			return s.scan(ctx, gone.First, until)
 		}
@@ -163,11 +164,12 @@ func Inspect(ctx context.Context, c *client.Client, name string) (*Status, error
 		return nil, fmt.Errorf("%w: the log shows no consumer %s of %s", client.ErrInvalid, name, c.Hospital())
 	}
 	next := s.current.first()
-	for e, err := range c.Read(ctx, client.Query{From: next, Limit: saveEveryEntries}) { // records are no backlog
+	passed := func(at client.Landmark) { next = at.Next }
+	for e, err := range c.ReadWithProgress(ctx, client.Query{From: next, Before: next + saveEveryEntries}, passed) { // records are no backlog
+		next = max(next, e.Position)
 		if err != nil || !IsRecord(&e) {
 			break
 		}
-		next = e.Position + 1
 	}
 	status := &Status{Next: uint64(next), Entries: uint64(max(s.asOf.Position, next) - next), Era: s.current.Era, Instances: []string{}, Shards: s.current.Shards}
 	for _, m := range s.current.Instances {

@@ -197,13 +197,17 @@ func (m *machine) Lookup(ctx context.Context, key string, options client.LookupO
 }
 
 // Read goes on through a cut, as it may from a replica. Only the lease then keeps the instance from delivering.
+func (m *machine) ReadWithProgress(ctx context.Context, query client.Query, _ func(client.Landmark)) iter.Seq2[client.Entry, error] {
+	return m.Read(ctx, query)
+}
+
 func (m *machine) Read(ctx context.Context, query client.Query) iter.Seq2[client.Entry, error] {
 	return func(yield func(client.Entry, error) bool) {
 		if query.From < m.discarded {
 			yield(client.Entry{}, &client.GoneError{First: m.discarded})
 			return
 		}
-		stop := int(query.From) + cmp.Or(int(query.Limit), math.MaxInt32)
+		stop := cmp.Or(int(query.Before), math.MaxInt32)
 		for next := int(query.From); query.Follow && next < stop; next++ {
 			var e client.Entry
 			err := m.until(ctx, func() bool {

@@ -60,6 +60,8 @@ const (
 	LogEntriesProcedure = "/kestrel.v1.Log/Entries"
 	// LogCopyIndexProcedure is the fully-qualified name of the Log's CopyIndex RPC.
 	LogCopyIndexProcedure = "/kestrel.v1.Log/CopyIndex"
+	// LogCopyPatientsProcedure is the fully-qualified name of the Log's CopyPatients RPC.
+	LogCopyPatientsProcedure = "/kestrel.v1.Log/CopyPatients"
 	// LogReceiptProcedure is the fully-qualified name of the Log's Receipt RPC.
 	LogReceiptProcedure = "/kestrel.v1.Log/Receipt"
 	// LogHeadProcedure is the fully-qualified name of the Log's Head RPC.
@@ -122,6 +124,8 @@ type LogClient interface {
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
 	// cover the position before `until`. A node of the same hospital.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
+	// CopyPatients returns a page of the hospitals' sets of patients, which hold only what outlines show. A node.
+	CopyPatients(context.Context, *CopyPatientsRequest) (*CopyPatientsResponse, error)
 	// Receipt proves which entry holds a position. Reader.
 	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
 	// Head returns the latest commit that this node knows. Any right.
@@ -214,6 +218,12 @@ func NewLogClient(httpClient connect.HTTPClient, baseURL string, opts ...connect
 			connect.WithSchema(logMethods.ByName("CopyIndex")),
 			connect.WithClientOptions(opts...),
 		),
+		copyPatients: connect.NewClient[CopyPatientsRequest, CopyPatientsResponse](
+			httpClient,
+			baseURL+LogCopyPatientsProcedure,
+			connect.WithSchema(logMethods.ByName("CopyPatients")),
+			connect.WithClientOptions(opts...),
+		),
 		receipt: connect.NewClient[ReceiptRequest, ReceiptResponse](
 			httpClient,
 			baseURL+LogReceiptProcedure,
@@ -271,6 +281,7 @@ type logClient struct {
 	lookup       *connect.Client[LookupRequest, LookupResponse]
 	entries      *connect.Client[EntriesRequest, ProvedEntries]
 	copyIndex    *connect.Client[CopyIndexRequest, CopyIndexResponse]
+	copyPatients *connect.Client[CopyPatientsRequest, CopyPatientsResponse]
 	receipt      *connect.Client[ReceiptRequest, ReceiptResponse]
 	head         *connect.Client[HeadRequest, HeadResponse]
 	report       *connect.Client[ReportRequest, ReportResponse]
@@ -356,6 +367,15 @@ func (c *logClient) Entries(ctx context.Context, req *EntriesRequest) (*ProvedEn
 // CopyIndex calls kestrel.v1.Log.CopyIndex.
 func (c *logClient) CopyIndex(ctx context.Context, req *CopyIndexRequest) (*CopyIndexResponse, error) {
 	response, err := c.copyIndex.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CopyPatients calls kestrel.v1.Log.CopyPatients.
+func (c *logClient) CopyPatients(ctx context.Context, req *CopyPatientsRequest) (*CopyPatientsResponse, error) {
+	response, err := c.copyPatients.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -459,6 +479,8 @@ type LogHandler interface {
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
 	// cover the position before `until`. A node of the same hospital.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
+	// CopyPatients returns a page of the hospitals' sets of patients, which hold only what outlines show. A node.
+	CopyPatients(context.Context, *CopyPatientsRequest) (*CopyPatientsResponse, error)
 	// Receipt proves which entry holds a position. Reader.
 	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
 	// Head returns the latest commit that this node knows. Any right.
@@ -547,6 +569,12 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 		connect.WithSchema(logMethods.ByName("CopyIndex")),
 		connect.WithHandlerOptions(opts...),
 	)
+	logCopyPatientsHandler := connect.NewUnaryHandlerSimple(
+		LogCopyPatientsProcedure,
+		svc.CopyPatients,
+		connect.WithSchema(logMethods.ByName("CopyPatients")),
+		connect.WithHandlerOptions(opts...),
+	)
 	logReceiptHandler := connect.NewUnaryHandlerSimple(
 		LogReceiptProcedure,
 		svc.Receipt,
@@ -611,6 +639,8 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 			logEntriesHandler.ServeHTTP(w, r)
 		case LogCopyIndexProcedure:
 			logCopyIndexHandler.ServeHTTP(w, r)
+		case LogCopyPatientsProcedure:
+			logCopyPatientsHandler.ServeHTTP(w, r)
 		case LogReceiptProcedure:
 			logReceiptHandler.ServeHTTP(w, r)
 		case LogHeadProcedure:
@@ -672,6 +702,10 @@ func (UnimplementedLogHandler) Entries(context.Context, *EntriesRequest) (*Prove
 
 func (UnimplementedLogHandler) CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.CopyIndex is not implemented"))
+}
+
+func (UnimplementedLogHandler) CopyPatients(context.Context, *CopyPatientsRequest) (*CopyPatientsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.CopyPatients is not implemented"))
 }
 
 func (UnimplementedLogHandler) Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error) {

@@ -376,7 +376,7 @@ type Failure struct {
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// With REASON_GAP: the sequence number that the log takes next from the writer.
 	NextSequence uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
-	// With REASON_GONE: the first position after the declared range.
+	// With REASON_GONE: the first position after the declared range. With REASON_OUT_OF_SCOPE: that of the entry which is not owed.
 	FirstPosition uint64 `protobuf:"varint,4,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	// With REASON_CONDITION_FAILED: the position of the entry that won. Unset if the mark was too old or bad.
 	ConflictPosition *uint64 `protobuf:"varint,5,opt,name=conflict_position,json=conflictPosition,proto3,oneof" json:"conflict_position,omitempty"`
@@ -1325,8 +1325,10 @@ type PackStreamResponse struct {
 	Quiet bool    `protobuf:"varint,10,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	Late  []*Late `protobuf:"bytes,11,rep,name=late,proto3" json:"late,omitempty"`
 	// If set, the stream ends with this error, which a call would have returned with this gRPC code.
-	Failure       *Failure `protobuf:"bytes,12,opt,name=failure,proto3" json:"failure,omitempty"`
-	FailureCode   uint32   `protobuf:"varint,13,opt,name=failure_code,json=failureCode,proto3" json:"failure_code,omitempty"`
+	Failure     *Failure `protobuf:"bytes,12,opt,name=failure,proto3" json:"failure,omitempty"`
+	FailureCode uint32   `protobuf:"varint,13,opt,name=failure_code,json=failureCode,proto3" json:"failure_code,omitempty"`
+	// If set, why no block will ever list a pack of this hospital.
+	NoRoom        string `protobuf:"bytes,14,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1450,6 +1452,13 @@ func (x *PackStreamResponse) GetFailureCode() uint32 {
 		return x.FailureCode
 	}
 	return 0
+}
+
+func (x *PackStreamResponse) GetNoRoom() string {
+	if x != nil {
+		return x.NoRoom
+	}
+	return ""
 }
 
 // Late says that some holders of an offered pack are so far behind the others that it cannot be listed yet.
@@ -3050,6 +3059,121 @@ func (x *CopyIndexResponse) GetNext() []byte {
 	return nil
 }
 
+type CopyPatientsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The height and the hash of the block as of which the sets are wanted.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Tip    []byte `protobuf:"bytes,2,opt,name=tip,proto3" json:"tip,omitempty"`
+	// The page follows this key hash of this hospital.
+	Hospital      string `protobuf:"bytes,3,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	After         []byte `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyPatientsRequest) Reset() {
+	*x = CopyPatientsRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyPatientsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyPatientsRequest) ProtoMessage() {}
+
+func (x *CopyPatientsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyPatientsRequest.ProtoReflect.Descriptor instead.
+func (*CopyPatientsRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *CopyPatientsRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *CopyPatientsRequest) GetTip() []byte {
+	if x != nil {
+		return x.Tip
+	}
+	return nil
+}
+
+func (x *CopyPatientsRequest) GetHospital() string {
+	if x != nil {
+		return x.Hospital
+	}
+	return ""
+}
+
+func (x *CopyPatientsRequest) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+type CopyPatientsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the encoding of the package internal/scope.
+	Page          []byte `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyPatientsResponse) Reset() {
+	*x = CopyPatientsResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyPatientsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyPatientsResponse) ProtoMessage() {}
+
+func (x *CopyPatientsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyPatientsResponse.ProtoReflect.Descriptor instead.
+func (*CopyPatientsResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *CopyPatientsResponse) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
 type ReceiptRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -3062,7 +3186,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3198,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3211,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReceiptRequest) GetPosition() uint64 {
@@ -3114,7 +3238,7 @@ type ReceiptResponse struct {
 
 func (x *ReceiptResponse) Reset() {
 	*x = ReceiptResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3250,7 @@ func (x *ReceiptResponse) String() string {
 func (*ReceiptResponse) ProtoMessage() {}
 
 func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3263,7 @@ func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReceiptResponse) GetReceipt() string {
@@ -3164,7 +3288,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3176,7 +3300,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3189,7 +3313,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -3242,7 +3366,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3378,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3391,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -3326,7 +3450,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3462,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3475,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -3383,7 +3507,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3519,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3532,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 type LineageRequest struct {
@@ -3431,7 +3555,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3567,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3580,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -3508,7 +3632,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3644,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3657,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -3567,7 +3691,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +3703,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3592,7 +3716,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *EvidenceRequest) GetPart() *EvidencePart {
@@ -3614,7 +3738,7 @@ type EvidencePart struct {
 
 func (x *EvidencePart) Reset() {
 	*x = EvidencePart{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3750,7 @@ func (x *EvidencePart) String() string {
 func (*EvidencePart) ProtoMessage() {}
 
 func (x *EvidencePart) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3763,7 @@ func (x *EvidencePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidencePart.ProtoReflect.Descriptor instead.
 func (*EvidencePart) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *EvidencePart) GetHeights() []*HeightRun {
@@ -3668,7 +3792,7 @@ type HeightRun struct {
 
 func (x *HeightRun) Reset() {
 	*x = HeightRun{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3804,7 @@ func (x *HeightRun) String() string {
 func (*HeightRun) ProtoMessage() {}
 
 func (x *HeightRun) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3817,7 @@ func (x *HeightRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRun.ProtoReflect.Descriptor instead.
 func (*HeightRun) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *HeightRun) GetLow() uint64 {
@@ -3722,7 +3846,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3734,7 +3858,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3747,7 +3871,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -3777,7 +3901,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3789,7 +3913,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3802,7 +3926,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -3838,7 +3962,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3850,7 +3974,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +3987,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -3943,7 +4067,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3955,7 +4079,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3968,7 +4092,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Member) GetName() string {
@@ -4098,7 +4222,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4110,7 +4234,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4123,7 +4247,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 type StatusResponse struct {
@@ -4175,14 +4299,19 @@ type StatusResponse struct {
 	Protocol       uint32 `protobuf:"varint,33,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	UpgradeAskedBy string `protobuf:"bytes,34,opt,name=upgrade_asked_by,json=upgradeAskedBy,proto3" json:"upgrade_asked_by,omitempty"`
 	// What deserves attention some day, in sentences, such as an anchor that is overdue. None of these makes the cluster unhealthy.
-	Notes         []string `protobuf:"bytes,48,rep,name=notes,proto3" json:"notes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Notes []string `protobuf:"bytes,48,rep,name=notes,proto3" json:"notes,omitempty"`
+	// For how many days a patient stays a hospital's, or 0 before protocol version 7.
+	// Then the hospital whose operator has asked for another period, if one has, and that period.
+	ScopeDays      uint32 `protobuf:"varint,49,opt,name=scope_days,json=scopeDays,proto3" json:"scope_days,omitempty"`
+	ScopeAskedBy   string `protobuf:"bytes,50,opt,name=scope_asked_by,json=scopeAskedBy,proto3" json:"scope_asked_by,omitempty"`
+	ScopeAskedDays uint32 `protobuf:"varint,51,opt,name=scope_asked_days,json=scopeAskedDays,proto3" json:"scope_asked_days,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4194,7 +4323,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4207,7 +4336,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -4385,6 +4514,27 @@ func (x *StatusResponse) GetNotes() []string {
 	return nil
 }
 
+func (x *StatusResponse) GetScopeDays() uint32 {
+	if x != nil {
+		return x.ScopeDays
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetScopeAskedBy() string {
+	if x != nil {
+		return x.ScopeAskedBy
+	}
+	return ""
+}
+
+func (x *StatusResponse) GetScopeAskedDays() uint32 {
+	if x != nil {
+		return x.ScopeAskedDays
+	}
+	return 0
+}
+
 type ArchiveStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The age of the oldest entry that is not yet archived and checked, or 0 if none is waiting.
@@ -4401,7 +4551,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4413,7 +4563,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4426,7 +4576,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -4477,7 +4627,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4489,7 +4639,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4502,7 +4652,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Peer) GetName() string {
@@ -4574,7 +4724,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4586,7 +4736,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4599,7 +4749,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -4627,7 +4777,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4639,7 +4789,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4652,7 +4802,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Seat) GetName() string {
@@ -4681,7 +4831,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4693,7 +4843,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4706,7 +4856,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -4732,7 +4882,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4744,7 +4894,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4757,7 +4907,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -4791,7 +4941,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4803,7 +4953,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4816,7 +4966,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -4834,7 +4984,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4846,7 +4996,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4859,7 +5009,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
 }
 
 type ShutOutRequest struct {
@@ -4874,7 +5024,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4886,7 +5036,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4899,7 +5049,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -4926,7 +5076,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4938,7 +5088,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4951,7 +5101,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -4972,7 +5122,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4984,7 +5134,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4997,7 +5147,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -5025,7 +5175,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5037,7 +5187,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5050,7 +5200,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -5099,7 +5249,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5111,7 +5261,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5124,7 +5274,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -5233,7 +5383,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x05probe\x18\x05 \x01(\x04R\x05probe\x12\x18\n" +
 	"\aforward\x18\x06 \x01(\bR\aforward\x12\x16\n" +
 	"\x06except\x18\a \x03(\fR\x06except\x12\x14\n" +
-	"\x05watch\x18\b \x01(\bR\x05watch\"\x82\x03\n" +
+	"\x05watch\x18\b \x01(\bR\x05watch\"\x9b\x03\n" +
 	"\x12PackStreamResponse\x12*\n" +
 	"\x06listed\x18\x01 \x03(\v2\x12.kestrel.v1.ListedR\x06listed\x12\x18\n" +
 	"\aexpired\x18\x02 \x03(\x04R\aexpired\x12\x12\n" +
@@ -5248,7 +5398,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	" \x01(\bR\x05quiet\x12$\n" +
 	"\x04late\x18\v \x03(\v2\x10.kestrel.v1.LateR\x04late\x12-\n" +
 	"\afailure\x18\f \x01(\v2\x13.kestrel.v1.FailureR\afailure\x12!\n" +
-	"\ffailure_code\x18\r \x01(\rR\vfailureCode\"8\n" +
+	"\ffailure_code\x18\r \x01(\rR\vfailureCode\x12\x17\n" +
+	"\ano_room\x18\x0e \x01(\tR\x06noRoom\"8\n" +
 	"\x04Late\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aholders\x18\x02 \x01(\fR\aholders\"t\n" +
@@ -5382,7 +5533,14 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\fR\x06values\x12\x12\n" +
-	"\x04next\x18\x04 \x01(\fR\x04next\"O\n" +
+	"\x04next\x18\x04 \x01(\fR\x04next\"q\n" +
+	"\x13CopyPatientsRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x10\n" +
+	"\x03tip\x18\x02 \x01(\fR\x03tip\x12\x1a\n" +
+	"\bhospital\x18\x03 \x01(\tR\bhospital\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\fR\x05after\"*\n" +
+	"\x14CopyPatientsResponse\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\"O\n" +
 	"\x0eReceiptRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fwith_lineage\x18\x02 \x01(\bR\vwithLineage\"+\n" +
@@ -5457,7 +5615,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aversion\x18\x11 \x01(\tR\aversion\x12\x1a\n" +
 	"\bprotocol\x18\x12 \x01(\rR\bprotocol\x12\x16\n" +
 	"\x06scoped\x18\x13 \x01(\bR\x06scoped\"\x0f\n" +
-	"\rStatusRequest\"\xa2\x06\n" +
+	"\rStatusRequest\"\x91\a\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -5484,7 +5642,11 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aarchive\x18  \x01(\v2\x19.kestrel.v1.ArchiveStatusR\aarchive\x12\x1a\n" +
 	"\bprotocol\x18! \x01(\rR\bprotocol\x12(\n" +
 	"\x10upgrade_asked_by\x18\" \x01(\tR\x0eupgradeAskedBy\x12\x14\n" +
-	"\x05notes\x180 \x03(\tR\x05notesB\f\n" +
+	"\x05notes\x180 \x03(\tR\x05notes\x12\x1d\n" +
+	"\n" +
+	"scope_days\x181 \x01(\rR\tscopeDays\x12$\n" +
+	"\x0escope_asked_by\x182 \x01(\tR\fscopeAskedBy\x12(\n" +
+	"\x10scope_asked_days\x183 \x01(\rR\x0escopeAskedDaysB\f\n" +
 	"\n" +
 	"_tolerates\"\xab\x01\n" +
 	"\rArchiveStatus\x12\x15\n" +
@@ -5577,7 +5739,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fSTAGE_COMMITTED\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_SWITCHED\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STAGE_DONE\x10\x052\x99\t\n" +
+	"STAGE_DONE\x10\x052\xec\t\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12N\n" +
 	"\vAppendBatch\x12\x1e.kestrel.v1.AppendBatchRequest\x1a\x1f.kestrel.v1.AppendBatchResponse\x12U\n" +
@@ -5588,7 +5750,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bReadPage\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse\x12?\n" +
 	"\x06Lookup\x12\x19.kestrel.v1.LookupRequest\x1a\x1a.kestrel.v1.LookupResponse\x12@\n" +
 	"\aEntries\x12\x1a.kestrel.v1.EntriesRequest\x1a\x19.kestrel.v1.ProvedEntries\x12H\n" +
-	"\tCopyIndex\x12\x1c.kestrel.v1.CopyIndexRequest\x1a\x1d.kestrel.v1.CopyIndexResponse\x12B\n" +
+	"\tCopyIndex\x12\x1c.kestrel.v1.CopyIndexRequest\x1a\x1d.kestrel.v1.CopyIndexResponse\x12Q\n" +
+	"\fCopyPatients\x12\x1f.kestrel.v1.CopyPatientsRequest\x1a .kestrel.v1.CopyPatientsResponse\x12B\n" +
 	"\aReceipt\x12\x1a.kestrel.v1.ReceiptRequest\x1a\x1b.kestrel.v1.ReceiptResponse\x129\n" +
 	"\x04Head\x12\x17.kestrel.v1.HeadRequest\x1a\x18.kestrel.v1.HeadResponse\x12?\n" +
 	"\x06Report\x12\x19.kestrel.v1.ReportRequest\x1a\x1a.kestrel.v1.ReportResponse\x12B\n" +
@@ -5615,7 +5778,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -5656,37 +5819,39 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*LookupResponse)(nil),       // 36: kestrel.v1.LookupResponse
 	(*CopyIndexRequest)(nil),     // 37: kestrel.v1.CopyIndexRequest
 	(*CopyIndexResponse)(nil),    // 38: kestrel.v1.CopyIndexResponse
-	(*ReceiptRequest)(nil),       // 39: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 40: kestrel.v1.ReceiptResponse
-	(*HeadRequest)(nil),          // 41: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 42: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 43: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 44: kestrel.v1.ReportResponse
-	(*LineageRequest)(nil),       // 45: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 46: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 47: kestrel.v1.EvidenceRequest
-	(*EvidencePart)(nil),         // 48: kestrel.v1.EvidencePart
-	(*HeightRun)(nil),            // 49: kestrel.v1.HeightRun
-	(*EvidenceResponse)(nil),     // 50: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 51: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 52: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 53: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 54: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 55: kestrel.v1.StatusResponse
-	(*ArchiveStatus)(nil),        // 56: kestrel.v1.ArchiveStatus
-	(*Peer)(nil),                 // 57: kestrel.v1.Peer
-	(*Campaign)(nil),             // 58: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 59: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 60: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 61: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 62: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 63: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 64: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 65: kestrel.v1.ShutOutResponse
-	(*ActionsRequest)(nil),       // 66: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 67: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 68: kestrel.v1.Action
-	nil,                          // 69: kestrel.v1.TraceResponse.OthersEntry
+	(*CopyPatientsRequest)(nil),  // 39: kestrel.v1.CopyPatientsRequest
+	(*CopyPatientsResponse)(nil), // 40: kestrel.v1.CopyPatientsResponse
+	(*ReceiptRequest)(nil),       // 41: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),      // 42: kestrel.v1.ReceiptResponse
+	(*HeadRequest)(nil),          // 43: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 44: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 45: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 46: kestrel.v1.ReportResponse
+	(*LineageRequest)(nil),       // 47: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 48: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 49: kestrel.v1.EvidenceRequest
+	(*EvidencePart)(nil),         // 50: kestrel.v1.EvidencePart
+	(*HeightRun)(nil),            // 51: kestrel.v1.HeightRun
+	(*EvidenceResponse)(nil),     // 52: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 53: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 54: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 55: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 56: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 57: kestrel.v1.StatusResponse
+	(*ArchiveStatus)(nil),        // 58: kestrel.v1.ArchiveStatus
+	(*Peer)(nil),                 // 59: kestrel.v1.Peer
+	(*Campaign)(nil),             // 60: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 61: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 62: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 63: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 64: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 65: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 66: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 67: kestrel.v1.ShutOutResponse
+	(*ActionsRequest)(nil),       // 68: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 69: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 70: kestrel.v1.Action
+	nil,                          // 71: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -5701,7 +5866,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 9: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	22, // 10: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	13, // 11: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	69, // 12: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	71, // 12: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	25, // 13: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	33, // 14: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	27, // 15: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -5714,17 +5879,17 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	27, // 22: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
 	35, // 23: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
 	2,  // 24: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	48, // 25: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	49, // 26: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	53, // 27: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	50, // 25: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	51, // 26: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	55, // 27: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
 	3,  // 28: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	53, // 29: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	57, // 30: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	58, // 31: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	56, // 32: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	59, // 33: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	55, // 29: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	59, // 30: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	60, // 31: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	58, // 32: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	61, // 33: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
 	4,  // 34: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	68, // 35: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	70, // 35: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
 	6,  // 36: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
 	8,  // 37: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
 	11, // 38: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
@@ -5735,40 +5900,42 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	34, // 43: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
 	29, // 44: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
 	37, // 45: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	39, // 46: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	41, // 47: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	43, // 48: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	45, // 49: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	47, // 50: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	51, // 51: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	54, // 52: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	60, // 53: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	62, // 54: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	64, // 55: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	66, // 56: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	7,  // 57: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	9,  // 58: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	12, // 59: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	16, // 60: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	23, // 61: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	26, // 62: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	26, // 63: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	36, // 64: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	31, // 65: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	38, // 66: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	40, // 67: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	42, // 68: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	44, // 69: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	46, // 70: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	50, // 71: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	52, // 72: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	55, // 73: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	61, // 74: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	63, // 75: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	65, // 76: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	67, // 77: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	57, // [57:78] is the sub-list for method output_type
-	36, // [36:57] is the sub-list for method input_type
+	39, // 46: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	41, // 47: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	43, // 48: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	45, // 49: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	47, // 50: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	49, // 51: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	53, // 52: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	56, // 53: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	62, // 54: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	64, // 55: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	66, // 56: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	68, // 57: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	7,  // 58: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	9,  // 59: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	12, // 60: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	16, // 61: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	23, // 62: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	26, // 63: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	26, // 64: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	36, // 65: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	31, // 66: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	38, // 67: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	40, // 68: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	42, // 69: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	44, // 70: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	46, // 71: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	48, // 72: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	52, // 73: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	54, // 74: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	57, // 75: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	63, // 76: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	65, // 77: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	67, // 78: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	69, // 79: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	58, // [58:80] is the sub-list for method output_type
+	36, // [36:58] is the sub-list for method input_type
 	36, // [36:36] is the sub-list for extension type_name
 	36, // [36:36] is the sub-list for extension extendee
 	0,  // [0:36] is the sub-list for field type_name
@@ -5783,15 +5950,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[1].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[5].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[21].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[50].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[51].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[52].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   65,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

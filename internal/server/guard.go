@@ -49,7 +49,7 @@ func rule(procedure string, c *call) (uses resource, right string, has bool) {
 		return appendCalls, "a writer", id.Writer
 	case api.LogReadProcedure, api.LogReadPageProcedure, api.LogLookupProcedure, api.LogReceiptProcedure:
 		return readCalls, "a reader", id.Reader
-	case api.LogCopyIndexProcedure, api.LogEntriesProcedure:
+	case api.LogCopyIndexProcedure, api.LogCopyPatientsProcedure, api.LogEntriesProcedure:
 		return readCalls, "a node, on its own connection", id.Node && !c.passedOn()
 	case api.LogReportProcedure, api.LogEvidenceProcedure:
 		return otherCalls, "a writer, a reader or an operator", id.Writer || id.Reader || id.Operator || id.Node

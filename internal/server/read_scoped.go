@@ -46,8 +46,6 @@ func (s *server) grantOwed(ctx context.Context, outlines []*ledger.Block, want c
 		owed, err := s.owed(ctx, b, want)
 		if err != nil || size > filteredPageBytes && len(owed) > 0 {
 			return positions, n, err
-		} else if _, err := s.grant(ctx, b, owed); err != nil {
-			return positions, n, err
 		}
 		positions = append(positions, owed...)
 		size += packBytes(b, holding(owed))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
@@ -13,7 +12,7 @@ import (
 )
 
 // A scoped key is given only the entries that its hospital is owed, but for a lookup that names a user and a purpose (lookup_scoped.go).
-// Every handler that gives entries asks grant first. That rests on the caller's certificate, and never on a request.
+// Every handler that gives entries asks grant or owed first. That rests on the caller's certificate, and never on a request.
 
 var (
 	errScopedNode = errors.New("a scoped node serves only its own hospital, and gives entries only to scoped readers: use another node")
@@ -29,10 +28,11 @@ func (e outOfScopeError) Error() string {
 
 // Scopes knows each hospital's patients, as scope.Patients does. The blocks are committed, and need no bodies.
 type Scopes interface {
-	// Owed returns the positions of the block's entries that the hospital is owed, in order.
-	Owed(ctx context.Context, hospital string, b *ledger.Block) ([]ledger.Position, error)
-	// Grant returns how many of the ascending positions, from the first, may be given now. The error says why the next may not.
-	Grant(ctx context.Context, hospital string, b *ledger.Block, positions []ledger.Position) (int, error)
+	// Owed returns those of a block's ascending positions whose entries the hospital is owed. It fails if it cannot tell.
+	Owed(ctx context.Context, hospital string, b *ledger.Block, among []ledger.Position) ([]ledger.Position, error)
+	// Admit limits how fast a hospital gains patients. It returns how many of the owed entries may be given now, and why not the next.
+	Admit(ctx context.Context, hospital string, b *ledger.Block, owed []ledger.Position) (int, error)
+	CopyPatients(context.Context, *api.CopyPatientsRequest) (*api.CopyPatientsResponse, error)
 }
 
 // Held is the entries that a node has, as scope.Entries is at a scoped node.
@@ -66,29 +66,29 @@ func (s *server) grant(ctx context.Context, b *ledger.Block, positions []ledger.
 	} else if s.scopes == nil {
 		return 0, errNoScopes
 	}
-	n, refusal := s.scopes.Grant(ctx, id.Hospital, b, positions)
-	if n == len(positions) {
-		return n, nil
+	owed, err := s.scopes.Owed(ctx, id.Hospital, b, positions)
+	if err != nil {
+		return 0, err
 	}
-	owed, err := s.scopes.Owed(ctx, id.Hospital, b)
-	if err == nil && !slices.Contains(owed, positions[n]) {
-		return n, outOfScopeError{positions[n]}
+	for i, position := range positions {
+		if i == len(owed) || owed[i] != position {
+			return 0, outOfScopeError{position}
+		}
 	}
-	return n, refusal
+	return s.scopes.Admit(ctx, id.Hospital, b, owed)
 }
 
-// owed returns the positions of a block that a choice picks, and that the caller's hospital is owed.
+// owed returns the positions of a block that a choice picks, and that the caller's hospital is owed. It fails unless all may be given now.
 func (s *server) owed(ctx context.Context, b *ledger.Block, want choice) ([]ledger.Position, error) {
 	if s.scopes == nil {
 		return nil, errNoScopes
 	}
-	picked, err := want.positions(b)
-	if err != nil || len(picked) == 0 {
-		return nil, err
+	positions, err := want.positions(b)
+	if err == nil && len(positions) > 0 {
+		positions, err = s.scopes.Owed(ctx, caller(ctx).Hospital, b, positions)
 	}
-	owed, err := s.scopes.Owed(ctx, caller(ctx).Hospital, b)
-	return slices.DeleteFunc(picked, func(p ledger.Position) bool {
-		_, found := slices.BinarySearch(owed, p)
-		return !found
-	}), err
+	if err == nil && len(positions) > 0 {
+		_, err = s.scopes.Admit(ctx, caller(ctx).Hospital, b, positions)
+	}
+	return positions, err
 }
