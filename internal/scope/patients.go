@@ -1,0 +1,322 @@
+package scope
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/ledger"
+)
+
+// ErrIncomplete reports that this node cannot tell what a hospital is owed. Another node may.
+var ErrIncomplete = errors.New("this node's set of the hospital's patients is incomplete")
+
+const (
+	// wholeWithin is how long a question waits for the sets. It is under the Go client's limit on one attempt.
+	wholeWithin = 3 * time.Second
+	// A question about this many entries is taken for a scan of the log, and has the hospital's keys kept in memory.
+	siftEntries = 32
+)
+
+// A Log reads committed blocks, as history.History does.
+type Log interface {
+	Outlines(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error)
+	Header(ctx context.Context, height ledger.Height) (*ledger.Header, error)
+}
+
+// Config is what the sets of patients, and a scoped node's entries, need of their node.
+type Config struct {
+	Folder disk.Folder // this package's own
+	Self   *ledger.Enrolment
+	Scoped bool // this node is
+	Log    Log
+	// Head returns the last committed block, and a channel that is closed once there is a later one.
+	Head       func() (*ledger.Header, <-chan struct{})
+	Membership func() *state.Membership // as of Head, or later
+	// Origins lists the hospitals that have written to the log, up to some committed block.
+	Origins      func(context.Context) (ledger.Tip, []string, error)
+	Source       func(*state.Member) Source // is cheap
+	GainsPerHour int                        // 0 stands for the default
+	Logger       *slog.Logger
+}
+
+// Patients knows each hospital's patients, for as long as the log has run. It is safe for concurrent use.
+// It costs nothing until the log has a scoped member, or it is asked something.
+type Patients struct {
+	config Config
+	gains  gains
+
+	asked   atomic.Bool
+	waiting atomic.Int64 // questions
+	hurry   await.Signal // wakes the follower for one
+	problem atomic.Pointer[error]
+
+	changing sync.Mutex
+	view     atomic.Pointer[view]
+}
+
+// A view is the runs at some moment. Only its last run grows.
+type view struct {
+	runs    []run // in order of height, perhaps with holes between them
+	era     uint64
+	high    ledger.Height // the last block that has been added
+	origins *origins
+	moved   chan struct{}
+}
+
+// NewPatients does no I/O.
+func NewPatients(config Config) *Patients {
+	p := &Patients{config: config, hurry: await.NewSignal()}
+	p.gains = gains{perHour: cmp.Or(config.GainsPerHour, DefaultGainsPerHour), accounts: map[string]*account{}}
+	p.view.Store(&view{moved: make(chan struct{})})
+	return p
+}
+
+// change publishes a changed copy of the view.
+func (p *Patients) change(edit func(*view)) {
+	p.changing.Lock()
+	defer p.changing.Unlock()
+	next := *p.view.Load()
+	next.runs = slices.Clone(next.runs)
+	next.moved = make(chan struct{})
+	edit(&next)
+	close(p.view.Swap(&next).moved)
+}
+
+// Owed returns those of a committed block's positions, given in order, whose entries a hospital is owed.
+// Sets that are not whole can show that an entry is owed, but not that it is not. Owed then waits a little, and returns [ErrIncomplete].
+func (p *Patients) Owed(ctx context.Context, hospital string, b *ledger.Block, among []ledger.Position) (owed []ledger.Position, _ error) {
+	keys, own, err := keysAt(b, among, hospital)
+	if err != nil {
+		return nil, err
+	} else if !slices.Contains(own, false) {
+		return slices.Clone(among), nil
+	}
+	err = p.ask(ctx, b.Height, func(v *view) (err error) {
+		owed, err = p.judge(v, hospital, &b.Header).owed(among, keys, own)
+		return err
+	})
+	return owed, err
+}
+
+// Admit returns how many of the owed entries of a block, from the first, this node may give the hospital now.
+// If that is not all, the error is usually [ErrTooFast].
+func (p *Patients) Admit(ctx context.Context, hospital string, b *ledger.Block, owed []ledger.Position) (int, error) {
+	if p.config.Scoped && hospital == p.config.Self.Hospital { // its sources have applied the limit
+		return len(owed), nil
+	}
+	keys, own, err := keysAt(b, owed, hospital)
+	if err != nil {
+		return 0, err
+	}
+	for i := range owed {
+		if own[i] || p.gains.serves(hospital, keys[i].Hash) {
+			continue
+		}
+		err := p.ask(ctx, b.Height, func(v *view) error {
+			j := p.judge(v, hospital, &b.Header)
+			by, found, err := j.find(&keys[i], owed[i])
+			if err != nil || !found {
+				return cmp.Or(err, j.doubt, fmt.Errorf("%s is not owed the entry at position %d", hospital, owed[i]))
+			}
+			return p.gains.admit(hospital, keys[i].Hash, by, time.Now())
+		})
+		if err != nil {
+			return i, err
+		}
+	}
+	return len(owed), nil
+}
+
+// A Scope is a time during which a patient was a hospital's.
+type Scope struct {
+	Hospital    string
+	First       ledger.Position // of the hospital's entry that began it
+	Began, Last uint64          // the times of that entry's block and of the latest's, in Unix milliseconds
+}
+
+// Scopes returns every scope that there has been on a key, in order of position.
+func (p *Patients) Scopes(ctx context.Context, key pack.KeyHash) (all []Scope, _ error) {
+	head, _ := p.config.Head()
+	period := p.config.Membership().Scopes.Days() * dayMillis
+	err := p.ask(ctx, head.Height, func(v *view) error {
+		all = nil
+		if hole, ok := v.holeBelow(head.Height); ok {
+			return hole.explain()
+		}
+		for _, hospital := range hospitalsOf(v.runs) {
+			for _, r := range v.runs {
+				visits, err := r.visits(hospital, key)
+				if err != nil {
+					return err
+				}
+				for _, next := range visits {
+					if n := len(all) - 1; n >= 0 && all[n].Hospital == hospital && next.began <= all[n].Last+period {
+						all[n].Last = next.last
+					} else {
+						all = append(all, Scope{hospital, next.first, next.began, next.last})
+					}
+				}
+			}
+		}
+		return nil
+	})
+	slices.SortFunc(all, func(a, b Scope) int { return cmp.Compare(a.First, b.First) })
+	return all, err
+}
+
+// ask puts a question to a view that has reached a height. It puts it again if a later view may do better.
+func (p *Patients) ask(ctx context.Context, height ledger.Height, question func(*view) error) error {
+	p.asked.Store(true)
+	var late <-chan time.Time
+	for {
+		v := p.view.Load()
+		var err error
+		if head, _ := p.config.Head(); v.high < height || v.era != head.Round.Generation.Era() {
+			err = fmt.Errorf("%w: it has yet to reach block %d", ErrIncomplete, height)
+		} else if err = question(v); errors.Is(err, errDamaged) { // or a merge has just replaced the file
+			err = fmt.Errorf("%w: %w", ErrIncomplete, err)
+		} else if !errors.Is(err, ErrIncomplete) {
+			return err
+		}
+		if late == nil {
+			late = time.After(wholeWithin)
+			p.waiting.Add(1)
+			defer p.waiting.Add(-1)
+		}
+		p.hurry.Raise()
+		select {
+		case <-v.moved:
+		case <-late:
+			return errors.Join(err, p.Problem())
+		case <-ctx.Done():
+			return err
+		}
+	}
+}
+
+// Problem returns what has kept the sets from growing, if their last step failed.
+func (p *Patients) Problem() error {
+	if err := p.problem.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Whole returns [ErrIncomplete] unless the sets show all that this node's own hospital is owed of new blocks. It is cheap.
+func (p *Patients) Whole() error {
+	v := p.view.Load()
+	head, _ := p.config.Head()
+	if head.Height == 0 {
+		return nil
+	} else if v.high == 0 {
+		return errors.Join(fmt.Errorf("%w: it has yet to be read", ErrIncomplete), p.Problem())
+	}
+	if err := p.judge(v, p.config.Self.Hospital, head).doubt; err != nil {
+		return errors.Join(err, p.Problem())
+	}
+	return nil
+}
+
+// A hole is some blocks, with at least one entry, that no run covers.
+type hole struct {
+	low, high ledger.Height
+	entries   ledger.Position
+	until     uint64 // none of its blocks is later
+}
+
+func (h hole) explain() error {
+	return fmt.Errorf("%w: it lacks blocks %d to %d", ErrIncomplete, h.low, h.high)
+}
+
+// holeBelow returns the highest hole that begins at or below a height.
+func (v *view) holeBelow(height ledger.Height) (hole, bool) {
+	for i, r := range slices.Backward(v.runs) {
+		var below extent
+		if i > 0 {
+			below = v.runs[i-1].extent()
+		}
+		if above := r.extent(); below.End < above.From && below.Tip.Height < height {
+			return hole{below.Tip.Height + 1, above.Low - 1, above.From - below.End, above.Since}, true
+		}
+	}
+	return hole{}, false
+}
+
+// A judge applies the rule to one block, for one hospital.
+type judge struct {
+	hospital string
+	block    *ledger.Header
+	scopes   *state.Scopes
+	runs     []run // those that may have a visit which grants an entry, newest first
+	doubt    error // set if a hole may have such a visit too
+}
+
+func (p *Patients) judge(v *view, hospital string, b *ledger.Header) *judge {
+	j := &judge{hospital: hospital, block: b, scopes: &p.config.Membership().Scopes}
+	since := horizon(j.block, j.scopes)
+	for _, r := range slices.Backward(v.runs) {
+		if e := r.extent(); e.Low <= b.Height && e.Until >= since {
+			j.runs = append(j.runs, r)
+		}
+	}
+	if h, ok := v.holeBelow(b.Height); ok && h.until >= since && v.origins.mayHaveWritten(hospital, min(h.high, b.Height)) {
+		j.doubt = h.explain()
+	}
+	return j
+}
+
+// find returns the latest visit that grants another hospital's entry.
+func (j *judge) find(key *pack.Key, position ledger.Position) (_ visit, found bool, _ error) {
+	if key.Kind == pack.NoKey {
+		return visit{}, false, nil
+	}
+	for _, r := range j.runs {
+		visits, err := r.visits(j.hospital, key.Hash)
+		if err != nil {
+			return visit{}, false, err
+		}
+		for _, v := range slices.Backward(visits) {
+			if v.grants(position, j.block, j.scopes) {
+				return v, true, nil
+			}
+		}
+	}
+	return visit{}, false, nil
+}
+
+// owed returns those of some positions that are owed, given each entry's key and whether the entry is the hospital's own.
+func (j *judge) owed(among []ledger.Position, keys []pack.Key, own []bool) (owed []ledger.Position, _ error) {
+	sifts := len(among) >= siftEntries && j.doubt == nil
+	maybe := make([]bool, len(among))
+	for i := 0; sifts && i < len(j.runs); i++ {
+		if err := j.runs[i].sift(j.hospital, keys, maybe); err != nil {
+			return nil, err
+		}
+	}
+	for i, position := range among {
+		found := own[i]
+		if !found && (maybe[i] || !sifts) {
+			var err error
+			if _, found, err = j.find(&keys[i], position); err != nil {
+				return nil, err
+			}
+		}
+		if found {
+			owed = append(owed, position)
+		} else if j.doubt != nil && keys[i].Kind != pack.NoKey {
+			return nil, j.doubt
+		}
+	}
+	return owed, nil
+}

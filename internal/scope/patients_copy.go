@@ -1,0 +1,224 @@
+package scope
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/ask"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/ledger"
+)
+
+// A new node copies the sets as of some block. That is far less to read than the outlines, and those may have been discarded.
+// Nothing proves a copy, so each page takes the word of the node's own hospital, or of two others.
+
+const (
+	copyPageRows       = 1 << 14
+	copyBytesPerSecond = 8 << 20
+	copyPageTimeout    = 10 * time.Second
+	maxCopySources     = 12 // asked for one page
+)
+
+var errNoCopy = errors.New("no node of this hospital, nor two of others, gave the same sets of patients")
+
+// A copyPage is the next rows of one hospital. It ends with the last row of some key. The page after the last has no rows.
+type copyPage struct {
+	covered  extent // by all the pages together
+	hospital string
+	rows     []row
+}
+
+func (p *copyPage) Code(c *ledger.Codec) {
+	p.covered.Code(c)
+	c.String(&p.hospital)
+	ledger.List(c, &p.rows)
+}
+
+// CopyPatients answers another node. The sets show nothing that the outlines do not. It never waits for them, and begins none.
+func (p *Patients) CopyPatients(ctx context.Context, req *api.CopyPatientsRequest) (*api.CopyPatientsResponse, error) {
+	v := p.view.Load()
+	height := ledger.Height(req.GetHeight())
+	below, _ := v.holeBelow(height)
+	runs := slices.DeleteFunc(slices.Clone(v.runs), func(r run) bool { return r.extent().Low <= below.high || r.extent().Low > height })
+	if height > v.high || len(runs) == 0 {
+		return nil, ErrIncomplete
+	}
+	last, err := p.config.Log.Header(ctx, height)
+	if err != nil {
+		return nil, err
+	} else if hash := last.Hash(); !slices.Equal(hash[:], req.GetTip()) || last.Round.Generation.Era() > v.era {
+		return nil, fmt.Errorf("%w: it has another block at height %d", ErrIncomplete, height)
+	}
+	page := copyPage{covered: runs[0].extent().through(extentOf(last))}
+	if page.covered.From == 0 { // nodes differ in how many of the empty blocks at the start they cover
+		page.covered.Low, page.covered.Since = 1, 0
+	}
+	for _, hospital := range hospitalsOf(runs) {
+		switch {
+		case len(page.rows) > 0 || hospital < req.GetHospital():
+		case hospital == req.GetHospital():
+			err = page.fill(runs, hospital, req.GetAfter())
+		default:
+			err = page.fill(runs, hospital, nil)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return &api.CopyPatientsResponse{Page: ledger.Marshal(&page)}, nil
+}
+
+// fill adds a hospital's rows on the keys after the given one, if any is given. A visit that goes on beyond the last block is cut at its time.
+func (p *copyPage) fill(runs []run, hospital string, after []byte) error {
+	var from pack.KeyHash
+	copy(from[:], after)
+	for r, err := range mergedRows(runs, hospital, from) {
+		switch n := len(p.rows); {
+		case err != nil || n >= copyPageRows && r.key != p.rows[n-1].key:
+			return err
+		case r.first < p.covered.End && !slices.Equal(r.key[:], after):
+			r.last = min(r.last, p.covered.Until)
+			p.hospital, p.rows = hospital, append(p.rows, r)
+		}
+	}
+	return nil
+}
+
+// agree returns what two nodes' pages both say. One node may be further on, and know that a visit goes on beyond the last block.
+// The earlier end is then taken, since the copier will see the rest of the visit for itself.
+func agree(a, b *copyPage) (*copyPage, bool) {
+	if a.covered != b.covered || a.hospital != b.hospital || len(a.rows) != len(b.rows) {
+		return nil, false
+	}
+	both := &copyPage{a.covered, a.hospital, make([]row, len(a.rows))}
+	for i, earlier := range a.rows {
+		later := b.rows[i]
+		if later.last < earlier.last {
+			earlier, later = later, earlier
+		}
+		if later.last == a.covered.Until && later.last <= earlier.last+visitGapMillis {
+			later.last = earlier.last
+		}
+		if earlier != later {
+			return nil, false
+		}
+		both.rows[i] = earlier
+	}
+	return both, true
+}
+
+// A copier asks for one copy's pages.
+type copier struct {
+	config  *Config
+	sources []*state.Member // best first
+	sole    bool            // one hospital has all the acceptors
+}
+
+// copyThrough replaces the runs up to a height, as far down as other nodes' sets are unbroken.
+func (p *Patients) copyThrough(ctx context.Context, height ledger.Height) error {
+	last, err := ask.Within(ctx, copyPageTimeout, func(ctx context.Context) (*ledger.Header, error) { return p.config.Log.Header(ctx, height) })
+	if err != nil {
+		return err
+	}
+	c := newCopier(&p.config)
+	page, err := c.page(ctx, last.Tip(), new(copyPage))
+	if err != nil {
+		return err
+	}
+	covered := page.covered
+	straddles := func(r run) bool { return r.extent().Low < covered.Low && covered.Low <= r.extent().Tip.Height }
+	if covered != covered.through(extentOf(last)) || covered.Low == 0 || covered.Low > height || slices.ContainsFunc(p.view.Load().runs, straddles) {
+		return errNoCopy
+	}
+	file, err := writeRun(ctx, p.config.Folder, covered, func(w *runWriter) error {
+		for len(page.rows) > 0 {
+			for _, r := range page.rows {
+				w.add(page.hospital, r)
+			}
+			await.Sleep(ctx, pace.TimeFor(float64(len(page.rows)*rowBytes), copyBytesPerSecond))
+			if page, err = c.page(ctx, covered.Tip, page); err != nil {
+				return err
+			} else if page.covered != covered {
+				return errNoCopy
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return p.install(file)
+}
+
+// newCopier prefers the hospital's own nodes, whose word is enough. Then come full replicas, which have no votes to cast, and then acceptors.
+func newCopier(config *Config) *copier {
+	membership := config.Membership()
+	c := &copier{config: config, sole: true}
+	acceptors := membership.Acceptors()
+	for _, m := range acceptors {
+		c.sole = c.sole && m.Enrolment.Hospital == acceptors[0].Enrolment.Hospital
+	}
+	for i := range membership.Members {
+		if m := &membership.Members[i]; config.mayAsk(m, membership) {
+			c.sources = append(c.sources, m)
+		}
+	}
+	rank := func(m *state.Member) int {
+		return slices.Index([]bool{m.Enrolment.Hospital == config.Self.Hospital, m.Relayed() && !m.Scoped, !m.Scoped, true}, true)
+	}
+	rand.Shuffle(len(c.sources), func(i, j int) { c.sources[i], c.sources[j] = c.sources[j], c.sources[i] })
+	slices.SortStableFunc(c.sources, func(a, b *state.Member) int { return cmp.Compare(rank(a), rank(b)) })
+	c.sources = c.sources[:min(len(c.sources), maxCopySources)]
+	return c
+}
+
+// page returns the page after the given one. A source that fails is asked last from then on.
+func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*copyPage, error) {
+	req := &api.CopyPatientsRequest{Height: uint64(tip.Height), Tip: tip.Hash[:], Hospital: before.hospital}
+	if n := len(before.rows); n > 0 {
+		req.After = before.rows[n-1].key[:]
+	}
+	tally := ask.NewTally(agree)
+	for _, m := range slices.Clone(c.sources) {
+		page, err := c.askOne(ctx, m, req)
+		if err != nil || !page.follows(before) {
+			c.sources = append(slices.DeleteFunc(c.sources, func(other *state.Member) bool { return other == m }), m)
+			continue
+		}
+		hospital := m.Enrolment.Hospital
+		speaker := ask.Speaker{Hospital: hospital, Own: hospital == c.config.Self.Hospital, Sole: c.sole && m.Acceptor}
+		if agreed, ok := tally.Add(speaker, page); ok {
+			return agreed, nil
+		}
+	}
+	return nil, errNoCopy
+}
+
+func (c *copier) askOne(ctx context.Context, m *state.Member, req *api.CopyPatientsRequest) (*copyPage, error) {
+	ctx, cancel := context.WithTimeout(ctx, copyPageTimeout)
+	defer cancel()
+	res, err := c.config.Source(m).CopyPatients(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	page := new(copyPage)
+	return page, ledger.Unmarshal(res.GetPage(), page)
+}
+
+// follows reports whether the page's rows are in order, and after those of the page before.
+func (p *copyPage) follows(before *copyPage) bool {
+	if n := len(before.rows); n > 0 && len(p.rows) > 0 &&
+		cmp.Or(cmp.Compare(p.hospital, before.hospital), compareKeys(p.rows[0].key, before.rows[n-1].key)) <= 0 {
+		return false
+	}
+	return slices.IsSortedFunc(p.rows, compareRows)
+}

@@ -1,0 +1,138 @@
+package scope
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/history"
+	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// A hole with more entries than this is copied from other nodes, if they can give it. So is one whose outlines cannot be read.
+	maxReadEntries = 1 << 20
+	copyAgainAfter = 10 * time.Second
+
+	// A hole is read from its top down, in steps that double while they take less than stepTime.
+	firstStepBlocks = 1 << 8
+	stepTime        = 5 * time.Second
+	// While no question waits, reading rests this many times as long as it works.
+	fillRest = 4
+)
+
+// A filler sees to all but the last run: it drops damaged files, merges small ones, and fills holes.
+type filler struct {
+	*Patients
+	step       ledger.Height
+	unreadable bool // the last step failed
+	copiedAt   time.Time
+	gone       map[ledger.Height]bool // the tops of the holes that are declared gaps
+}
+
+func (p *Patients) fill(ctx context.Context) error {
+	f := &filler{Patients: p, step: firstStepBlocks, gone: map[ledger.Height]bool{}}
+	for ctx.Err() == nil {
+		v := p.view.Load()
+		var err error
+		if i := slices.IndexFunc(v.runs, isDamaged); i >= 0 {
+			err = f.drop(v.runs[i])
+		} else if due := dueToMerge(v.runs); due != nil {
+			err = p.save(ctx, due...)
+		} else if !f.fillHole(ctx, v) {
+			select {
+			case <-v.moved:
+				await.Sleep(ctx, pace.FirstRetry)
+			case <-time.After(pace.SlowestRetry):
+			case <-ctx.Done():
+			}
+		}
+		if err != nil && !errors.Is(err, errDamaged) && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isDamaged(r run) bool {
+	file, saved := r.(*fileRun)
+	return saved && file.damaged.Load()
+}
+
+// drop makes a hole of a file.
+func (f *filler) drop(damaged run) error {
+	name := runName(damaged.extent())
+	f.config.Logger.Warn("damage found on the disk", "what", "the sets of patients", "file", f.config.Folder.Path(name))
+	if runs := f.view.Load().runs; runs[len(runs)-1] == damaged { // with no run above it, it would leave no hole
+		return errors.Join(errors.New("the last file of the sets is damaged"), f.config.Folder.Remove(name))
+	}
+	f.change(func(v *view) { v.runs = slices.DeleteFunc(v.runs, func(r run) bool { return r == damaged }) })
+	return f.config.Folder.Remove(name)
+}
+
+// fillHole fills some of the highest hole that it can, and reports whether it got anywhere.
+func (f *filler) fillHole(ctx context.Context, v *view) bool {
+	h, ok := v.holeBelow(v.high)
+	if ok && (h.entries > maxReadEntries || f.unreadable || f.gone[h.high]) && time.Since(f.copiedAt) > copyAgainAfter {
+		err := f.copyThrough(ctx, h.high)
+		if err == nil {
+			f.config.Logger.Info("copied the sets of patients", "through", h.high)
+			return f.note(ctx, nil)
+		}
+		f.config.Logger.Debug("cannot copy the sets of patients", "why", err)
+		f.copiedAt = time.Now()
+	}
+	for ok && f.gone[h.high] {
+		h, ok = v.holeBelow(h.low - 1)
+	}
+	if !ok {
+		return false
+	}
+	began := time.Now()
+	err := f.read(ctx, h.high-min(h.high-h.low, f.step-1), h.high)
+	if gone, ok := errors.AsType[*history.GoneError](err); ok && gone.Blocks.High < h.high {
+		err = f.read(ctx, gone.Blocks.High+1, h.high)
+	} else if ok && f.step == 1 { // a disk may still have the end of a gap
+		f.gone[h.high] = true
+	}
+	f.unreadable = err != nil
+	if err == nil && time.Since(began) < stepTime {
+		f.step = min(2*f.step, v.high)
+	} else {
+		f.step = max(f.step/2, 1)
+	}
+	if isGone(err) {
+		f.problem.Store(&err)
+	} else if f.note(ctx, err) && f.waiting.Load() == 0 {
+		await.Sleep(ctx, fillRest*min(time.Since(began), stepTime))
+	}
+	return true
+}
+
+// read makes runs of some blocks that no run covers.
+func (f *filler) read(ctx context.Context, low, high ledger.Height) error {
+	m := newMemoryRun()
+	for low <= high {
+		span, err := f.outlines(ctx, low, archive.ReadTimeout)
+		if err != nil {
+			return err
+		}
+		for _, b := range span.Blocks[:min(ledger.Height(len(span.Blocks)), high-low+1)] {
+			if !m.takes(&b.Header) {
+				if err := f.save(ctx, m); err != nil {
+					return err
+				}
+				m = newMemoryRun()
+			}
+			if err := m.add(b); err != nil {
+				return err
+			}
+			low++
+		}
+	}
+	return f.save(ctx, m)
+}
