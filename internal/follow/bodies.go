@@ -51,6 +51,7 @@ type FetchView struct {
 type FetchConfig struct {
 	Self     ledger.Key
 	Archived bool // the log has an archive, so an acceptor need not hold every pack
+	Scoped   bool // no node would give this one a body
 	Lineage  *ledger.Lineage
 	Packs    packStore
 	Link     *budget.Link
@@ -144,7 +145,9 @@ func (g *BodyFetcher) Fill(ctx context.Context, blocks []*ledger.Block, needed a
 		lacking = append(lacking, g.requestsFor(whole[i], needed, c, b.Height >= view.Membership.KeepFrom)...)
 	}
 	lacking, err := g.readLocal(lacking)
-	if err == nil && len(lacking) > 0 {
+	if err == nil && len(lacking) > 0 && g.config.Scoped {
+		err = fmt.Errorf("block %d: this node is scoped, and holds only its own hospital's patients", lacking[0].height)
+	} else if err == nil && len(lacking) > 0 {
 		err = g.await(ctx, lacking)
 	}
 	if err != nil {

@@ -112,7 +112,7 @@ func (p *groupPlan) grant(replicas group, every int) {
 func formGroups(membership *state.Membership) (groups []group, parents []int) {
 	sites := map[string][]int{}
 	for i := range membership.Members {
-		if m := &membership.Members[i]; m.Replica && m.Relayed() && !membership.IsRevoked(m.Key()) {
+		if m := &membership.Members[i]; m.Replica && !m.Scoped && m.Relayed() && !membership.IsRevoked(m.Key()) {
 			sites[m.Location()] = append(sites[m.Location()], i)
 		}
 	}

@@ -31,6 +31,7 @@ type RelayConfig struct {
 	Read     func(from ledger.Height, maxBytes int) (*ledger.Span, error) // from this node's disk
 	Send     func(to ledger.Key, frame []byte)                            // never blocks, and may lose the frame
 	Differs  func(ledger.Height, ledger.Hash) bool                        // this node has committed another block there
+	Scoped   func(ledger.Key) bool                                        // by the node's certificate; nil if none is
 	Learn    func(node ledger.Key, address string)
 	Wake     func()                 // makes an idle node follow the log
 	Admit    func([]state.NodeInfo) // to this node's core, which may be leading; never blocks

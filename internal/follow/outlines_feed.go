@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
@@ -49,6 +50,11 @@ func (r *Relay) respond(to *spanAsker, a *spanAsk, refused bool) *spanReply {
 	status := r.status.Load() // first, so that a span that stops short of its height was cut short
 	if waited {
 		r.fill(p, a)
+	}
+	if r.config.Scoped != nil && r.config.Scoped(to.key) {
+		for i, b := range p.Blocks {
+			p.Blocks[i] = &state.Block{Block: b.Outline()} // on a quiet log, bodies ride in their blocks
+		}
 	}
 	p.Committed = status.Committed.Height
 	p.Leader = status.Leader

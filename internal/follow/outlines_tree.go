@@ -12,6 +12,8 @@ import (
 const (
 	// fanOut is how many children the tree gives a replica. It gives an acceptor one.
 	fanOut = 3
+	// scopedFanOut is that for a scoped node, whose link may carry only a few times the outlines.
+	scopedFanOut = 2
 
 	// standbys is how many other replicas a replica may turn to when its planned parent fails.
 	standbys = 6
@@ -19,7 +21,7 @@ const (
 
 // A tree is a tree of replicas below each acceptor. It follows from the membership, so nothing is negotiated.
 type tree struct {
-	replicas []ledger.Key // in order of admission, which is their rank
+	replicas []ledger.Key // in order of rank
 	parents  map[ledger.Key]ledger.Key
 }
 
@@ -30,6 +32,7 @@ type branch struct {
 }
 
 // newTree gives each replica the earliest free branch, in its own site if there is one.
+// Full replicas come first, so that none takes outlines from a scoped node, which has none of the bodies that ride in them.
 func newTree(membership *state.Membership) *tree {
 	p := &tree{parents: map[ledger.Key]ledger.Key{}}
 	var all []*branch
@@ -37,11 +40,17 @@ func newTree(membership *state.Membership) *tree {
 		all = append(all, &branch{parent: acceptor})
 	}
 	sites := map[string][]*branch{}
+	var full, scoped []*state.Member
 	for i := range membership.Members {
-		m := &membership.Members[i]
-		if !m.Replica || m.Standing == state.Released || len(all) == 0 {
-			continue
+		switch m := &membership.Members[i]; {
+		case !m.Replica || m.Standing == state.Released || len(all) == 0:
+		case m.Scoped:
+			scoped = append(scoped, m)
+		default:
+			full = append(full, m)
 		}
+	}
+	for _, m := range slices.Concat(full, scoped) {
 		site := m.Location()
 		all = untaken(all)
 		sites[site] = untaken(sites[site])
@@ -52,7 +61,11 @@ func newTree(membership *state.Membership) *tree {
 		above.taken = true
 		p.replicas = append(p.replicas, m.Key())
 		p.parents[m.Key()] = above.parent
-		for range fanOut {
+		children := fanOut
+		if m.Scoped {
+			children = scopedFanOut
+		}
+		for range children {
 			below := &branch{parent: m.Key()}
 			all = append(all, below)
 			sites[site] = append(sites[site], below)
@@ -89,10 +102,14 @@ func (p *tree) placeOf(self ledger.Key) place {
 
 // rankOf orders nodes as the tree does, and puts a node that is no replica last.
 func rankOf(membership *state.Membership, node ledger.Key) int {
-	if i := membership.Index(node); i >= 0 && membership.Members[i].Replica {
+	switch i := membership.Index(node); {
+	case i < 0 || !membership.Members[i].Replica:
+		return 2 * len(membership.Members)
+	case membership.Members[i].Scoped:
+		return len(membership.Members) + i
+	default:
 		return i
 	}
-	return len(membership.Members)
 }
 
 // acceptors lists each newcomer where its leaver was, so that a replacement moves only the leaver's child.

@@ -87,11 +87,11 @@ func (h *History) whomToAsk() []ledger.Key {
 	for i := range status.Membership.Members {
 		m := &status.Membership.Members[i]
 		switch node := m.Key(); {
-		case node == h.config.Self || m.Standing == state.Released:
+		case node == h.config.Self || m.Standing == state.Released || m.Scoped && !h.scoped():
 			continue
 		case m.Relayed() && slices.Contains(parents, node) && !h.config.Health.Doubts(node):
 			ranks[node] = rankParent // a replica's parents come first, to save the acceptors the work
-		case m.GatewayOnly, m.Relayed() && i >= maxPeersAsked: // the rest would make connections without bound
+		case m.GatewayOnly, m.Scoped, m.Relayed() && i >= maxPeersAsked: // the rest would make connections without bound
 			continue
 		case (m.HasRole() || m.IsLeaver()) && h.config.Health.Doubts(node):
 			ranks[node] = rankSilent

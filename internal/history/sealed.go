@@ -33,7 +33,10 @@ func (h *History) dropEvidence(ctx context.Context) time.Duration {
 		if part.Len() == 0 || !h.onOwnChain(ctx, run) {
 			continue
 		}
-		released := h.config.Archiver.ReleaseEvidence(ctx, part)
+		released := part.High + 1
+		if !h.scoped() {
+			released = h.config.Archiver.ReleaseEvidence(ctx, part)
+		}
 		if released > part.Low {
 			part.High = min(part.High, released-1)
 			_ = h.store.DropEvidence(part) // it reports its own failure

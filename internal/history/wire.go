@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
@@ -98,17 +99,26 @@ func (h *History) serve(ctx context.Context) {
 	for {
 		select {
 		case in := <-h.requests:
-			switch body, err := h.lookUp(&in); {
-			case err == nil:
-				h.config.Send(in.from, ledger.Append(ledger.Marshal(&envelope{found, in.ID}), body))
-			case in.Kind == askEvidence && !errors.Is(err, blockstore.ErrMissing):
-				// A leaver that says it lacks evidence may be released. One that only cannot read it is waited for, as the silent are.
-			default:
-				h.config.Send(in.from, ledger.Marshal(&envelope{notFound, in.ID}))
+			if body, err := h.lookUp(&in); !h.passToArchive(&in, err) {
+				h.answer(&in, body, err)
 			}
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+func (h *History) answer(in *incoming, body ledger.Coder, err error) {
+	switch {
+	case err == nil:
+		if h.isScoped(in.from) {
+			body = withoutBodies(body)
+		}
+		h.config.Send(in.from, ledger.Append(ledger.Marshal(&envelope{found, in.ID}), body))
+	case in.Kind == askEvidence && !errors.Is(err, blockstore.ErrMissing) && !archive.Lacks(err):
+		// A leaver that says it lacks evidence may be released. One that only cannot read it is waited for, as the silent are.
+	default:
+		h.config.Send(in.from, ledger.Marshal(&envelope{notFound, in.ID}))
 	}
 }
 

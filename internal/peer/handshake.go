@@ -83,6 +83,11 @@ func (n *Network) open(ctx context.Context, raw net.Conn, lane Lane, timeout *aw
 		c.close()
 		return nil, err
 	}
+	n.remote(c.peer.Key).scoped.Store(c.peer.Scoped)
+	if c.peer.Scoped && lane != greeting && !lane.forScoped() {
+		c.close()
+		return nil, fmt.Errorf("%s is scoped, and is sent no packs", c.peer.Name)
+	}
 	return c, nil
 }
 

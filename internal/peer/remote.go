@@ -3,6 +3,7 @@ package peer
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -26,7 +27,8 @@ type remote struct {
 	warnings  rate.Sometimes
 	handshake *await.Timeout // of the connections to it
 	inlets    [laneCount]inlet
-	huge      sync.Mutex // held while a huge frame of the node's is read and handled
+	scoped    atomic.Bool // by its certificate
+	huge      sync.Mutex  // held while a huge frame of the node's is read and handled
 
 	mu        sync.Mutex // guards the addresses and the links
 	addresses [sourceCount]string
@@ -45,6 +47,9 @@ func newRemote(n *Network, key ledger.Key) *remote {
 }
 
 func (r *remote) send(f frame) {
+	if r.scoped.Load() && !f.topic.forScoped() {
+		return
+	}
 	now := time.Now()
 	lane := f.topic.Lane()
 	link := &r.links[lane]
