@@ -154,7 +154,11 @@ func (n *node) holding() paxos.Holding {
 }
 
 func (n *node) fetchProblems() []string {
-	if err := n.replicator.BodyFetcher.Progress().Stuck; err != nil {
+	err := n.replicator.BodyFetcher.Progress().Stuck
+	if n.scoped() {
+		err = n.entries.Problem()
+	}
+	if err != nil {
 		return []string{fmt.Sprintf("%s: %v", n.config.Name, err)}
 	}
 	return nil

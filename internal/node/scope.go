@@ -1,0 +1,106 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"sync"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/scope"
+	"example.com/kestrel/internal/server"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/packstore"
+	"example.com/kestrel/ledger"
+)
+
+// A scoping is a node's part in giving hospitals only their own patients.
+type scoping struct {
+	patients *scope.Patients
+	excerpts *packstore.Store // nil unless the node is scoped
+	entries  *scope.Entries   // likewise
+	clients  sync.Map         // by which it calls other nodes, for each key and address
+}
+
+// scoped reports whether this node holds only its hospital's patients.
+func (n *node) scoped() bool { return n.config.Replica && n.config.Credentials.Scoped }
+
+func (n *node) scopeFolder() disk.Folder {
+	folder := n.dataFolder()
+	folder.Dir = filepath.Join(folder.Dir, scope.Folder)
+	return folder
+}
+
+func (n *node) openExcerpts() (err error) {
+	folder := n.scopeFolder()
+	n.excerpts, err = packstore.Open(folder.Dir, packstore.Options{
+		FS: folder.FS, Log: folder.Log, Logger: n.log, SegmentBytes: disk.SegmentBytesFor(n.config.RetainBytes),
+	})
+	return err
+}
+
+func (n *node) beginScoping() {
+	n.patients = scope.NewPatients(scope.Config{
+		Folder: n.scopeFolder(), Self: n.config.Credentials.Enrolment, Scoped: n.scoped(), Log: n.replicator.History, Logger: n.log,
+		Head: n.head, Origins: n.origins, GainsPerHour: n.config.GainsPerHour,
+		Membership: func() *state.Membership { return n.Status().Membership },
+		Source:     func(m *state.Member) scope.Source { return n.clientOf(m) },
+	})
+	if n.scoped() {
+		n.entries = scope.NewEntries(n.patients, n.packs, n.excerpts, func() disk.Ranges { return n.store.Inventory().Held })
+	}
+}
+
+// withScoping completes the server's configuration.
+func (n *node) withScoping(c server.Config) server.Config {
+	c.Scopes = n.patients
+	if n.scoped() {
+		c.Held = n.entries
+		c.Fetched = nil
+	}
+	return c
+}
+
+// watchExcerpts ends the incarnation if their store fails.
+func (n *node) watchExcerpts(ctx context.Context) error {
+	select {
+	case err := <-n.excerpts.Failed():
+		return fmt.Errorf("%w: %w", errDisk, err)
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// clientOf returns the client by which this node calls a member in its own name.
+func (n *node) clientOf(m *state.Member) api.LogClient {
+	type place struct {
+		key     ledger.Key
+		address string
+	}
+	at := place{m.Key(), m.ClientAddress}
+	client, known := n.clients.Load(at)
+	if !known {
+		calls := &server.Config{Credentials: n.config.Credentials, Dial: n.link.Dialer(n.machine.Dial), Node: n, ForkDetector: n.forkDetector, Roster: n.roster}
+		client, _ = n.clients.LoadOrStore(at, calls.ClientOf(at.key, at.address))
+	}
+	return client.(api.LogClient)
+}
+
+func (n *node) origins(ctx context.Context) (ledger.Tip, []string, error) {
+	type outcome struct {
+		tip       ledger.Tip
+		hospitals []string
+	}
+	found := make(chan outcome, 1)
+	n.wait(ctx, func() {
+		tip, hospitals := n.core.Origins()
+		found <- outcome{tip, hospitals}
+	})
+	select {
+	case o := <-found:
+		return o.tip, o.hospitals, nil
+	case <-ctx.Done():
+		return ledger.Tip{}, nil, context.Cause(ctx)
+	}
+}
