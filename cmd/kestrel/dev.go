@@ -69,6 +69,7 @@ func (f *devFlags) upCommand() *cobra.Command {
 	flags.IntVar(&o.Acceptors, "acceptors", 7, "how many acceptors, which are also the matchmakers")
 	flags.IntVar(&o.Spares, "spares", 2, "how many spares")
 	flags.IntVar(&o.Replicas, "replicas", 0, "how many replicas")
+	flags.IntVar(&o.Scoped, "scoped", 0, "how many scoped nodes, each of a hospital of its own; dev status lists their profiles")
 	flags.Var((*config.Size)(&o.Retain), "retain", "how much of the log each node keeps; without --archive, the rest is discarded for good")
 	flags.StringVar(&o.Archive, "archive", "", "where old entries go, such as file:///PATH")
 	flags.DurationVar(&o.ReplaceAfter, "replace-after", 0, "give a spare the roles of a member that is dead for this long (default never)")
@@ -117,10 +118,17 @@ func devStatus(_ context.Context, cmd *cobra.Command, cluster *dev.Cluster, _ []
 		}
 		fmt.Fprintf(table, "\n%s\t%s\t%s\t%s", n.Name, process, n.ClientURL, n.LogFile)
 	}
+	scoped := cluster.Scoped()
+	if len(scoped) > 0 {
+		fmt.Fprint(table, "\n\nSCOPED HOSPITAL\tNODE\tPROFILE")
+	}
+	for _, s := range scoped {
+		fmt.Fprintf(table, "\n%s\t%s\t%s", s.Hospital, s.Node, s.Profile)
+	}
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	return cli.Print(cmd, map[string]any{"nodes": nodes}, "%s", &text)
+	return cli.Print(cmd, map[string]any{"nodes": nodes, "scoped": scoped}, "%s", &text)
 }
 
 func devStart(ctx context.Context, cmd *cobra.Command, cluster *dev.Cluster, args []string) error {

@@ -4,7 +4,7 @@
 //	profile.toml, genesis.json   and the credentials that the profile names
 //	n1/, n2/, ...                each node's configuration, credentials and data/
 //	run/                         each node's log and process id
-//	hospitals/                   the profiles that ProfileFor made
+//	hospitals/                   the scoped hospitals' profiles, and those that ProfileFor made
 //	consortium/                  the root key
 //	dev.json                     the settings that added nodes get
 //
@@ -45,8 +45,9 @@ type Options struct {
 	Created func(*Cluster) error
 
 	// These count only when Dir holds no cluster yet. Nodes are named n1, n2, ...:
-	// acceptors first, then spares, then replicas.
+	// acceptors first, then spares, then replicas, then scoped nodes.
 	Acceptors, Spares, Replicas int
+	Scoped                      int   // each of a hospital of its own
 	Retain                      int64 // bytes on each node; without Archive, the rest is discarded
 	Archive                     string
 	ReplaceAfter                time.Duration // 0 turns self-healing off

@@ -48,6 +48,7 @@ func Found(dir, name string) (*Consortium, error) {
 		file{RecoveryKeyFile, enrol.EncodeKey(recoveryKey), secret},
 		jsonFile(recoveryPublicFile, ledger.KeyOf(recoveryKey)),
 		file{rootFile, enrol.EncodeCertificate(authority.Root), public},
+		file{scopedFile, []byte(scopedText), public},
 		file{rootKeyFile, enrol.EncodeKey(authority.PrivateKey), secret})
 	if err != nil {
 		return nil, err
@@ -95,7 +96,7 @@ func (c *Consortium) Enrol(request *enrol.Request, hospital string, rights []str
 	}
 	switch {
 	case request.Node != nil && !id.Node:
-		return inputf("the request of %s is a node's: its rights must be node, or node,seat", id.Name)
+		return inputf("the request of %s is a node's: its rights must be node, or node,seat, or node,scoped", id.Name)
 	case request.Node == nil && id.Node:
 		return inputf("the request of %s is a client's: choose its rights from writer, reader, operator and monitor", id.Name)
 	}
@@ -281,7 +282,7 @@ func (c *Consortium) profile(id enrol.Identity) ([]byte, error) {
 		case !h.Node:
 		case h.Hospital == id.Hospital:
 			near = append(near, h.request.Node.ClientAddress)
-		default:
+		case !h.Scoped: // a scoped node serves only its own hospital
 			far = append(far, h.request.Node.ClientAddress)
 		}
 	}

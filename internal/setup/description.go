@@ -28,6 +28,8 @@ type Description struct {
 	Registrar string            // the address that members dial in order to join
 	Acceptors []string          // the names of the first acceptors, sorted
 	Members   map[string]Member // by name
+
+	scoped *bool // whether new members are, if the file says
 }
 
 // A Member is a node, or a hospital's system or operator.
@@ -35,23 +37,28 @@ type Member struct {
 	Hospital string
 	Rights   []string
 	Node     *config.File // nil unless it is a node
+
+	scoped *bool // if its own entry says
 }
 
 // descriptionFile is a description as it is written. deploy/consortium.toml explains each field.
 type descriptionFile struct {
 	Registrar string               `toml:"registrar"`
 	Hospitals []string             `toml:"hospitals"`
+	Scoped    *bool                `toml:"scoped"`
 	Settings  toml.Primitive       `toml:"settings"`
 	Nodes     map[string]nodeEntry `toml:"nodes"`
 	Clients   map[string]struct {
 		Hospital string   `toml:"hospital"`
 		Rights   []string `toml:"rights"`
+		Scoped   *bool    `toml:"scoped"`
 	} `toml:"clients"`
 }
 
 type nodeEntry struct {
 	Hospital string         `toml:"hospital"`
 	Role     string         `toml:"role"`
+	Scoped   *bool          `toml:"scoped"`
 	Peer     string         `toml:"peer"`
 	Client   string         `toml:"client"`
 	Settings toml.Primitive `toml:"settings"`
@@ -76,7 +83,7 @@ func parseDescription(text string) (*Description, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Description{Registrar: file.Registrar, Members: map[string]Member{}}
+	d := &Description{Registrar: file.Registrar, Members: map[string]Member{}, scoped: file.Scoped}
 	var problems []error
 	report := func(where string, err error) {
 		if err != nil {
@@ -96,7 +103,7 @@ func parseDescription(text string) (*Description, error) {
 	for _, name := range slices.Sorted(maps.Keys(file.Clients)) {
 		entry := file.Clients[name]
 		report("clients."+name, checkClientRights(entry.Rights))
-		report("clients."+name, d.add(name, Member{Hospital: entry.Hospital, Rights: entry.Rights}, file.Hospitals))
+		report("clients."+name, d.add(name, Member{Hospital: entry.Hospital, Rights: entry.Rights, scoped: entry.Scoped}, file.Hospitals))
 	}
 	for _, unknown := range meta.Undecoded() {
 		report(unknown.String(), errors.New("there is no such setting: check its spelling and its [section]"))
@@ -115,7 +122,7 @@ func (d *Description) add(name string, member Member, hospitals []string) error 
 	if !slices.Contains(hospitals, member.Hospital) {
 		return fmt.Errorf("%q is not in the list of hospitals", member.Hospital)
 	}
-	return errors.Join(enrol.CheckName("name", name), enrol.CheckName("hospital", member.Hospital))
+	return errors.Join(enrol.CheckName("name", name), enrol.CheckName("hospital", member.Hospital), member.checkScoped())
 }
 
 func checkClientRights(rights []string) error {
@@ -130,7 +137,7 @@ func checkClientRights(rights []string) error {
 // member lays the node's own settings over those of all nodes, and those over the defaults.
 func (n nodeEntry) member(meta *toml.MetaData, shared toml.Primitive) (Member, error) {
 	f := config.Defaults()
-	member := Member{Hospital: n.Hospital, Rights: []string{"node"}, Node: f}
+	member := Member{Hospital: n.Hospital, Rights: []string{"node"}, Node: f, scoped: n.Scoped}
 	err := errors.Join(meta.PrimitiveDecode(shared, f), meta.PrimitiveDecode(n.Settings, f))
 	if err != nil {
 		return member, err

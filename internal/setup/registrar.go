@@ -74,7 +74,7 @@ type caller struct {
 
 // Invite writes an invitation for each of the named members. With no names it invites all who have not joined.
 func (c *Consortium) Invite(d *Description, names []string) (*Registrar, error) {
-	err := c.checkDescription(d)
+	err := cmp.Or(c.checkDescription(d), c.settleScopes(d))
 	if err != nil {
 		return nil, err
 	}

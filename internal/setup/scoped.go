@@ -1,0 +1,73 @@
+package setup
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// scopedFile is in the folder of a consortium whose new replicas, gateways and readers are scoped unless its description says otherwise.
+// A consortium that was founded before there were scoped keys lacks it, and so goes on as it was.
+const (
+	scopedFile = "scoped-by-default"
+	scopedText = "While this file is here, new replicas, gateways and readers are scoped unless the consortium's description says otherwise.\n"
+)
+
+// mayBeScoped reports whether the member is a reader, or a node with no right to a seat.
+func (m *Member) mayBeScoped() bool {
+	return slices.Contains(m.Rights, "reader") || m.Node != nil && !slices.Contains(m.Rights, "seat")
+}
+
+// checkScoped requires that the member's own entry asks for nothing impossible.
+func (m *Member) checkScoped() error {
+	listed := slices.Contains(m.Rights, "scoped")
+	switch {
+	case listed && m.scoped != nil && !*m.scoped:
+		return errors.New(`it has the right "scoped", and scoped = false: choose one`)
+	case (listed || m.scoped != nil && *m.scoped) && !m.mayBeScoped():
+		return errors.New("only a replica, a gateway or a reader can be scoped")
+	}
+	return nil
+}
+
+// settleScopes gives the right "scoped" to the members that are to have it, and takes the archive out of their settings.
+func (c *Consortium) settleScopes(d *Description) error {
+	_, err := os.Stat(filepath.Join(c.dir, scopedFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	byDefault := err == nil
+	if d.scoped != nil {
+		byDefault = *d.scoped
+	}
+	for name, m := range d.Members {
+		if !m.mayBeScoped() || slices.Contains(m.Rights, "scoped") {
+			continue
+		}
+		if scoped, err := c.isToBeScoped(name, &m, byDefault); err != nil {
+			return err
+		} else if !scoped {
+			continue
+		}
+		m.Rights = append(slices.Clip(m.Rights), "scoped")
+		if m.Node != nil {
+			m.Node.History.Archive = ""
+		}
+		d.Members[name] = m
+	}
+	return nil
+}
+
+// isToBeScoped lets only a member's own entry change a key that is enrolled.
+func (c *Consortium) isToBeScoped(name string, m *Member, byDefault bool) (bool, error) {
+	if m.scoped != nil {
+		return *m.scoped, nil
+	}
+	enrolled, err := c.holder(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return byDefault, nil
+	}
+	return enrolled.Scoped, err
+}
