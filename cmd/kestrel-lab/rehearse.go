@@ -28,6 +28,8 @@ func planCommand(dir *string) *cobra.Command {
 	flags.StringSliceVar(&p.Hospitals, "hospitals", nil, "up to sixty, the busiest first, each for a hospital's node and its load")
 	flags.StringSliceVar(&p.Replicas, "replicas", nil, "a machine for each further replica")
 	flags.StringVar(&p.Desk, "desk", "", "the machine for the archive and the operator")
+	// Off, since it only chooses a scenario. journal/design/scoped-nodes.md has the figures of both.
+	flags.BoolVar(&p.Scoped, "scoped", false, "the hospitals' nodes hold only their own patients, and delivery is that of other hospitals' orders on those")
 	flags.Float64Var(&p.Rate, "rate", 120_000, "mean appends a second, in all")
 	flags.IntVar(&p.Writers, "writers", 10_000, "ordered sequences of appends, in all")
 	flags.DurationVar(&p.Duration, "duration", 10*time.Minute, "how long to offer load")

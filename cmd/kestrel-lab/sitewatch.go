@@ -141,7 +141,7 @@ func (w *siteWatch) run(ctx context.Context, duration time.Duration) (r siteResu
 	}
 	if w.replicaDir != "" {
 		r.ReplicaData = "memory"
-	} else if w.replicas > 0 {
+	} else if w.replicas+w.scoped > 0 {
 		r.ReplicaData = "disk"
 	}
 	return r, errors.Join(err, finishTraffic(), finishArchive())
@@ -198,7 +198,7 @@ func (w *siteWatch) sampleArchive(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, sampleInterval)
 	defer cancel()
 	at := w.load.Elapsed()
-	answers := make([]map[string]float64, len(w.nodes)-w.replicas)
+	answers := make([]map[string]float64, len(w.nodes)-w.replicas-w.scoped)
 	var asking sync.WaitGroup
 	for i, node := range w.nodes[:len(answers)] {
 		asking.Go(func() { answers[i], _ = w.metrics(ctx, node) })

@@ -56,6 +56,8 @@ func (m *Machine) role() string {
 		case hostOf(machine) != m.Host:
 		case i == 0:
 			return "busiest hospital"
+		case i == len(m.Hospitals)/2 && m.Scoped:
+			return "median hospital"
 		default:
 			return "other hospital"
 		}

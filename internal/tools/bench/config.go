@@ -44,6 +44,11 @@ type Config struct {
 	// WatchMarked has the watchers read only a few marked appends, so that they do not load their nodes' links.
 	WatchMarked bool
 
+	// Scoped says that the hospitals' profiles are scoped. Each hospital then reads its whole scope, and delivery is that of other hospitals' entries.
+	// Without a Share, Watch names the node of each client's hospital, and the checking reader uses FullProfile.
+	Scoped      bool
+	FullProfile *client.Profile
+
 	// ReadLater leaves the checking reader until the load is over, for a machine whose link cannot carry both.
 	ReadLater bool
 
@@ -94,6 +99,17 @@ func (c *Config) nodeOf(connection int) string {
 	return c.Node
 }
 
+// profileOf returns a connection's.
+func (c *Config) profileOf(connection int) (*client.Profile, error) {
+	switch {
+	case c.Scoped && connection > c.Clients:
+		connection -= c.Clients + 1
+	case c.FullProfile != nil && connection == c.Clients:
+		return c.FullProfile, nil
+	}
+	return c.Profile(HospitalName(connection % c.Clients))
+}
+
 // Check says, in the flags' terms, what is wrong with the configuration.
 func (c *Config) Check() error {
 	switch {
@@ -113,6 +129,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("--read-later needs a --rate and a --duration that come to at most %d appends", maxUnread)
 	case c.Conditional && (c.History != nil || c.Share != nil):
 		return errors.New("--conditional goes with neither a history nor a share of a load")
+	case c.Scoped && (c.History != nil || c.Share == nil && len(c.Watch) != c.Clients):
+		return errors.New("a scoped load has no history, and needs a reader for each client")
 	case c.Drain <= 0:
 		return errors.New("--timeout must be above 0")
 	}

@@ -47,7 +47,7 @@ func connect(ctx context.Context, config *Config) (_ []connection, log ledger.Ha
 	profiles := make([]*client.Profile, len(connections))
 	origins := make([]string, len(connections))
 	for i := range profiles {
-		profile, err := config.Profile(HospitalName(i % config.Clients))
+		profile, err := config.profileOf(i)
 		if err != nil {
 			return nil, log, err
 		}

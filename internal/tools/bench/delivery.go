@@ -31,11 +31,13 @@ type delivery struct {
 	readers     []timedReader
 
 	marked   bool          // the marked appends are timed, instead of evenly spaced positions
+	scoped   bool          // none is timed here, but each by its own stamp
 	nextMark time.Duration // only the schedule uses it
 
 	mu   sync.Mutex
 	due  map[ledger.Position]time.Duration // of the timed appends that were acknowledged
 	last mark                              // after the highest of those positions
+	late [][2]time.Duration                // if scoped: when each entry was due and when it came, if those are in different seconds
 	end  time.Duration                     // when the readers were stopped
 }
 
@@ -52,7 +54,7 @@ func newDelivery(config *Config, from ledger.Position) *delivery {
 	d := &delivery{
 		from: from, every: 1 + ledger.Position(rate*config.Duration.Seconds()/deliverySamples),
 		readers: make([]timedReader, max(1, len(config.Watch))), due: map[ledger.Position]time.Duration{},
-		marked: config.WatchMarked && len(config.Watch) > 0,
+		marked: config.WatchMarked && len(config.Watch) > 0, scoped: config.Scoped,
 	}
 	for i := range d.readers {
 		d.readers[i].next.Store(uint64(from))
@@ -72,7 +74,7 @@ func (d *delivery) marks(due time.Duration) bool {
 
 // timed reports whether an entry counts, given whether it is marked.
 func (d *delivery) timed(position ledger.Position, marked bool) bool {
-	if d.marked {
+	if d.marked || d.scoped {
 		return marked
 	}
 	n := position - d.from
@@ -101,6 +103,11 @@ func (d *delivery) read(reader int, e *client.Entry, now func() time.Duration) {
 func (d *delivery) each(yield func(due, at time.Duration) bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	for _, times := range d.late {
+		if !yield(times[0], times[1]) {
+			return
+		}
+	}
 	for i := range d.readers {
 		for position, due := range d.due {
 			if !yield(due, cmp.Or(d.readers[i].at[position], d.end)) {

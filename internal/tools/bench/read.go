@@ -24,7 +24,8 @@ func (l *Load) follow(ctx context.Context, from ledger.Position) {
 	reader := l.connections[l.config.Clients]
 	cause := errors.New("the read ended")
 	query := client.Query{From: from, Follow: true}
-	if share := l.config.Share; share != nil {
+	share := l.config.Share
+	if share != nil && !l.config.Scoped {
 		query.Origin = HospitalName(share.Hospital)
 	}
 	var blockTime time.Time
@@ -39,7 +40,9 @@ func (l *Load) follow(ctx context.Context, from ledger.Position) {
 		}
 		l.history.read(&e)
 		l.checker.see(&e)
-		if len(l.config.Watch) == 0 {
+		if share != nil && l.config.Scoped {
+			l.seeScoped(l.accounts[0], &e)
+		} else if len(l.config.Watch) == 0 {
 			l.delivery.read(0, &e, l.Elapsed)
 		}
 	}
@@ -86,23 +89,23 @@ func (l *Load) probe(ctx context.Context) {
 func (l *Load) readFresh(ctx context.Context, c connection) (ledger.Position, error) {
 	acked := l.checker.acked.get()
 	start := l.Elapsed()
-	last, err := lastEntry(ctx, c)
+	last, end, err := l.lastEntry(ctx, c)
 	l.history.fresh(start, last, err)
 	if err == nil {
-		l.checker.fresh(acked, after(last))
+		l.checker.fresh(acked, end)
 	}
-	return after(last), err
+	return end, err
 }
 
 // findEnd returns the length of the log. It asks through every client, so that no
 // gateway has still to wake or connect when the clock starts.
 func (l *Load) findEnd(ctx context.Context) (end ledger.Position, _ error) {
 	for _, c := range l.connections {
-		last, err := lastEntry(ctx, c)
+		_, length, err := l.lastEntry(ctx, c)
 		if err != nil {
 			return 0, err
 		}
-		end = max(end, after(last))
+		end = max(end, length)
 	}
 	return end, nil
 }
@@ -139,15 +142,20 @@ func (l *Load) catchUp(ctx context.Context, followed <-chan struct{}) bool {
 	}
 }
 
-// lastEntry reads the end of the log, fresh. An empty log has no last entry.
-func lastEntry(ctx context.Context, c connection) (last *client.Entry, _ error) {
-	for e, err := range c.Read(ctx, client.Query{Last: 1, Fresh: true}) {
+// lastEntry reads the end of the log, fresh. An empty log has no last entry, and a scoped reader may not be given it.
+func (l *Load) lastEntry(ctx context.Context, c connection) (last *client.Entry, end ledger.Position, _ error) {
+	query := client.Query{Last: 1, Fresh: true}
+	entries := c.Read(ctx, query)
+	if l.config.Scoped {
+		entries = c.(dialled).ReadWithProgress(ctx, query, func(at client.Landmark) { end = at.Next })
+	}
+	for e, err := range entries {
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		last = &e
 	}
-	return last, nil
+	return last, max(end, after(last)), nil
 }
 
 func after(last *client.Entry) ledger.Position {

@@ -11,13 +11,14 @@ import (
 type Result struct {
 	Figures
 	Verdict
-	FreshReads     uint64   `json:"fresh_reads"`
-	FreshP99MS     float64  `json:"fresh_p99_ms"`
-	DeliveryP50MS  float64  `json:"delivery_p50_ms"`
-	DeliveryP99MS  float64  `json:"delivery_p99_ms"`
-	DeliveryMaxMS  float64  `json:"delivery_max_ms"`
-	ReaderLagMaxMS float64  `json:"reader_lag_max_ms"`
-	Series         []Second `json:"series"`
+	FreshReads      uint64   `json:"fresh_reads"`
+	FreshP99MS      float64  `json:"fresh_p99_ms"`
+	DeliveryP50MS   float64  `json:"delivery_p50_ms"`
+	DeliveryP99MS   float64  `json:"delivery_p99_ms"`
+	DeliveryMaxMS   float64  `json:"delivery_max_ms"`
+	OthersDelivered uint64   `json:"others_delivered,omitempty"` // to scoped hospitals
+	ReaderLagMaxMS  float64  `json:"reader_lag_max_ms"`
+	Series          []Second `json:"series"`
 
 	Tally *Tally `json:"tally,omitempty"` // with a Share
 

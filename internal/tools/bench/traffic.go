@@ -7,6 +7,7 @@ import (
 	mathrand "math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -51,6 +52,34 @@ func pickHospital(random *mathrand.Rand) int {
 	return i
 }
 
+// One in sharedEvery of a hospital's patients is seen at other hospitals too, which makes 5% of all patients.
+// Most of those are seen at two, and a few at twenty. Half go to neighbours, and half to hospitals of any size.
+const (
+	sharedEvery  = 8
+	sharedPrefix = "patient-shared-"
+)
+
+var (
+	sharedAmong = [...]int{2, 3, 2, 4, 2, 20, 2, 3, 2, 5, 2, 3, 2, 10, 2, 4} // each divides Hospitals
+	// The hospitals that share a patient are neighbours, once their numbers are multiplied by one of these. Each is prime to Hospitals.
+	sharedStrides = [...]int{1, 7, 1, 13, 1, 23, 17}
+)
+
+// patientKey returns the key of one of a hospital's patients.
+func patientKey(hospital, patient int) string {
+	if patient%sharedEvery != sharedEvery/2 {
+		return "patient-" + strconv.Itoa((hospital+1)*100_000+patient)
+	}
+	n := patient / sharedEvery
+	place := (hospital*sharedStrides[n%len(sharedStrides)] + n/2) % Hospitals
+	return sharedPrefix + strconv.Itoa((place/sharedAmong[n%len(sharedAmong)]+1)*100_000+patient)
+}
+
+// isShared reports whether several hospitals may write on a key.
+func isShared(key string) bool {
+	return strings.HasPrefix(key, sharedPrefix) || slices.Contains(busyKeys, key)
+}
+
 // An order is what a later dispense or cancellation repeats of it.
 type order struct {
 	id      uint64
@@ -79,7 +108,7 @@ func (s *source) next(buf []byte, hospital int, at time.Time) (key string, paylo
 	spread := math.Exp(payloadSigma*s.random.NormFloat64() - payloadSigma*payloadSigma/2)
 	size := min(int(meanPayloadBytes*spread), maxPayloadBytes)
 	event, o := s.nextEvent(hospital)
-	key = "patient-" + strconv.Itoa((hospital+1)*100_000+o.patient)
+	key = patientKey(hospital, o.patient)
 	if s.kind == Random {
 		payload = slices.Grow(buf, size)[:len(buf)+size]
 		_, _ = s.bytes.Read(payload[len(buf):]) // never fails
