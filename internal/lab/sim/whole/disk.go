@@ -51,6 +51,9 @@ type timedFile struct {
 
 func (f *timedFile) WriteAt(p []byte, offset int64) (int, error) {
 	f.machine.Disk.join(0, len(p))
+	if f.machine.OnWrite != nil {
+		f.machine.OnWrite(p)
+	}
 	if f.machine.Forgetful {
 		return f.File.WriteAt(p, offset)
 	}
