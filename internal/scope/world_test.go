@@ -1,0 +1,321 @@
+package scope
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/history"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/disk/vfs"
+	"example.com/kestrel/ledger"
+)
+
+var (
+	hospitals = []string{"east", "north", "south", "west"}
+	anyKey    = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+)
+
+// A world is a committed log whose times a test chooses, and the nodes that follow it.
+type world struct {
+	t   testing.TB
+	rng *rand.Rand
+
+	mu         sync.Mutex
+	blocks     []*ledger.Block // whole; block 0 stands for genesis
+	moved      chan struct{}
+	era        uint64
+	goneBelow  ledger.Height
+	membership *state.Membership
+	nodes      map[ledger.Key]*node
+}
+
+func newWorld(t testing.TB, seed uint64) *world {
+	genesis := new(ledger.Block)
+	genesis.Time = uint64(time.Now().UnixMilli())
+	return &world{
+		t: t, rng: rand.New(rand.NewPCG(seed, 0)), blocks: []*ledger.Block{genesis}, moved: make(chan struct{}),
+		membership: new(state.Membership), nodes: map[ledger.Key]*node{},
+	}
+}
+
+func enrolmentOf(name, hospital string) ledger.Enrolment {
+	e := ledger.Enrolment{Name: name, Hospital: hospital, Role: ledger.RoleNode}
+	copy(e.Key[:], name)
+	return e
+}
+
+// listing returns a pack that the node named after the hospital has signed.
+func (w *world) listing(hospital string, keys ...string) ledger.Listing {
+	var entries [][]byte
+	for _, key := range keys {
+		writer := fmt.Sprint(w.rng.Uint32())
+		entries = append(entries, ledger.Marshal(&ledger.Entry{Origin: hospital, System: "s", Writer: writer, Sequence: 1, Key: key, Payload: []byte(writer)}))
+	}
+	p, _, err := pack.Make(ledger.Hash{}, anyKey, ledger.PackHeader{Signer: enrolmentOf(hospital, hospital)}, entries, nil)
+	w.must(err)
+	return ledger.Listing{Pack: *p}
+}
+
+// commit adds a block, some time after the last.
+func (w *world) commit(after time.Duration, packs ...ledger.Listing) *ledger.Block {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	parent := w.blocks[len(w.blocks)-1]
+	root := ledger.NewPackTree(packs).Root()
+	b := &ledger.Block{Packs: packs}
+	b.Header = ledger.Header{
+		Height: parent.Height + 1, Parent: parent.Hash(), First: parent.End(), Count: root.Count, Root: root.Hash,
+		Time: parent.Time + uint64(after.Milliseconds()),
+	}
+	b.Round.Generation = ledger.Generation(w.era << 32)
+	w.blocks = append(w.blocks, b)
+	close(w.moved)
+	w.moved = make(chan struct{})
+	return b
+}
+
+// grow adds random blocks, from a moment to a day apart, while the nodes run.
+func (w *world) grow(blocks int) {
+	gaps := []time.Duration{0, time.Millisecond, time.Second, time.Hour, 6 * time.Hour, 12 * time.Hour, 24 * time.Hour}
+	for range blocks {
+		var packs []ledger.Listing
+		for range w.rng.IntN(4) {
+			keys := make([]string, 1+w.rng.IntN(24))
+			for i := range keys[w.rng.IntN(2):] {
+				keys[i] = fmt.Sprint("patient-", w.rng.IntN(1+w.rng.IntN(300)))
+			}
+			l := w.listing(hospitals[w.rng.IntN(len(hospitals))], keys...)
+			if w.rng.IntN(3) == 0 {
+				l.Skips = ledger.Skips{{Index: w.rng.Uint64N(l.Count), Count: 1, Reason: ledger.Conflict}}
+			}
+			packs = append(packs, l)
+		}
+		w.commit(gaps[w.rng.IntN(len(gaps))], packs...)
+		time.Sleep(time.Duration(w.rng.Int64N(int64(time.Second))))
+	}
+}
+
+func (w *world) changeMembership(edit func(*state.Membership)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.membership = &state.Membership{Members: slices.Clone(w.membership.Members), Scopes: w.membership.Scopes}
+	edit(w.membership)
+}
+
+func (w *world) setDays(days uint64) {
+	w.changeMembership(func(m *state.Membership) {
+		m.Scopes.Periods = append(slices.Clone(m.Scopes.Periods), state.ScopePeriod{After: ledger.Height(len(w.blocks) - 1), Days: days})
+	})
+}
+
+// discard drops all but the last block.
+func (w *world) discard() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.goneBelow = ledger.Height(len(w.blocks) - 1)
+}
+
+func (w *world) all() []*ledger.Block {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.blocks
+}
+
+func (w *world) Outlines(_ context.Context, from ledger.Height, _ int) (*ledger.Span, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if from < w.goneBelow {
+		return nil, &history.GoneError{First: w.blocks[w.goneBelow].First, Blocks: disk.Range{Low: 1, High: w.goneBelow - 1}}
+	}
+	span := new(ledger.Span)
+	for _, b := range w.blocks[from:min(int(from)+8, len(w.blocks))] {
+		span.Blocks = append(span.Blocks, b.Outline())
+	}
+	return span, nil
+}
+
+func (w *world) Header(_ context.Context, height ledger.Height) (*ledger.Header, error) {
+	return &w.all()[height].Header, nil
+}
+
+func (w *world) head() (*ledger.Header, <-chan struct{}) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return &w.blocks[len(w.blocks)-1].Header, w.moved
+}
+
+func (w *world) currentMembership() *state.Membership {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.membership
+}
+
+func (w *world) origins(context.Context) (_ ledger.Tip, names []string, _ error) {
+	blocks := w.all()
+	for _, b := range blocks {
+		for i := range b.Packs {
+			names = append(names, b.Packs[i].Signer.Hospital)
+		}
+	}
+	slices.Sort(names)
+	return blocks[len(blocks)-1].Tip(), slices.Compact(names), nil
+}
+
+// owed applies the rule as it is written, to the entries themselves. It returns the positions of each block.
+func (w *world) owed(hospital string) [][]ledger.Position {
+	blocks, scopes := w.all(), w.currentMembership().Scopes
+	owed := make([][]ledger.Position, len(blocks))
+	last := map[string]uint64{}
+	for _, b := range blocks {
+		entries, err := pack.Entries(b)
+		w.must(err)
+		for position, encoded := range entries {
+			var e ledger.Entry
+			w.must(e.Decode(encoded))
+			if e.Origin == hospital && e.Key != "" {
+				last[e.Key] = b.Time
+			}
+			if at, ok := last[e.Key]; e.Origin == hospital || ok && b.Time-at <= scopes.DaysAt(b.Height)*24*3600*1000 {
+				owed[b.Height] = append(owed[b.Height], position)
+			}
+		}
+	}
+	return owed
+}
+
+func (w *world) must(err error) {
+	w.t.Helper()
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+// A node keeps the sets, and is a source for the others.
+type node struct {
+	*world
+	self     ledger.Enrolment
+	scoped   bool
+	perHour  int
+	files    *vfs.Mem
+	patients atomic.Pointer[Patients]
+	stop     func()
+
+	calls       atomic.Int64 // for entries
+	bendEntries func(context.Context, []pack.Proved) []pack.Proved
+	bendPage    func(*copyPage)
+}
+
+// add admits an acceptor, or a scoped node. It does not start it.
+func (w *world) add(name, hospital string, scoped bool) *node {
+	n := &node{world: w, self: enrolmentOf(name, hospital), scoped: scoped, files: vfs.NewMem()}
+	w.changeMembership(func(m *state.Membership) {
+		m.Members = append(m.Members, state.Member{NodeInfo: ledger.NodeInfo{Enrolment: n.self, Replica: scoped, Scoped: scoped}, Acceptor: !scoped})
+		w.nodes[n.self.Key] = n
+	})
+	return n
+}
+
+func (n *node) start() *node {
+	p := NewPatients(Config{
+		Folder: disk.Folder{FS: n.files, Dir: "/scope"}, Self: &n.self, Scoped: n.scoped, Log: n.world, Logger: slog.New(slog.DiscardHandler),
+		Head: n.head, Membership: n.currentMembership, Origins: n.origins, GainsPerHour: n.perHour,
+		Source: func(m *state.Member) Source {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			return n.nodes[m.Key()]
+		},
+	})
+	n.patients.Store(p)
+	n.stop = n.run(p.Run)
+	return n
+}
+
+// run returns a function that ends a task, and waits for it. So does the test's end.
+func (w *world) run(task func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		task(ctx)
+	}()
+	stop = func() {
+		cancel()
+		<-stopped
+	}
+	w.t.Cleanup(stop)
+	return stop
+}
+
+var errDown = errors.New("it is down")
+
+func (n *node) CopyPatients(ctx context.Context, req *api.CopyPatientsRequest) (*api.CopyPatientsResponse, error) {
+	p := n.patients.Load()
+	if p == nil {
+		return nil, errDown
+	}
+	res, err := p.CopyPatients(ctx, req)
+	if page := new(copyPage); err == nil && n.bendPage != nil && ledger.Unmarshal(res.Page, page) == nil {
+		n.bendPage(page)
+		res.Page = ledger.Marshal(page)
+	}
+	return res, err
+}
+
+func (n *node) Entries(ctx context.Context, req *api.EntriesRequest) (*api.ProvedEntries, error) {
+	n.calls.Add(1)
+	var proved []pack.Proved
+	for _, wanted := range req.Blocks {
+		for _, position := range wanted.Positions {
+			one, err := pack.Prove(n.all()[wanted.Height], []ledger.Position{ledger.Position(position)})
+			if err != nil {
+				return nil, err
+			}
+			proved = append(proved, one...)
+		}
+	}
+	if n.bendEntries != nil {
+		proved = n.bendEntries(ctx, proved)
+	}
+	res := new(api.ProvedEntries)
+	res.Add(proved...)
+	return res, ctx.Err()
+}
+
+// wantRule requires that the node comes to give the rule's answer on every block, and never gives another.
+func (n *node) wantRule() {
+	n.t.Helper()
+	for _, hospital := range hospitals {
+		for height, want := range n.owed(hospital) {
+			b := n.all()[height].Outline()
+			got, err := n.patients.Load().Owed(n.t.Context(), hospital, b, positionsOf(b))
+			for began := time.Now(); errors.Is(err, ErrIncomplete) && time.Since(began) < time.Minute; {
+				got, err = n.patients.Load().Owed(n.t.Context(), hospital, b, positionsOf(b))
+			}
+			if err != nil || !slices.Equal(got, want) {
+				n.t.Fatalf("%s says that %s is owed %v of block %d (%v), and the rule says %v", n.self.Name, hospital, got, height, err, want)
+			}
+		}
+	}
+}
+
+// wantIncomplete requires that the node cannot tell whether a hospital is owed a stranger's entry.
+func (n *node) wantIncomplete(hospital string) {
+	n.t.Helper()
+	b := n.commit(0, n.listing("stranger", "nobody's"))
+	time.Sleep(time.Minute)
+	if owed, err := n.patients.Load().Owed(n.t.Context(), hospital, b, positionsOf(b)); !errors.Is(err, ErrIncomplete) {
+		n.t.Fatalf("%s says that %s is owed %v (%v), and cannot know", n.self.Name, hospital, owed, err)
+	}
+}
