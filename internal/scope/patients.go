@@ -55,6 +55,7 @@ type Config struct {
 type Patients struct {
 	config Config
 	gains  gains
+	keys   recentKeys
 
 	asked   atomic.Bool
 	waiting atomic.Int64 // questions
@@ -96,7 +97,7 @@ func (p *Patients) change(edit func(*view)) {
 // Owed returns those of a committed block's positions, given in order, whose entries a hospital is owed.
 // Sets that are not whole can show that an entry is owed, but not that it is not. Owed then waits a little, and returns [ErrIncomplete].
 func (p *Patients) Owed(ctx context.Context, hospital string, b *ledger.Block, among []ledger.Position) (owed []ledger.Position, _ error) {
-	keys, own, err := keysAt(b, among, hospital)
+	keys, own, err := p.keys.at(b, among, hospital)
 	if err != nil {
 		return nil, err
 	} else if !slices.Contains(own, false) {
@@ -115,12 +116,12 @@ func (p *Patients) Admit(ctx context.Context, hospital string, b *ledger.Block, 
 	if p.config.Scoped && hospital == p.config.Self.Hospital { // its sources have applied the limit
 		return len(owed), nil
 	}
-	keys, own, err := keysAt(b, owed, hospital)
+	keys, own, err := p.keys.at(b, owed, hospital)
 	if err != nil {
 		return 0, err
 	}
 	for i := range owed {
-		if own[i] || p.gains.serves(hospital, keys[i].Hash) {
+		if own[i] || p.gains.serves(hospital, keys[i].hash) {
 			continue
 		}
 		err := p.ask(ctx, b.Height, func(v *view) error {
@@ -129,7 +130,7 @@ func (p *Patients) Admit(ctx context.Context, hospital string, b *ledger.Block, 
 			if err != nil || !found {
 				return cmp.Or(err, j.doubt, fmt.Errorf("%s is not owed the entry at position %d", hospital, owed[i]))
 			}
-			return p.gains.admit(hospital, keys[i].Hash, by, time.Now())
+			return p.gains.admit(hospital, keys[i].hash, by, time.Now())
 		})
 		if err != nil {
 			return i, err
@@ -277,12 +278,12 @@ func (p *Patients) judge(v *view, hospital string, b *ledger.Header) *judge {
 }
 
 // find returns the latest visit that grants another hospital's entry.
-func (j *judge) find(key *pack.Key, position ledger.Position) (_ visit, found bool, _ error) {
-	if key.Kind == pack.NoKey {
+func (j *judge) find(key *entryKey, position ledger.Position) (_ visit, found bool, _ error) {
+	if !key.present {
 		return visit{}, false, nil
 	}
 	for _, r := range j.runs {
-		visits, err := r.visits(j.hospital, key.Hash)
+		visits, err := r.visits(j.hospital, key.hash)
 		if err != nil {
 			return visit{}, false, err
 		}
@@ -296,7 +297,7 @@ func (j *judge) find(key *pack.Key, position ledger.Position) (_ visit, found bo
 }
 
 // owed returns those of some positions that are owed, given each entry's key and whether the entry is the hospital's own.
-func (j *judge) owed(among []ledger.Position, keys []pack.Key, own []bool) (owed []ledger.Position, _ error) {
+func (j *judge) owed(among []ledger.Position, keys []entryKey, own []bool) (owed []ledger.Position, _ error) {
 	sifts := len(among) >= siftEntries && j.doubt == nil
 	maybe := make([]bool, len(among))
 	for i := 0; sifts && i < len(j.runs); i++ {
@@ -314,7 +315,7 @@ func (j *judge) owed(among []ledger.Position, keys []pack.Key, own []bool) (owed
 		}
 		if found {
 			owed = append(owed, position)
-		} else if j.doubt != nil && keys[i].Kind != pack.NoKey {
+		} else if j.doubt != nil && keys[i].present {
 			return nil, j.doubt
 		}
 	}

@@ -128,9 +128,11 @@ func (f *filler) read(ctx context.Context, low, high ledger.Height) error {
 				}
 				m = newMemoryRun()
 			}
-			if err := m.add(b); err != nil {
+			keys, err := f.keys.of(b)
+			if err != nil {
 				return err
 			}
+			m.add(b, keys)
 			low++
 		}
 	}

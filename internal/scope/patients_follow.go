@@ -315,7 +315,6 @@ func (f *follower) extend(ctx context.Context, v *view, head *ledger.Header) err
 		if b.Round.Generation.Era() > v.era {
 			return errNewEra
 		} else if err := f.add(b); err != nil {
-			f.last = nil
 			return err
 		}
 	}
@@ -324,14 +323,17 @@ func (f *follower) extend(ctx context.Context, v *view, head *ledger.Header) err
 }
 
 func (f *follower) add(b *ledger.Block) error {
+	keys, err := f.keys.of(b)
+	if err != nil {
+		return err
+	}
 	if f.last != nil && f.last.takes(&b.Header) {
-		return f.last.add(b)
+		f.last.add(b, keys)
+		return nil
 	}
 	f.finish()
 	f.last, f.begunAt = newMemoryRun(), time.Now()
-	if err := f.last.add(b); err != nil {
-		return err
-	}
+	f.last.add(b, keys)
 	f.change(func(v *view) { v.runs = append(v.runs, f.last) })
 	return nil
 }

@@ -1,8 +1,8 @@
 package scope
 
 import (
-	"bytes"
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
@@ -19,7 +19,7 @@ type run interface {
 	// visits returns a hospital's on one key, in order.
 	visits(hospital string, key pack.KeyHash) ([]visit, error)
 	// sift sets maybe[i] if the hospital may have a visit on keys[i]. It is far cheaper than visits, after its first call.
-	sift(hospital string, keys []pack.Key, maybe []bool) error
+	sift(hospital string, keys []entryKey, maybe []bool) error
 	// rows reads a hospital's rows, from the first whose key is not below the given one.
 	rows(hospital string, from pack.KeyHash) rowReader
 }
@@ -66,10 +66,19 @@ func (r *row) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &r.last)
 }
 
-func compareKeys(a, b pack.KeyHash) int { return bytes.Compare(a[:], b[:]) }
+// compareKeys orders keys by their bytes. Sorting a run is a third of the sets' cost, and words compare faster than bytes.
+func compareKeys(a, b pack.KeyHash) int {
+	if x, y := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:]); x != y {
+		return cmp.Compare(x, y)
+	}
+	return cmp.Compare(binary.BigEndian.Uint64(a[8:]), binary.BigEndian.Uint64(b[8:]))
+}
 
 func compareRows(a, b row) int {
-	return cmp.Or(compareKeys(a.key, b.key), cmp.Compare(a.first, b.first))
+	if order := compareKeys(a.key, b.key); order != 0 {
+		return order
+	}
+	return cmp.Compare(a.first, b.first)
 }
 
 // A rowReader returns some more rows, in order, or none at the end.
@@ -95,41 +104,37 @@ func (m *memoryRun) takes(b *ledger.Header) bool {
 	return m.covered.Low == 0 || b.Height == m.covered.Tip.Height+1 && b.Time-m.covered.Since <= visitGapMillis && m.size < maxMemoryRows
 }
 
-// add puts in the block after the run's last. If it fails, the run is of no more use.
-func (m *memoryRun) add(b *ledger.Block) error {
+// add puts in the block after the run's last, given its keys.
+func (m *memoryRun) add(b *ledger.Block, keys []entryKey) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	first := b.First
 	for i := range b.Packs {
-		p, err := openListing(&b.Packs[i], first)
-		if err != nil {
-			return err
-		}
-		m.addPack(p, b.Time)
-		first += ledger.Position(len(p.keys))
+		taken := b.Packs[i].Taken()
+		m.addPack(b.Packs[i].Signer.Hospital, keys[first-b.First:][:taken], first, b.Time)
+		first += ledger.Position(taken)
 	}
 	next := extentOf(&b.Header)
 	m.covered = cmp.Or(m.covered, next).through(next)
-	return nil
 }
 
-func (m *memoryRun) addPack(p listed, time uint64) {
-	set := m.sets[p.origin]
+func (m *memoryRun) addPack(origin string, keys []entryKey, first ledger.Position, time uint64) {
+	set := m.sets[origin]
 	if set == nil {
 		set = map[pack.KeyHash]visit{}
-		m.sets[p.origin] = set
+		m.sets[origin] = set
 	}
-	for i := range p.keys {
-		if p.keys[i].Kind == pack.NoKey {
+	for i, key := range keys {
+		if !key.present {
 			continue
 		}
-		v, known := set[p.keys[i].Hash]
+		v, known := set[key.hash]
 		if !known {
-			v = visit{first: p.first + ledger.Position(i), began: time}
+			v = visit{first: first + ledger.Position(i), began: time}
 			m.size++
 		}
 		v.last = time
-		set[p.keys[i].Hash] = v
+		set[key.hash] = v
 	}
 }
 
@@ -154,12 +159,12 @@ func (m *memoryRun) visits(hospital string, key pack.KeyHash) ([]visit, error) {
 	return nil, nil
 }
 
-func (m *memoryRun) sift(hospital string, keys []pack.Key, maybe []bool) error {
+func (m *memoryRun) sift(hospital string, keys []entryKey, maybe []bool) error {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	set := m.sets[hospital]
 	for i := range keys {
-		if _, ok := set[keys[i].Hash]; ok {
+		if _, ok := set[keys[i].hash]; ok {
 			maybe[i] = true
 		}
 	}

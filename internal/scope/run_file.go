@@ -252,7 +252,7 @@ func (r *fileRun) visits(hospital string, key pack.KeyHash) (visits []visit, _ e
 
 func prefixOf(key *pack.KeyHash) uint32 { return binary.BigEndian.Uint32(key[:]) }
 
-func (r *fileRun) sift(hospital string, keys []pack.Key, maybe []bool) error {
+func (r *fileRun) sift(hospital string, keys []entryKey, maybe []bool) error {
 	s := r.byName[hospital]
 	if s == nil {
 		return nil
@@ -263,7 +263,7 @@ func (r *fileRun) sift(hospital string, keys []pack.Key, maybe []bool) error {
 	}
 	prefixes := *s.prefixes.Load()
 	for i := range keys {
-		if _, ok := prefixes[prefixOf(&keys[i].Hash)]; ok {
+		if _, ok := prefixes[prefixOf(&keys[i].hash)]; ok {
 			maybe[i] = true
 		}
 	}

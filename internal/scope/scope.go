@@ -8,6 +8,7 @@
 //	scope.go     the rule
 //	patients.go  Patients applies it, on any node, from each hospital's set of patients
 //	  _follow    adds each new block to the sets; _fill adds the old ones, and _copy takes those from other nodes
+//	keys.go      the keys of a block's entries
 //	run.go       the sets as they are stored; run_file.go is the format, and run_merge.go joins runs
 //	gains.go     a source's limit on how fast a hospital gains other hospitals' patients
 //	entries.go   Entries is a scoped node's store of what it is owed
@@ -15,11 +16,9 @@
 package scope
 
 import (
-	"fmt"
 	"time"
 
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
 
@@ -46,50 +45,6 @@ func (v visit) grants(position ledger.Position, block *ledger.Header, scopes *st
 // horizon returns the time of the oldest entry that can grant one of a block's.
 func horizon(block *ledger.Header, scopes *state.Scopes) uint64 {
 	return block.Time - min(block.Time, scopes.DaysAt(block.Height)*dayMillis)
-}
-
-// A listed pack is one of a block's, with the key of each entry that takes a position.
-type listed struct {
-	origin string
-	first  ledger.Position
-	keys   []pack.Key
-}
-
-// openListing parses the summary of a pack whose entries begin at a position.
-func openListing(l *ledger.Listing, first ledger.Position) (listed, error) {
-	summary, err := pack.ParseSummary(&l.Pack)
-	if err != nil {
-		return listed{}, fmt.Errorf("position %d: %w", first, err)
-	}
-	keys, from := summary.Keys[:0], uint64(0)
-	for _, skip := range l.Skips {
-		keys = append(keys, summary.Keys[from:skip.Index]...)
-		from = skip.Index + skip.Count
-	}
-	return listed{l.Signer.Hospital, first, append(keys, summary.Keys[from:]...)}, nil
-}
-
-// keysAt returns the key of the entry at each of a block's ascending positions, unless the entry is the given hospital's own.
-func keysAt(b *ledger.Block, positions []ledger.Position, hospital string) (keys []pack.Key, own []bool, _ error) {
-	places, err := pack.Places(b, positions)
-	if err != nil {
-		return nil, nil, err
-	}
-	keys, own = make([]pack.Key, len(places)), make([]bool, len(places))
-	var summary *pack.Summary
-	for i, at := range places {
-		l := &b.Packs[at.Listing]
-		if own[i] = l.Signer.Hospital == hospital; own[i] {
-			continue
-		}
-		if i == 0 || at.Listing != places[i-1].Listing {
-			if summary, err = pack.ParseSummary(&l.Pack); err != nil {
-				return nil, nil, fmt.Errorf("block %d: %w", b.Height, err)
-			}
-		}
-		keys[i] = summary.Keys[at.Index]
-	}
-	return keys, own, nil
 }
 
 func positionsOf(b *ledger.Block) []ledger.Position {
