@@ -121,7 +121,7 @@ func TestARecoveryTakesBackThePatientsThatItsLostBlocksGave(t *testing.T) {
 				n.wantRule()
 				n.stop()
 				w.blocks = slices.Clip(w.blocks[:len(w.blocks)-lost])
-				w.era++
+				w.generation = w.generation.NextEra()
 				w.grow(added)
 				w.commit(0, w.listing("south", "other", "lost"))
 				n.start().wantRule()

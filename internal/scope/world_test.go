@@ -35,7 +35,7 @@ type world struct {
 	mu         sync.Mutex
 	blocks     []*ledger.Block // whole; block 0 stands for genesis
 	moved      chan struct{}
-	era        uint64
+	generation ledger.Generation
 	goneBelow  ledger.Height
 	membership *state.Membership
 	nodes      map[ledger.Key]*node
@@ -79,7 +79,7 @@ func (w *world) commit(after time.Duration, packs ...ledger.Listing) *ledger.Blo
 		Height: parent.Height + 1, Parent: parent.Hash(), First: parent.End(), Count: root.Count, Root: root.Hash,
 		Time: parent.Time + uint64(after.Milliseconds()),
 	}
-	b.Round.Generation = ledger.Generation(w.era << 32)
+	b.Round.Generation = w.generation
 	w.blocks = append(w.blocks, b)
 	close(w.moved)
 	w.moved = make(chan struct{})
