@@ -1,6 +1,7 @@
 package hl7
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,6 +94,9 @@ func (s *server) check(payload []byte) (order, *answer) {
 	o.since, err = m.condition()
 	if err != nil {
 		return unfit(codeDataType, "%v", err)
+	}
+	if o.since != nil && o.since.scoped && !s.scoped {
+		return unfit(codeDataType, "ZKC-1 was delivered by a bridge with a scoped key, so only such a bridge can judge it")
 	}
 	o.digest = digestOf(m)
 	return o, nil
@@ -218,7 +222,7 @@ func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*history,
 	if o.since != nil {
 		// This lookup comes first. So if the winner is a copy of the order, the second lookup finds that too.
 		var err error
-		covered, err = s.resume(ctx, index, o.key, o.since.lookup())
+		covered, err = s.lookUpCondition(ctx, index, o)
 		if err != nil {
 			return nil, err
 		}
@@ -304,7 +308,7 @@ func (o order) judge(history *history, window ledger.Position) (_ answer, decide
 		if e.position < o.since.Position {
 			why = "was never delivered with that mark: look the patient up"
 		}
-		a := refuse(codeLocked, "the condition failed: the entry at position %d, from %s, %s", e.position, e.origin, why)
+		a := refuse(codeLocked, "the condition failed: the entry at position %d, from %s, %s", e.position, cmp.Or(e.origin, "another hospital"), why)
 		a.segment = placeSegment("ZKW", era, e.position, e.origin)
 		return a, true
 	}

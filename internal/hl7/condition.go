@@ -19,26 +19,32 @@ type condition struct {
 	// before it, the sender has seen only the HL7 messages, and those only from shownFrom on.
 	delivered bool
 	shownFrom ledger.Position
+	// scoped says that a scoped key delivered it. So the sender has not seen the entries that its hospital is not owed.
+	scoped bool
 }
 
-// String returns MARK, or if it is delivered HMARK or HMARK-FROM.
+// String returns MARK, or if it is delivered HMARK or HMARK-FROM. A scoped one has S in place of H.
 func (c condition) String() string {
+	kind := "H"
+	if c.scoped {
+		kind = "S"
+	}
 	switch {
 	case !c.delivered:
 		return c.Mark.String()
 	case c.shownFrom == 0:
-		return fmt.Sprintf("H%v", c.Mark)
+		return fmt.Sprintf("%s%v", kind, c.Mark)
 	}
-	return fmt.Sprintf("H%v-%d", c.Mark, c.shownFrom)
+	return fmt.Sprintf("%s%v-%d", kind, c.Mark, c.shownFrom)
 }
 
 // parseCondition reads exactly what String writes.
 func parseCondition(text string) (_ condition, ok bool) {
-	rest, delivered := strings.CutPrefix(text, "H")
+	rest := strings.TrimLeft(text, "HS")
 	// A part that does not parse fails the comparison below.
 	mark, _ := ledger.ParseMark(piece(rest, "-", 0))
 	shownFrom, _ := strconv.ParseUint(piece(rest, "-", 1), 10, 64)
-	c := condition{Mark: mark, delivered: delivered, shownFrom: ledger.Position(shownFrom)}
+	c := condition{Mark: mark, delivered: rest != text, shownFrom: ledger.Position(shownFrom), scoped: strings.HasPrefix(text, "S")}
 	return c, c.String() == text
 }
 

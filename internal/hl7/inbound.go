@@ -46,6 +46,7 @@ type Inbound struct {
 type server struct {
 	Inbound
 	index    keyIndex
+	scoped   bool // the client's key is
 	appendIf func(context.Context, order, ledger.Mark) (ledger.Position, error)
 	entryAt  func(context.Context, ledger.Position) (*ledger.Entry, error) // verified
 
@@ -63,6 +64,7 @@ func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 	serving, stop := context.WithCancelCause(ctx)
 	s := &server{Inbound: in, stop: stop, writers: make(chan *client.Writer, maxConnections*batchPatientsAtOnce), seed: maphash.MakeSeed()}
 	s.index = in.Client
+	s.scoped = in.Client != nil && in.Client.Scoped()
 	s.appendIf = s.appendByWriter
 	s.entryAt = s.readEntry
 	for i := range s.slots {

@@ -45,7 +45,7 @@ const (
 )
 
 // Outbound delivers the log's HL7 messages to one listener. It reads and verifies
-// every entry and applies the filters itself, so no node can leave a message out.
+// every entry that its key is given, and applies the filters itself, so no node can leave a message out.
 type Outbound struct {
 	Client        *client.Client
 	Dial          func(context.Context) (net.Conn, error) // connects to the listener
@@ -248,7 +248,11 @@ func (d *delivery) load(ctx context.Context) error {
 
 // follow reads the log, and queues the messages that are wanted.
 func (d *delivery) follow(ctx context.Context) error {
-	for e, err := range d.Client.Read(ctx, client.Query{From: d.readTo.Load().Next, Follow: true}) {
+	readTo := func(at client.Landmark) {
+		d.readTo.Store(&at)
+		d.read.Raise()
+	}
+	for e, err := range d.Client.ReadWithProgress(ctx, client.Query{From: d.readTo.Load().Next, Follow: true}, readTo) {
 		if err != nil {
 			return err
 		}
@@ -261,8 +265,7 @@ func (d *delivery) follow(ctx context.Context) error {
 				return ctx.Err()
 			}
 		}
-		d.readTo.Store(&after)
-		d.read.Raise()
+		readTo(after)
 	}
 	return ctx.Err()
 }
@@ -313,7 +316,8 @@ func (m message) isAddressedTo(name string) bool {
 func (d *delivery) placeOf(m message, e *client.Entry) string {
 	mark := ""
 	if d.Origin == "" && !d.byOrigin && len(d.Types)+len(d.Addressees) == 0 {
-		mark = condition{Mark: ledger.Mark{Era: d.cursor.Era, Position: e.Position + 1}, delivered: true, shownFrom: d.cursor.From}.String()
+		after := ledger.Mark{Era: d.cursor.Era, Position: e.Position + 1}
+		mark = condition{Mark: after, delivered: true, shownFrom: d.cursor.From, scoped: d.Client != nil && d.Client.Scoped()}.String()
 	}
 	return fmt.Sprintf("ZKR|%d|%s|%s|%s", e.Position, mark, escape(e.Origin), unmask(m.header(mshControlID)))
 }

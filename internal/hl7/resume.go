@@ -35,6 +35,7 @@ var errPartlyRead = errors.New("the patient's earlier entries were not all read 
 type lookupID struct {
 	key, origin string
 	briefs      client.Briefs // which says how much is known of each entry
+	named       bool          // it has a user, and so may go outside the hospital's scope
 }
 
 // A keptLookup answers a lookup from a position, as far as its history's mark. It is not changed once it is kept.
@@ -47,7 +48,7 @@ type keptLookup struct {
 
 // resume is index.Lookup, but does not read again what has been kept.
 func (s *server) resume(ctx context.Context, index keyIndex, key string, options client.LookupOptions) (*history, error) {
-	id := lookupID{key, options.Origin, options.Briefs}
+	id := lookupID{key, options.Origin, options.Briefs, options.User != ""}
 	from := options.From
 	before := s.kept.find(id, from)
 	if before != nil {
