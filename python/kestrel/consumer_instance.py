@@ -11,7 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from .client import Client, Writer
+from .client import Client, Page, Writer
 from .consumer_records import (
     MAX_SHARDS,
     Member,
@@ -239,14 +239,16 @@ class Instance:
         return threading.current_thread() is self._reader and not self._stopped.is_set()
 
     def _read(self) -> None:
-        position, last = self._read_to, None
+        page = Page([], self._read_to, None)
         while self._is_reader():
-            page = self._client._await_page(position, last, CALL_SECONDS * 2)
+            page = self._client._await_page(page, CALL_SECONDS * 2)
             self._check_era(self._client._lineage.latest_era)
-            for last in page:
-                if not self._take(last):
+            for receipt in page.receipts:
+                if not self._take(receipt):
                     return
-                position += 1
+            with self._changed:
+                if self._is_reader():
+                    self._read_to = page.next  # past what a scoped key is not given
 
     def _check_era(self, era: int) -> None:
         if era > self._era:

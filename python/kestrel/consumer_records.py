@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from dataclasses import asdict, dataclass, field
 from typing import Any
 
-from .client import TIMEOUT_SECONDS, Client
+from .client import TIMEOUT_SECONDS, Client, Page
 from .errors import Error, Refused
 from .nodes import first_position
 
@@ -154,18 +154,17 @@ class Store:
 
     def _scan(self, start: int, until: int, timeout: float) -> int:
         """Reads any positions that a lookup did not cover. Returns the position from which none is left out."""
-        position, last = start, None
-        while position < until:
+        page = Page([], start, None)
+        while page.next < until:
             try:
-                page = self._client._await_page(position, last, timeout)
+                page = self._client._await_page(page, timeout)
             except Refused as refused:
-                if refused.reason != "REASON_GONE" or first_position(refused) <= position:
+                if refused.reason != "REASON_GONE" or first_position(refused) <= page.next:
                     raise
                 return self._scan(first_position(refused), until, timeout)
-            for last in page[:until - position]:
-                if (last.entry.key, last.entry.origin) == (self.key, self.hospital):
-                    self._note(last)
-            position += len(page)
+            for receipt in page.receipts:
+                if receipt.position < until and (receipt.entry.key, receipt.entry.origin) == (self.key, self.hospital):
+                    self._note(receipt)
         return min(start, until)
 
     def _note(self, receipt: Any) -> None:

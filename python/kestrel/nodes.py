@@ -141,6 +141,18 @@ class Nodes:
     def is_trusted(self, node):
         return node.name == self._trusted
 
+    def has_own_word(self, node: Node, seconds: float) -> bool:
+        """Reports whether a node is trusted, or is a member of the client's hospital that does not just repeat an acceptor."""
+        repeats = any(node.name in members.gateways for members in self._witnesses)
+        return self.is_trusted(node) or self._is_own(node) and not repeats and self._has_word(node, seconds)
+
+    def acceptors(self, node: Node, seconds: float) -> dict[str, str]:
+        """Returns the hospital of each acceptor by its name. The node must prove them, unless that was done lately."""
+        if time.monotonic() - self._proved_at > DISCOVERY_SECONDS:
+            self._acceptors = self._prove_acceptors(node, seconds)
+            self._proved_at = time.monotonic()
+        return self._acceptors
+
     def named(self, names):
         """Returns other hospitals' nodes that have one of the names, or have yet to show theirs, in the order to try them."""
         return [node for node in self._ranked() if not self._is_own(node) and (not node.name or node.name in names)]
@@ -149,13 +161,10 @@ class Nodes:
         """Reports whether a node is a member. If two hospitals do not list it, it must show who the acceptors are."""
         if self._standing(node.name) is not Standing.UNKNOWN:
             return self._standing(node.name) is Standing.MEMBER
-        if time.monotonic() - self._proved_at > DISCOVERY_SECONDS:
-            try:
-                self._acceptors = self._prove_acceptors(node, seconds)
-            except (Refused, *NODE_FAULTS):
-                return False
-            self._proved_at = time.monotonic()
-        acceptors = self._acceptors
+        try:
+            acceptors = self.acceptors(node, seconds)
+        except (Refused, *NODE_FAULTS):
+            return False
         listing = {w.hospital for w in self._witnesses if w.sender in acceptors and node.name in w.names}
         return node.name in acceptors or self._profile.hospital in listing or listing == set(acceptors.values())
 
@@ -363,6 +372,7 @@ class Members:
     sender: str
     hospital: str  # the sender's
     current: bool  # the sender says that it is an acceptor, and has a leader
+    gateways: frozenset = frozenset()  # the names of those that hold no log
 
 
 class Standing(Enum):
@@ -393,7 +403,8 @@ def members_of(answer, sender):
         {m["name"] for m in members if m["barred"]},
         {m["name"]: m["hospital"] for m in members if m["standing"] != "STANDING_RELEASED" and not m["barred"]},
         sender.name, sender.hospital,
-        bool(answer["leader"]) and any(m["name"] == sender.name and m["voting"] for m in members))
+        bool(answer["leader"]) and any(m["name"] == sender.name and m["voting"] for m in members),
+        frozenset(m["name"] for m in members if m["gateway_only"]))
 
 
 def error_of(status, answer):
