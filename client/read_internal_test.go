@@ -19,7 +19,7 @@ func TestEmptyBlocksThatComeAgainAreProgressOnce(t *testing.T) {
 	v := newVerifier(l.Genesis)
 	v.lineage, v.head = l.Lineage, l.Head().Header
 	dog := &watchdog{timer: time.NewTimer(time.Hour), limit: time.Hour}
-	r := &reader{client: &Client{verifier: v, credentials: new(enrol.Credentials)}, dog: dog, stop: noStop, sources: newSources()}
+	r := &reader{client: &Client{verifier: v, credentials: new(enrol.Credentials)}, dog: dog, stop: noStop, sources: newSources(), passed: func(Landmark) {}}
 
 	for turn, want := range []int{3, 2, 0} {
 		f, got := &feed{stop: noStop}, 0

@@ -43,8 +43,10 @@ func (f *front) Acceptors() []follow.Contact {
 
 func (f *front) Barred(key ledger.Key) bool { return key == f.certified && f.convicted.Load() }
 
-func (n *node) front(adjust ...func(*server.Config)) *front {
-	credentials := enroltest.Credentials(n, n.authority, enrol.Identity{Name: "front", Hospital: "north", Node: true})
+func (n *node) front(adjust ...func(*server.Config)) *front { return n.frontNamed("front", adjust...) }
+
+func (n *node) frontNamed(name string, adjust ...func(*server.Config)) *front {
+	credentials := enroltest.Credentials(n, n.authority, enrol.Identity{Name: name, Hospital: "north", Node: true})
 	n.change(n.leader.Admission(state.NodeInfo{Enrolment: *credentials.Enrolment, GatewayOnly: true}, credentials.PrivateKey))
 	listener, err := new(net.ListenConfig).Listen(n.Context(), "tcp", "127.0.0.1:0")
 	n.must(err)
