@@ -194,6 +194,10 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		}
 		text += fmt.Sprintf("\nWrote %s, which begins era %d and holds patient data. %s", r.File, r.Plan.Era(), next)
 	}
+	if r.ScopedFile != "" {
+		result["scoped_recovery"] = r.ScopedFile
+		text += fmt.Sprintf("\nA scoped hospital must be sent only %s, which has no entries.", r.ScopedFile)
+	}
 	if r.NewRoot && r.Plan != nil {
 		text += "\nThe root key is new. First send every node and client the files in its issued folder."
 	}
@@ -278,9 +282,9 @@ evidence and for ` + "`kestrel orphans`" + `. It is safe to repeat.`,
 			if err = cmp.Or(err, ledger.Unmarshal(data, &plan)); err != nil {
 				return cli.Usagef("%s is no recovery: %v", args[0], err)
 			}
-			outcome, err := plan.Apply(c.Genesis, c.Credentials.Key, c.DataDir, filepath.Dir(path), history...)
+			outcome, err := setup.RecoverNode(&plan, c, filepath.Dir(path), history...)
 			if err != nil {
-				return err
+				return setupError(err)
 			}
 			result := struct {
 				recovery.Outcome

@@ -119,7 +119,7 @@ func (c *Cluster) beginEra(restored *setup.Restored, seated []string) error {
 		if err != nil {
 			return err
 		}
-		outcome, err := restored.Plan.Apply(n.Genesis, n.Credentials.Key, n.DataDir, filepath.Dir(c.configPath(name)), history...)
+		outcome, err := setup.RecoverNode(restored.Plan, n, filepath.Dir(c.configPath(name)), history...)
 		mu.Lock()
 		defer mu.Unlock()
 		for _, dir := range []string{outcome.SetAside, outcome.Pending} {

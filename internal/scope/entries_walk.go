@@ -160,8 +160,8 @@ func (e *Entries) sweep(ctx context.Context, settled *atomic.Uint64) {
 		if failure == nil {
 			soundAt = time.Now()
 			e.stuck.Store(nil)
-		} else if time.Since(soundAt) > follow.StuckAfter {
-			e.stuck.Store(&failure)
+		} else if time.Since(soundAt) > follow.StuckAfter && e.stuck.Swap(&failure) == nil && ctx.Err() == nil {
+			e.config.Logger.Warn("this node is incomplete, and its readers wait or go elsewhere", "why", failure)
 		}
 	}
 }

@@ -83,6 +83,9 @@ func NewPatients(config Config) *Patients {
 	return p
 }
 
+// era changes as soon as a recovery is applied, which is before the era has a block.
+func (p *Patients) era() uint64 { return p.config.Membership().Generation.Era() }
+
 // change publishes a changed copy of the view.
 func (p *Patients) change(edit func(*view)) {
 	p.changing.Lock()
@@ -183,7 +186,7 @@ func (p *Patients) ask(ctx context.Context, height ledger.Height, question func(
 	for {
 		v := p.view.Load()
 		var err error
-		if head, _ := p.config.Head(); v.high < height || v.era != head.Round.Generation.Era() {
+		if v.high < height || v.era != p.era() {
 			err = fmt.Errorf("%w: it has yet to reach block %d", ErrIncomplete, height)
 		} else if err = question(v); errors.Is(err, errDamaged) { // or a merge has just replaced the file
 			err = fmt.Errorf("%w: %w", ErrIncomplete, err)

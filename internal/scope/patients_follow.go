@@ -109,9 +109,9 @@ func (p *Patients) keep(ctx context.Context) error {
 	var unsaved error
 	for m := range full { // the last comes once ctx has ended
 		if unsaved == nil {
-			if unsaved = p.save(context.WithoutCancel(ctx), m); unsaved != nil {
-				tasks.Go(func() error { return unsaved })
-			}
+			err := p.save(context.WithoutCancel(ctx), m)
+			unsaved = err
+			tasks.Go(func() error { return err }) // a failure ends the other tasks
 		}
 	}
 	return tasks.Wait()
@@ -122,14 +122,14 @@ func (p *Patients) open(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
 	folder := p.config.Folder
-	head, _ := p.config.Head()
+	era := p.era()
 	runs, err := p.readRuns()
 	if err != nil {
 		return err
 	}
 	for len(runs) > 0 {
 		last := runs[len(runs)-1].extent()
-		if survives, err := p.survives(ctx, last.Tip, head); err != nil {
+		if survives, err := p.survives(ctx, last.Tip); err != nil {
 			return err
 		} else if survives {
 			break
@@ -141,12 +141,12 @@ func (p *Patients) open(ctx context.Context) error {
 	if err := folder.FS.SyncDir(folder.Path(runsDir)); err != nil { // so that none comes back below a run of this era
 		return err
 	}
-	known, err := p.readOrigins(ctx, head)
+	known, err := p.readOrigins(ctx)
 	if err != nil {
 		return err
 	}
 	p.change(func(v *view) {
-		v.runs, v.era, v.origins = runs, head.Round.Generation.Era(), known
+		v.runs, v.era, v.origins = runs, era, known
 		if len(runs) > 0 {
 			v.high = runs[len(runs)-1].extent().Tip.Height
 		}
@@ -189,13 +189,13 @@ func (p *Patients) readRuns() (runs []run, _ error) {
 	return runs, nil
 }
 
-func (p *Patients) readOrigins(ctx context.Context, head *ledger.Header) (*origins, error) {
+func (p *Patients) readOrigins(ctx context.Context) (*origins, error) {
 	known, err := disk.ReadItem[origins](p.config.Folder, originsFile)
 	if err = disk.UnlessUnreadable(err); err != nil {
 		return nil, err
 	}
 	if known != nil {
-		if survives, err := p.survives(ctx, known.tip, head); err != nil || survives {
+		if survives, err := p.survives(ctx, known.tip); err != nil || survives {
 			return known, err
 		}
 	}
@@ -207,10 +207,10 @@ func (p *Patients) readOrigins(ctx context.Context, head *ledger.Header) (*origi
 }
 
 // survives reports whether a block that this node once committed is still in the log. Only a recovery can have given it up.
-func (p *Patients) survives(ctx context.Context, block ledger.Tip, head *ledger.Header) (bool, error) {
-	if block.Round.Generation.Era() == head.Round.Generation.Era() {
+func (p *Patients) survives(ctx context.Context, block ledger.Tip) (bool, error) {
+	if block.Round.Generation.Era() == p.era() {
 		return true, nil
-	} else if block.Height > head.Height {
+	} else if head, _ := p.config.Head(); block.Height > head.Height {
 		return false, nil
 	}
 	own, err := p.config.Log.Header(ctx, block.Height)
@@ -267,7 +267,7 @@ func (p *Patients) follow(ctx context.Context, full chan<- *memoryRun) error {
 		}
 		v := p.view.Load()
 		switch head, moved := p.config.Head(); {
-		case head.Round.Generation.Era() != v.era:
+		case p.era() != v.era:
 			return errNewEra
 		case head.Height <= v.high:
 			select {

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
@@ -121,7 +122,7 @@ func TestARecoveryTakesBackThePatientsThatItsLostBlocksGave(t *testing.T) {
 				n.wantRule()
 				n.stop()
 				w.blocks = slices.Clip(w.blocks[:len(w.blocks)-lost])
-				w.generation = w.generation.NextEra()
+				w.changeMembership(func(m *state.Membership) { m.Generation = m.Generation.NextEra() })
 				w.grow(added)
 				w.commit(0, w.listing("south", "other", "lost"))
 				n.start().wantRule()

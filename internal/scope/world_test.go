@@ -35,7 +35,6 @@ type world struct {
 	mu         sync.Mutex
 	blocks     []*ledger.Block // whole; block 0 stands for genesis
 	moved      chan struct{}
-	generation ledger.Generation
 	goneBelow  ledger.Height
 	membership *state.Membership
 	nodes      map[ledger.Key]*node
@@ -79,7 +78,7 @@ func (w *world) commit(after time.Duration, packs ...ledger.Listing) *ledger.Blo
 		Height: parent.Height + 1, Parent: parent.Hash(), First: parent.End(), Count: root.Count, Root: root.Hash,
 		Time: parent.Time + uint64(after.Milliseconds()),
 	}
-	b.Round.Generation = w.generation
+	b.Round.Generation = w.membership.Generation
 	w.blocks = append(w.blocks, b)
 	close(w.moved)
 	w.moved = make(chan struct{})
@@ -110,7 +109,7 @@ func (w *world) grow(blocks int) {
 func (w *world) changeMembership(edit func(*state.Membership)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.membership = &state.Membership{Members: slices.Clone(w.membership.Members), Scopes: w.membership.Scopes}
+	w.membership = &state.Membership{Members: slices.Clone(w.membership.Members), Scopes: w.membership.Scopes, Generation: w.membership.Generation}
 	edit(w.membership)
 }
 

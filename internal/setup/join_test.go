@@ -39,6 +39,8 @@ func TestADescriptionsMistakesAreNamed(t *testing.T) {
 		{`ward =`, `n1 =`, "clients.n1: a node has that name too"},
 		{`ward =`, `"../ward" =`, "lower-case letters"},
 		{`["reader"]`, `["node", "seat"]`, "clients.ward: choose its rights"},
+		{`"n1:1"`, `"n1:1", scoped = true`, "nodes.n1: only a replica, a gateway or a reader can be scoped"},
+		{`["reader"]`, `["reader", "scoped"], scoped = false`, "clients.ward: it has the right"},
 		{`rights =`, `right =`, "clients.ward.right: there is no such setting"},
 		{`:7399`, ``, "registrar: the address"},
 		{`[nodes]`, "[settings]\nhistory.retain = 1\n[nodes]", "settings.history.retain: there is no such setting"},
@@ -150,7 +152,7 @@ func TestTheExampleConsortiumJoinsAllAtOnce(t *testing.T) {
 	spare, replica, gateway := nodes["log8"], nodes["mercy-replica"], nodes["mercy-gateway"]
 	acceptors, matchmakers := spare.Genesis.Groups()
 	got := fmt.Sprintln(len(acceptors), len(matchmakers), spare.Credentials.Seat, spare.RetainBytes, spare.PeerListen, len(spare.Seeds),
-		replica.Replica, replica.Credentials.Seat, replica.RetainBytes, replica.Archive, gateway.GatewayOnly)
+		replica.Replica, replica.Credentials.Seat, replica.RetainBytes, spare.Archive, gateway.GatewayOnly)
 	if want := "7 7 true 4000000000000 :7401 10 true false 1000000000000 s3://meridian-log/orders?endpoint=https://archive.example true\n"; got != want {
 		t.Errorf("got  %swant %s", got, want)
 	}

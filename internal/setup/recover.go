@@ -64,6 +64,8 @@ type Restored struct {
 	Plan      *recovery.Plan // nil after a dry run
 	File      string
 
+	ScopedFile string // File for scoped nodes, if there are any
+
 	// GivenUp is a folder with the entries that are given up and that the archive could still give, or is empty if there are none.
 	GivenUp        string
 	GivenUpEntries uint64
@@ -147,7 +149,8 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		return nil, err
 	}
 	restored.File = filepath.Join(c.dir, fmt.Sprintf(recoveryFile, restored.Plan.Era()))
-	return restored, nil
+	restored.ScopedFile, err = c.writeScopedRecovery(restored.Plan)
+	return restored, err
 }
 
 // saveGivenUp saves what the archive has and the era will not keep. A folder needs no such care, since it is set aside.

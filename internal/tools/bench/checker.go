@@ -29,7 +29,7 @@ type checker struct {
 	seed   maphash.Seed
 	tracks map[writerName]*track // fixed once the load begins
 
-	filtered bool // the reader is given only its own hospital's entries
+	filtered bool // the reader is given only its own hospital's entries, or patients
 
 	next  mark          // the reader has seen everything from its start up to here
 	acked mark          // after the highest acknowledged position

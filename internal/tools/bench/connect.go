@@ -26,6 +26,12 @@ type dialled struct {
 	origin string
 }
 
+// isScoped reports whether a connection reads only its own hospital's patients.
+func isScoped(c connection) bool {
+	d, ok := c.(dialled)
+	return ok && d.Scoped()
+}
+
 func (d dialled) newWriter(ctx context.Context) (writerName, sendFunc, error) {
 	w, err := d.NewWriter(ctx)
 	if err != nil {

@@ -152,7 +152,7 @@ func (l *Load) watch(ctx context.Context, i int, next ledger.Position) {
 		query.Key = markKey
 	}
 	for e, err := range l.connections[l.config.Clients+1+i].Read(ctx, query) {
-		if err == nil && (e.Position < next || e.Position > next && !l.delivery.marked) {
+		if err == nil && (e.Position < next || e.Position > next && !l.delivery.marked && !l.checker.filtered) {
 			err = fmt.Errorf("position %d came in place of %d", e.Position, next)
 		}
 		if err != nil {

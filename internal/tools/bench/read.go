@@ -89,7 +89,7 @@ func (l *Load) probe(ctx context.Context) {
 func (l *Load) readFresh(ctx context.Context, c connection) (ledger.Position, error) {
 	acked := l.checker.acked.get()
 	start := l.Elapsed()
-	last, end, err := l.lastEntry(ctx, c)
+	last, end, err := lastEntry(ctx, c)
 	l.history.fresh(start, last, err)
 	if err == nil {
 		l.checker.fresh(acked, end)
@@ -101,7 +101,7 @@ func (l *Load) readFresh(ctx context.Context, c connection) (ledger.Position, er
 // gateway has still to wake or connect when the clock starts.
 func (l *Load) findEnd(ctx context.Context) (end ledger.Position, _ error) {
 	for _, c := range l.connections {
-		_, length, err := l.lastEntry(ctx, c)
+		_, length, err := lastEntry(ctx, c)
 		if err != nil {
 			return 0, err
 		}
@@ -143,10 +143,10 @@ func (l *Load) catchUp(ctx context.Context, followed <-chan struct{}) bool {
 }
 
 // lastEntry reads the end of the log, fresh. An empty log has no last entry, and a scoped reader may not be given it.
-func (l *Load) lastEntry(ctx context.Context, c connection) (last *client.Entry, end ledger.Position, _ error) {
+func lastEntry(ctx context.Context, c connection) (last *client.Entry, end ledger.Position, _ error) {
 	query := client.Query{Last: 1, Fresh: true}
 	entries := c.Read(ctx, query)
-	if l.config.Scoped {
+	if isScoped(c) {
 		entries = c.(dialled).ReadWithProgress(ctx, query, func(at client.Landmark) { end = at.Next })
 	}
 	for e, err := range entries {

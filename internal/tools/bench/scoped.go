@@ -44,7 +44,8 @@ func (k *keyTale) own(yield func(ledger.Position) bool) {
 	var position ledger.Position
 	for steps := k.Own; len(steps) > 0; {
 		step, n := binary.Uvarint(steps)
-		if position += ledger.Position(step); n <= 0 || !yield(position) {
+		position += ledger.Position(step)
+		if n <= 0 || !yield(position) {
 			return
 		}
 		steps = steps[n:]
@@ -83,7 +84,8 @@ func judgeAccounts(accounts []*Account, v *Verdict) {
 	for key, hospitals := range writers {
 		for _, a := range hospitals {
 			if given, owed := a.Keys[key].Others, a.owed(key, hospitals); given != owed {
-				if v.Wrong++; len(v.Findings) < maxFindings {
+				v.Wrong++
+				if len(v.Findings) < maxFindings {
 					v.Findings = append(v.Findings, fmt.Sprintf("%s is owed %d of other hospitals' entries on %s before position %d, and was given %d, or others",
 						a.Hospital, owed.Count, key, a.Through, given.Count))
 				}

@@ -1,0 +1,55 @@
+package setup
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/recovery"
+	"example.com/kestrel/internal/scope"
+	"example.com/kestrel/ledger"
+)
+
+// scopedRecoveryFile is a recovery with no entries in it, which is all that a scoped hospital may be sent.
+const scopedRecoveryFile = "scoped-" + recoveryFile
+
+// RecoverNode applies a recovery to a stopped node, whose key is in keyDir. No entry of the recovery reaches a scoped node's folder.
+func RecoverNode(plan *recovery.Plan, n *config.Node, keyDir string, history ...string) (recovery.Outcome, error) {
+	if n.Credentials.Scoped && len(history) > 0 {
+		return recovery.Outcome{}, inputf("%s is scoped, so it takes no other node's history: leave out --history", n.Name)
+	} else if n.Credentials.Scoped {
+		plan = withoutEntries(plan)
+	}
+	outcome, err := plan.Apply(n.Genesis, n.Credentials.Key, n.DataDir, keyDir, history...)
+	if err == nil && outcome.SetAside != "" {
+		err = scope.Inherit(outcome.SetAside, n.DataDir)
+	}
+	return outcome, err
+}
+
+func withoutEntries(plan *recovery.Plan) *recovery.Plan {
+	outlines := func(spans []ledger.Span) (stripped []ledger.Span) {
+		for _, span := range spans {
+			span.Blocks = slices.Clone(span.Blocks)
+			for i, b := range span.Blocks {
+				span.Blocks[i] = b.Outline()
+			}
+			stripped = append(stripped, span)
+		}
+		return stripped
+	}
+	stripped := *plan
+	stripped.Spans, stripped.Earlier = outlines(plan.Spans), outlines(plan.Earlier)
+	return &stripped
+}
+
+// writeScopedRecovery writes the scoped nodes' copy of a plan, if any is enrolled, and returns its name.
+func (c *Consortium) writeScopedRecovery(plan *recovery.Plan) (path string, _ error) {
+	holders, err := c.holders()
+	if err != nil || !slices.ContainsFunc(holders, func(h holder) bool { return h.Node && h.Scoped }) {
+		return "", err
+	}
+	name := fmt.Sprintf(scopedRecoveryFile, plan.Era())
+	return filepath.Join(c.dir, name), writeFiles(c.dir, file{name, ledger.Marshal(withoutEntries(plan)), secret})
+}
