@@ -32,14 +32,14 @@ def free_address(host):
 class Cluster:
     """Three acceptors, n1 to n3, and the spares n4 and n5. The caller's add_cleanup ends it."""
 
-    def __init__(self, add_cleanup):
+    def __init__(self, add_cleanup, *flags):
         self._add_cleanup = add_cleanup
         self.folder = Path(tempfile.mkdtemp(prefix="kestrel-python-"))
         self.dir = self.folder / "log"
         self.profile = self.dir / "profile.toml"
         add_cleanup(shutil.rmtree, self.folder)
         add_cleanup(self.dev, "down")
-        self.dev("up", "--acceptors", "3", "--spares", "2")
+        self.dev("up", "--acceptors", "3", "--spares", "2", *flags)
 
     def run(self, *args, check=True):
         done = subprocess.run([KESTREL, *args], capture_output=True, text=True, timeout=HANG_SECONDS,

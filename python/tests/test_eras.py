@@ -29,6 +29,7 @@ def follower_shown(blocks, recovered_at_head=False):
     client._lineage_lock = threading.Lock()
     heir = SimpleNamespace(base=blocks[-1], end=len(blocks), proof=b"")
     client._lineage = SimpleNamespace(latest_era=0, heir=lambda era: heir)
+    client._profile = SimpleNamespace(scoped=False)
     client._nodes = SimpleNamespace(
         retry=lambda attempt, seconds, avoid=None: attempt("n1", seconds),
         until=lambda deadline: contextlib.nullcontext(),

@@ -1,0 +1,70 @@
+"""A scoped key on a real cluster: at its own node, and then without it."""
+
+import itertools
+import json
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
+
+import kestrel
+
+from .cluster import HANG_SECONDS, Cluster, needs_cluster, wait_until
+
+
+@needs_cluster
+class ScopedTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.cluster = Cluster(self.addCleanup, "--scoped", "1", "--spares", "0")
+        self.scoped = json.loads(self.cluster.dev("status", "--json"))["scoped"][0]
+        self.client = self.enterContext(kestrel.Client(self.scoped["profile"]))
+        own = self.client.writer(timeout=HANG_SECONDS)
+        other = self.enterContext(kestrel.Client(self.cluster.profile)).writer(timeout=HANG_SECONDS)
+        for writer, key in [(other, "ann"), (own, "ann"), (other, "bob"), (other, "ann"), (own, "cy"), (other, "bob")]:
+            writer.append(b"order", key, timeout=HANG_SECONDS)
+
+    def follow(self, start: int, count: int) -> list[int]:
+        return [r.position for r in itertools.islice(self.client.follow(start, HANG_SECONDS), count)]
+
+    def lookup(self, key: str, **options: object) -> list[int]:
+        return [r.position for r in self.client.lookup(key, timeout=HANG_SECONDS, **options).receipts]
+
+    def assert_reads(self) -> None:
+        self.assertEqual(self.follow(0, 3), [1, 3, 4])
+        self.assertEqual(self.lookup("ann", start=1), [1, 3])
+        self.assertEqual(self.lookup("bob", user="nurse", purpose="admission"), [2, 5])
+        with self.assertRaisesRegex(kestrel.Refused, "REASON_OUT_OF_SCOPE"):
+            self.lookup("ann")
+
+    def assert_consumes(self) -> None:
+        got: list[int] = []
+        consumer = kestrel.Consumer(self.client, "ward", shards=1)
+        with ThreadPoolExecutor() as pool:
+            running = pool.submit(consumer.run, lambda delivery: got.append(delivery.position))
+            try:
+                wait_until(lambda: running.done() or len(got) >= 3 and consumer.lag().entries == 0)
+            finally:
+                consumer.stop()
+        running.result()
+        self.assertEqual(list(dict.fromkeys(got)), [1, 3, 4])
+
+    def assert_cannot_hide(self, liar: str) -> None:
+        def hiding(node, method, *args, **options):
+            answer = call(node, method, *args, **options)
+            if node.name == liar and answer.get("selection"):
+                answer["selection"]["packs"] = []
+            return answer
+
+        call = self.client._nodes.call
+        with mock.patch.object(self.client._nodes, "call", hiding):
+            page = self.client._await_page(kestrel.client.Page([], 3, None), HANG_SECONDS)
+            while page.next == 3:
+                page = self.client._await_page(page, HANG_SECONDS)
+        self.assertEqual([r.position for r in page.receipts[:1]], [3])
+
+    def test_it_gets_what_it_is_owed_with_its_node_and_without(self) -> None:
+        self.assert_reads()
+        self.assert_consumes()
+        self.cluster.dev("stop", self.scoped["node"])
+        self.assert_reads()
+        for liar in ("n1", "n2", "n3"):
+            self.assert_cannot_hide(liar)
