@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
@@ -61,7 +62,11 @@ func (h *History) serveArchive(ctx context.Context) {
 	for {
 		select {
 		case in := <-h.archiveRequests:
-			if body, err := h.lookUpArchived(ctx, &in); err == nil || archive.Lacks(err) {
+			body, err := h.lookUpArchived(ctx, &in)
+			if err == nil && (in.Kind == askSpan || in.Kind == askChain) {
+				await.Sleep(ctx, h.config.Link.Out.Reserve(ledger.Size(withoutBodies(body))))
+			}
+			if err == nil || archive.Lacks(err) {
 				h.answer(&in, body, err)
 			}
 		case <-ctx.Done():

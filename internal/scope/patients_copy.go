@@ -135,8 +135,12 @@ func (p *Patients) copyThrough(ctx context.Context, height ledger.Height) error 
 		return err
 	}
 	covered := page.covered
-	straddles := func(r run) bool { return r.extent().Low < covered.Low && covered.Low <= r.extent().Tip.Height }
-	if covered != covered.through(extentOf(last)) || covered.Low == 0 || covered.Low > height || slices.ContainsFunc(p.view.Load().runs, straddles) {
+	inTheWay := func(r run) bool { // it would be cut in two, or is about to be saved
+		_, saved := r.(*fileRun)
+		e := r.extent()
+		return e.Low < covered.Low && covered.Low <= e.Tip.Height || !saved && e.Low <= height
+	}
+	if covered != covered.through(extentOf(last)) || covered.Low == 0 || covered.Low > height || slices.ContainsFunc(p.view.Load().runs, inTheWay) {
 		return errNoCopy
 	}
 	file, err := writeRun(ctx, p.config.Folder, covered, func(w *runWriter) error {

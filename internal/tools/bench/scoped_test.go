@@ -1,0 +1,60 @@
+package bench
+
+import (
+	"math"
+	"testing"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/ledger"
+)
+
+func TestOnePatientInTwentyIsSeenAtSeveralHospitals(t *testing.T) {
+	hospitalsOf := map[string]int{}
+	for hospital := range Hospitals {
+		for patient := range 2048 {
+			hospitalsOf[patientKey(hospital, patient)]++
+		}
+	}
+	seenAt := map[int]float64{}
+	for key, hospitals := range hospitalsOf {
+		seenAt[hospitals] += 1 / float64(len(hospitalsOf))
+		if isShared(key) != (hospitals > 1) {
+			t.Fatalf("%s is seen at %d hospitals", key, hospitals)
+		}
+	}
+	if math.Abs(seenAt[1]-0.95) > 0.002 || seenAt[2] < 0.025 || seenAt[20] == 0 {
+		t.Errorf("the shares of the patients, by how many hospitals see them, are %v", seenAt)
+	}
+}
+
+func TestAccountsShowAnOmissionAndALeak(t *testing.T) {
+	const shared = sharedPrefix + "1"
+	log := []ledger.Entry{
+		{Origin: "south", Key: shared}, {Origin: "north", Key: shared}, {Origin: "south", Key: shared},
+		{Origin: "south", Key: "patient-2"}, {Origin: "north", Key: "patient-3"}, {Origin: "south", Key: shared},
+	}
+	for name, c := range map[string]struct {
+		north []ledger.Position
+		wrong uint64
+	}{
+		"all that is owed":          {[]ledger.Position{1, 2, 4, 5}, 0},
+		"a reader that has stopped": {[]ledger.Position{1, 2, 4}, 0},
+		"an omission":               {[]ledger.Position{1, 4, 5}, 1},
+		"before the scope":          {[]ledger.Position{0, 1, 2, 4, 5}, 1},
+		"another's patient":         {[]ledger.Position{1, 2, 3, 4, 5}, 1},
+	} {
+		l := &Load{checker: newChecker(0)}
+		for hospital, positions := range map[string][]ledger.Position{"north": c.north, "south": {0, 1, 2, 3, 5}} {
+			a := &Account{Hospital: hospital, Keys: map[string]*keyTale{}}
+			l.accounts = append(l.accounts, a)
+			for _, position := range positions {
+				l.seeScoped(a, &client.Entry{Position: position, Entry: log[position]})
+			}
+		}
+		verdict := l.checker.finish(true)
+		judgeAccounts(l.accounts, &verdict)
+		if verdict.Wrong != c.wrong {
+			t.Errorf("%s: the verdict is %+v", name, verdict)
+		}
+	}
+}
