@@ -55,14 +55,14 @@ Of a scoped node's 0.36 cores, 0.10 is the replicated state, 0.05 decoding outli
 
 In the second the median scoped node used 0.10 cores and the full replica 0.18. At a tenth of the peak, checking certificates is the largest part of a scoped node's time.
 
-**Each change alone,** from profiles of `BenchmarkABlockOfThePeak`, in ns for each entry of the log:
+**Each change alone,** from profiles of `BenchmarkABlockOfThePeak` on one core, in ns for each entry of the log. Old and new ran alternately, three times each.
 
 | Change | Part | Before | After |
 |---|---|--:|--:|
-| comparing keys as words | saving runs | 510 | 360 |
-| parsing a block's keys once | following, and judging twice | 650 | 970 |
+| comparing keys as words | saving runs | 590 to 610 | 440 to 460 |
+| parsing a block's keys once | following, and judging twice | 790 to 850 | 640 to 710 |
 
-The second was a wrong guess, or the machine's noise: the two profiles were taken under different loads, and the benchmark's wall time went only from 853 to 789 ns. It was kept since it also spares a source a parse for each node that asks.
+What is left is spread over hashing, sorting and parsing. Halving all of it would save about 0.04 cores. The replicated state, which a scoped node applies in full, is the larger part.
 
 ## What went wrong
 

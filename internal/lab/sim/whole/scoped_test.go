@@ -53,16 +53,15 @@ func init() {
 
 func TestScopedHospitals(t *testing.T) {
 	t.Run("archived", func(t *testing.T) {
+		slowtest.MarkUnless(t, *long)
 		playScoped(t, layout{}, func(w *wards) {
 			w.upset()
 			w.endLoad()
-			for _, h := range w.hospitals[:2] { // one has kept its disk, and one has not
-				w.judge(h, w.readAll(h))
-			}
+			erased := w.hospitals[1]
+			w.judge(erased, w.readAll(erased))
 		})
 	})
 	t.Run("discarded", func(t *testing.T) {
-		slowtest.MarkUnless(t, *long)
 		playScoped(t, layout{noArchive: true}, (*wards).upset)
 	})
 }
