@@ -43,7 +43,7 @@ func (s *server) confirm(ctx context.Context, o order, position ledger.Position)
 }
 
 func (s *server) readEntry(ctx context.Context, position ledger.Position) (*ledger.Entry, error) {
-	for e, err := range s.Client.Read(ctx, client.Query{From: position, Limit: 1}) {
+	for e, err := range s.Client.Read(ctx, client.Query{From: position, Before: position + 1}) {
 		return &e.Entry, err
 	}
 	return nil, client.ErrUnavailable
