@@ -50,6 +50,8 @@ type Orphan struct {
 // It calls an entry lost only if it is certified, so a liar's folder is as good a source as any.
 type Orphans struct {
 	read func(context.Context, client.Query) iter.Seq2[client.Entry, error] // nil if there is no log to ask
+	// scopedTo is the client's hospital, if read may leave out other hospitals' entries.
+	scopedTo string
 
 	lineage *ledger.Lineage
 	kept    map[ledger.Hash]bool // the blocks up to the latest recovery's base
@@ -94,6 +96,9 @@ func NewRemains(genesis *ledger.Genesis) *Orphans {
 func NewOrphans(ctx context.Context, c *client.Client, genesis *ledger.Genesis) (*Orphans, error) {
 	o := NewRemains(genesis)
 	o.read = c.Read
+	if c.Scoped() {
+		o.scopedTo = c.Hospital()
+	}
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() { w.CloseWithError(c.Evidence(ctx, "", w)) }()
@@ -368,6 +373,7 @@ func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
 	if err := o.findFates(ctx); err != nil {
 		return nil, err
 	}
+	o.doubtUnowed()
 	last := o.lastCopies() // an entry that was given up twice must be sent again only once
 	maps.DeleteFunc(o.found, func(at placed, orphan *Orphan) bool { return orphan.Now == nil && orphan != last[at.leaf] })
 	orphans := slices.DeleteFunc(slices.Collect(maps.Values(o.found)), func(o *Orphan) bool { return o.Now != nil && *o.Now == o.Position })
@@ -375,6 +381,20 @@ func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
 		return cmp.Or(cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Position, b.Position))
 	})
 	return orphans, nil
+}
+
+// doubtUnowed gives no fate to an entry that a scoped key would not have found.
+func (o *Orphans) doubtUnowed() {
+	doubted := 0
+	for _, orphan := range o.found {
+		if o.scopedTo != "" && orphan.Origin != o.scopedTo && orphan.Now == nil {
+			orphan.Fate = Unknown
+			doubted++
+		}
+	}
+	if doubted > 0 {
+		o.Gaps = append(o.Gaps, fmt.Sprintf("the key is scoped, so the fates of %d entries of other hospitals are unknown: use a key that may read the whole log", doubted))
+	}
 }
 
 func (o *Orphans) findFates(ctx context.Context) error {

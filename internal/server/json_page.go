@@ -20,6 +20,7 @@ type jsonPage struct {
 	Leaving   bool        `json:"leaving"`
 	Era       uint64      `json:"era,string"`
 	LastBlock string      `json:"last_block"`
+	Scope     *string     `json:"scope,omitempty"`
 }
 
 type jsonEntry struct {
@@ -36,7 +37,7 @@ type jsonEntry struct {
 
 // marshalPage takes a page that has entries, and so no selection.
 func marshalPage(p *api.ReadResponse) ([]byte, error) {
-	page := jsonPage{p.From, p.Next, p.End, make([]jsonEntry, len(p.Entries)), notNull(p.Span), notNull(p.Before), p.Leaving, p.Era, p.LastBlock}
+	page := jsonPage{p.From, p.Next, p.End, make([]jsonEntry, len(p.Entries)), notNull(p.Span), notNull(p.Before), p.Leaving, p.Era, p.LastBlock, p.Scope}
 	for i, e := range p.Entries {
 		page.Entries[i] = jsonEntry{e.Position, e.Origin, e.Writer, e.Sequence, e.Key, notNull(e.Payload), e.System, e.UnchangedSince, e.UnixMs}
 	}
