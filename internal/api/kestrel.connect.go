@@ -56,8 +56,12 @@ const (
 	LogReadPageProcedure = "/kestrel.v1.Log/ReadPage"
 	// LogLookupProcedure is the fully-qualified name of the Log's Lookup RPC.
 	LogLookupProcedure = "/kestrel.v1.Log/Lookup"
+	// LogEntriesProcedure is the fully-qualified name of the Log's Entries RPC.
+	LogEntriesProcedure = "/kestrel.v1.Log/Entries"
 	// LogCopyIndexProcedure is the fully-qualified name of the Log's CopyIndex RPC.
 	LogCopyIndexProcedure = "/kestrel.v1.Log/CopyIndex"
+	// LogCopyPatientsProcedure is the fully-qualified name of the Log's CopyPatients RPC.
+	LogCopyPatientsProcedure = "/kestrel.v1.Log/CopyPatients"
 	// LogReceiptProcedure is the fully-qualified name of the Log's Receipt RPC.
 	LogReceiptProcedure = "/kestrel.v1.Log/Receipt"
 	// LogHeadProcedure is the fully-qualified name of the Log's Head RPC.
@@ -114,9 +118,14 @@ type LogClient interface {
 	// Lookup returns one key's entries from the node's index, and the mark to append with. It fails,
 	// and may be tried again, while the index is behind or is being built. Reader.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
+	// Entries returns entries with their paths, to a caller that has their blocks' outlines. It waits for blocks that
+	// this node is yet to get. It fails if a scoped caller asks for one that its hospital is not owed. A node.
+	Entries(context.Context, *EntriesRequest) (*ProvedEntries, error)
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
 	// cover the position before `until`. A node of the same hospital.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
+	// CopyPatients returns a page of the hospitals' sets of patients, which hold only what outlines show. A node.
+	CopyPatients(context.Context, *CopyPatientsRequest) (*CopyPatientsResponse, error)
 	// Receipt proves which entry holds a position. Reader.
 	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
 	// Head returns the latest commit that this node knows. Any right.
@@ -197,10 +206,22 @@ func NewLogClient(httpClient connect.HTTPClient, baseURL string, opts ...connect
 			connect.WithSchema(logMethods.ByName("Lookup")),
 			connect.WithClientOptions(opts...),
 		),
+		entries: connect.NewClient[EntriesRequest, ProvedEntries](
+			httpClient,
+			baseURL+LogEntriesProcedure,
+			connect.WithSchema(logMethods.ByName("Entries")),
+			connect.WithClientOptions(opts...),
+		),
 		copyIndex: connect.NewClient[CopyIndexRequest, CopyIndexResponse](
 			httpClient,
 			baseURL+LogCopyIndexProcedure,
 			connect.WithSchema(logMethods.ByName("CopyIndex")),
+			connect.WithClientOptions(opts...),
+		),
+		copyPatients: connect.NewClient[CopyPatientsRequest, CopyPatientsResponse](
+			httpClient,
+			baseURL+LogCopyPatientsProcedure,
+			connect.WithSchema(logMethods.ByName("CopyPatients")),
 			connect.WithClientOptions(opts...),
 		),
 		receipt: connect.NewClient[ReceiptRequest, ReceiptResponse](
@@ -258,7 +279,9 @@ type logClient struct {
 	read         *connect.Client[ReadRequest, ReadResponse]
 	readPage     *connect.Client[ReadRequest, ReadResponse]
 	lookup       *connect.Client[LookupRequest, LookupResponse]
+	entries      *connect.Client[EntriesRequest, ProvedEntries]
 	copyIndex    *connect.Client[CopyIndexRequest, CopyIndexResponse]
+	copyPatients *connect.Client[CopyPatientsRequest, CopyPatientsResponse]
 	receipt      *connect.Client[ReceiptRequest, ReceiptResponse]
 	head         *connect.Client[HeadRequest, HeadResponse]
 	report       *connect.Client[ReportRequest, ReportResponse]
@@ -332,9 +355,27 @@ func (c *logClient) Lookup(ctx context.Context, req *LookupRequest) (*LookupResp
 	return nil, err
 }
 
+// Entries calls kestrel.v1.Log.Entries.
+func (c *logClient) Entries(ctx context.Context, req *EntriesRequest) (*ProvedEntries, error) {
+	response, err := c.entries.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CopyIndex calls kestrel.v1.Log.CopyIndex.
 func (c *logClient) CopyIndex(ctx context.Context, req *CopyIndexRequest) (*CopyIndexResponse, error) {
 	response, err := c.copyIndex.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CopyPatients calls kestrel.v1.Log.CopyPatients.
+func (c *logClient) CopyPatients(ctx context.Context, req *CopyPatientsRequest) (*CopyPatientsResponse, error) {
+	response, err := c.copyPatients.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -432,9 +473,14 @@ type LogHandler interface {
 	// Lookup returns one key's entries from the node's index, and the mark to append with. It fails,
 	// and may be tried again, while the index is behind or is being built. Reader.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
+	// Entries returns entries with their paths, to a caller that has their blocks' outlines. It waits for blocks that
+	// this node is yet to get. It fails if a scoped caller asks for one that its hospital is not owed. A node.
+	Entries(context.Context, *EntriesRequest) (*ProvedEntries, error)
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
 	// cover the position before `until`. A node of the same hospital.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
+	// CopyPatients returns a page of the hospitals' sets of patients, which hold only what outlines show. A node.
+	CopyPatients(context.Context, *CopyPatientsRequest) (*CopyPatientsResponse, error)
 	// Receipt proves which entry holds a position. Reader.
 	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
 	// Head returns the latest commit that this node knows. Any right.
@@ -511,10 +557,22 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 		connect.WithSchema(logMethods.ByName("Lookup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	logEntriesHandler := connect.NewUnaryHandlerSimple(
+		LogEntriesProcedure,
+		svc.Entries,
+		connect.WithSchema(logMethods.ByName("Entries")),
+		connect.WithHandlerOptions(opts...),
+	)
 	logCopyIndexHandler := connect.NewUnaryHandlerSimple(
 		LogCopyIndexProcedure,
 		svc.CopyIndex,
 		connect.WithSchema(logMethods.ByName("CopyIndex")),
+		connect.WithHandlerOptions(opts...),
+	)
+	logCopyPatientsHandler := connect.NewUnaryHandlerSimple(
+		LogCopyPatientsProcedure,
+		svc.CopyPatients,
+		connect.WithSchema(logMethods.ByName("CopyPatients")),
 		connect.WithHandlerOptions(opts...),
 	)
 	logReceiptHandler := connect.NewUnaryHandlerSimple(
@@ -577,8 +635,12 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 			logReadPageHandler.ServeHTTP(w, r)
 		case LogLookupProcedure:
 			logLookupHandler.ServeHTTP(w, r)
+		case LogEntriesProcedure:
+			logEntriesHandler.ServeHTTP(w, r)
 		case LogCopyIndexProcedure:
 			logCopyIndexHandler.ServeHTTP(w, r)
+		case LogCopyPatientsProcedure:
+			logCopyPatientsHandler.ServeHTTP(w, r)
 		case LogReceiptProcedure:
 			logReceiptHandler.ServeHTTP(w, r)
 		case LogHeadProcedure:
@@ -634,8 +696,16 @@ func (UnimplementedLogHandler) Lookup(context.Context, *LookupRequest) (*LookupR
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Lookup is not implemented"))
 }
 
+func (UnimplementedLogHandler) Entries(context.Context, *EntriesRequest) (*ProvedEntries, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Entries is not implemented"))
+}
+
 func (UnimplementedLogHandler) CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.CopyIndex is not implemented"))
+}
+
+func (UnimplementedLogHandler) CopyPatients(context.Context, *CopyPatientsRequest) (*CopyPatientsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.CopyPatients is not implemented"))
 }
 
 func (UnimplementedLogHandler) Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error) {

@@ -26,6 +26,12 @@ type dialled struct {
 	origin string
 }
 
+// isScoped reports whether a connection reads only its own hospital's patients.
+func isScoped(c connection) bool {
+	d, ok := c.(dialled)
+	return ok && d.Scoped()
+}
+
 func (d dialled) newWriter(ctx context.Context) (writerName, sendFunc, error) {
 	w, err := d.NewWriter(ctx)
 	if err != nil {
@@ -47,7 +53,7 @@ func connect(ctx context.Context, config *Config) (_ []connection, log ledger.Ha
 	profiles := make([]*client.Profile, len(connections))
 	origins := make([]string, len(connections))
 	for i := range profiles {
-		profile, err := config.Profile(HospitalName(i % config.Clients))
+		profile, err := config.profileOf(i)
 		if err != nil {
 			return nil, log, err
 		}
