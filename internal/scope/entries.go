@@ -52,7 +52,7 @@ func (x *excerpt) Code(c *ledger.Codec) {
 // NewEntries does no I/O. The caller opens and closes both stores, and sees to their retention.
 func NewEntries(patients *Patients, own, excerpts *packstore.Store, outlines func() disk.Ranges) *Entries {
 	e := &Entries{config: patients.config, patients: patients, own: own, excerpts: excerpts, outlines: outlines}
-	e.fetcher = fetcher{config: &e.config, avoided: map[ledger.Key]time.Time{}}
+	e.fetcher = fetcher{config: &e.config, outlines: outlines, avoided: map[ledger.Key]time.Time{}}
 	e.stored.Store(new(make(chan struct{})))
 	return e
 }

@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/internal/ask"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -24,8 +25,10 @@ const (
 	hedgeAfter = 250 * time.Millisecond
 	// Old entries may have to come from the archive, and each further source would read them there again.
 	oldHedgeAfter = time.Second
-	// The node that signed a pack is asked first, unless the block is older than this. It may have dropped the pack by then.
-	liveMillis = 60_000
+	// A source reads the archive a block at a time, so this many parts of a range are asked for at once.
+	oldSearches = 8
+	// Entries are old once their block is this far behind the last.
+	liveMillis = 3000
 
 	// A source that fails or is slow is asked last for a while, and one that lies for longer.
 	backoffFor  = 4 * time.Second
@@ -52,7 +55,8 @@ func (c *Config) mayAsk(m *state.Member, membership *state.Membership) bool {
 
 // A fetcher gets entries from other nodes.
 type fetcher struct {
-	config *Config
+	config   *Config
+	outlines func() disk.Ranges // the heights that this disk has
 
 	mu      sync.Mutex
 	avoided map[ledger.Key]time.Time // until when
@@ -72,33 +76,57 @@ func (f *fetcher) avoids(m *state.Member) bool {
 	return time.Now().Before(f.avoided[m.Key()])
 }
 
-// fetch meets wants, which are in order, and gives them to met as they are. It asks the origins side by side.
-// It returns an error unless it has met them all.
+// fetch meets wants, which are in order, and gives them to met as they are. It returns an error unless it has met them all.
 func (f *fetcher) fetch(ctx context.Context, wants []*want, met func([]*want)) error {
-	membership := f.config.Membership()
-	head, _ := f.config.Head()
-	isLive := func(w *want) bool { return w.block.Time+liveMillis >= head.Time }
-	byOrigin := map[*state.Member][]*want{} // under nil if only full nodes are to be asked
-	for _, w := range wants {
-		origin := membership.Member(w.listing.Signer.Key)
-		if origin != nil && (!isLive(w) || !f.config.mayAsk(origin, membership) || f.avoids(origin)) {
-			origin = nil
-		}
-		byOrigin[origin] = append(byOrigin[origin], w)
-	}
-	failures := make(chan error, len(byOrigin))
-	for origin, wants := range byOrigin {
-		s := &search{fetcher: f, membership: membership, origin: origin, hedgeAfter: hedgeAfter, wants: wants, pagedAt: time.Now()}
-		if !isLive(wants[0]) {
-			s.hedgeAfter = oldHedgeAfter
-		}
+	searches := f.divide(wants)
+	failures := make(chan error, len(searches))
+	for _, s := range searches {
 		go func() { failures <- s.run(ctx, met) }()
 	}
 	var failure error
-	for range byOrigin {
+	for range searches {
 		failure = cmp.Or(<-failures, failure)
 	}
 	return failure
+}
+
+// divide makes a search for each origin that is worth asking, and a few for the rest.
+// An origin is taken to have kept its packs for as long as this node has kept their outlines.
+func (f *fetcher) divide(wants []*want) (searches []*search) {
+	if len(wants) == 0 {
+		return nil
+	}
+	membership, held := f.config.Membership(), f.outlines()
+	head, _ := f.config.Head()
+	isLive := func(w *want) bool { return w.block.Time+liveMillis >= head.Time }
+	add := func(origin *state.Member, wants []*want) {
+		s := &search{fetcher: f, membership: membership, origin: origin, hedgeAfter: oldHedgeAfter, wants: wants, pagedAt: time.Now()}
+		if isLive(wants[0]) {
+			s.hedgeAfter = hedgeAfter
+		}
+		searches = append(searches, s)
+	}
+	byOrigin := map[*state.Member][]*want{}
+	var rest []*want
+	for _, w := range wants {
+		origin := membership.Member(w.listing.Signer.Key)
+		if origin != nil && (isLive(w) || held.Has(w.block.Height)) && f.config.mayAsk(origin, membership) && !f.avoids(origin) {
+			byOrigin[origin] = append(byOrigin[origin], w)
+		} else {
+			rest = append(rest, w)
+		}
+	}
+	for origin, wants := range byOrigin {
+		add(origin, wants)
+	}
+	if len(rest) > 0 && isLive(rest[0]) {
+		add(nil, rest)
+		return searches
+	}
+	for part := range slices.Chunk(rest, len(rest)/oldSearches+1) {
+		add(nil, part)
+	}
+	return searches
 }
 
 // A search gets some wants from one source after another.

@@ -58,7 +58,7 @@ func TestANewConsortiumsHospitalsAreScopedUnlessItsFileSaysOtherwise(t *testing.
 
 func TestAnOlderConsortiumKeepsItsRights(t *testing.T) {
 	w := newWorld(t)
-	w.must(os.Remove(filepath.Join(w.Consortium.dir, scopedFile)))
+	w.must(os.Remove(filepath.Join(w.dir, scopedFile)))
 	w.wantScoped(oneOfEach)
 	w.wantScoped("scoped = true\n"+oneOfEach+`xray = { hospital = "mercy", rights = ["reader"] }`, "xray")
 }

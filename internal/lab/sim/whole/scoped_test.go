@@ -30,15 +30,15 @@ func init() {
 	maps.Copy(bugs, map[string]bug{
 		"bodies-ride-to-scoped-nodes": {
 			change: change{"follow/outlines_feed.go", "r.config.Scoped != nil &&", "!PLANTED && r.config.Scoped != nil &&"},
-			story:  "archived", breaks: private,
+			story:  "discarded", breaks: private,
 		},
 		"old-bodies-ride-to-scoped-nodes": {
 			change: change{"history/wire.go", "if h.isScoped(in.from) {", "if !PLANTED && h.isScoped(in.from) {"},
-			story:  "archived", breaks: private,
+			story:  "discarded", breaks: private,
 		},
 		"a-scope-reaches-back": {
 			change: change{"scope/scope.go", "v.first < position &&", "(PLANTED || v.first < position) &&"},
-			story:  "archived", breaks: private,
+			story:  "discarded", breaks: private,
 		},
 		"a-set-with-a-hole-passes-for-whole": {
 			change: change{"scope/patients.go", "j.doubt = h.explain()", "if !PLANTED { j.doubt = h.explain() }"},
@@ -68,12 +68,19 @@ func TestScopedHospitals(t *testing.T) {
 
 // upset begins once no disk has the first entries, by which the hospitals gained their oldest patients.
 func (w *wards) upset() {
-	w.gap.Store(int64(busyGap))
-	w.await(archived, "every disk to have dropped the first entries", func() bool {
-		return !slices.ContainsFunc(w.members()[:acceptors], (*member).hasFirstSegment)
-	})
+	w.gap.Store(int64(steadyGap))
+	for slices.ContainsFunc(w.seats[:acceptors], (*member).hasFirstSegment) {
+		if w.now() > 3*awaitTimeout { // they must first be filled, archived and read back, which takes some ten seconds
+			w.t.Fatal("the acceptors never dropped the first entries")
+		}
+		time.Sleep(pollEvery)
+	}
 	w.gap.Store(int64(quietGap))
+	w.t.Logf("the first entries were dropped after %v", w.now())
 	replaceTwo(w.cluster)
+	w.gap.Store(int64(busyGap)) // until a checkpoint, so that a new disk gets those quiet blocks as history
+	time.Sleep(700 * time.Millisecond)
+	w.gap.Store(int64(quietGap))
 
 	restarted, erased, silent := w.hospitals[0], w.hospitals[1], w.hospitals[2]
 	restarted.stop()
@@ -98,8 +105,10 @@ func (m *member) hasFirstSegment() bool {
 }
 
 const (
-	// Between one hospital's entries. On a quiet log, bodies ride in their blocks.
-	quietGap, busyGap = 50 * time.Millisecond, 4 * time.Millisecond
+	// Between one hospital's entries. Unless the log is busy, bodies ride in their blocks, and so fill every acceptor's disk alike.
+	quietGap  = 50 * time.Millisecond
+	steadyGap = 16 * time.Millisecond
+	busyGap   = 4 * time.Millisecond
 
 	// orderMark begins each payload, and the order's number follows. The rest cannot be compressed, so neither is hidden on a disk.
 	orderMark = "an order:"
@@ -148,7 +157,7 @@ func playScoped(t *testing.T, l layout, trouble func(*wards)) {
 func (w *wards) adjust(c *cluster) {
 	for _, m := range c.members() {
 		m.Forgetful = true
-		m.config.RetainBytes, m.config.Discard = 8*mb, c.noArchive
+		m.config.RetainBytes, m.config.Discard = 4*mb, c.noArchive
 		for _, seat := range c.seats {
 			m.config.Seeds = append(m.config.Seeds, seat.config.PeerAdvertise)
 		}
