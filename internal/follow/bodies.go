@@ -201,7 +201,7 @@ func (g *BodyFetcher) await(ctx context.Context, requests []bodyRequest) error {
 		return ctx.Err()
 	}
 	g.scheduler.add(requests)
-	if isHurried(ctx) {
+	if IsHurried(ctx) {
 		g.scheduler.hurry(requests)
 	}
 	for range requests {

@@ -39,7 +39,8 @@ type hurriedKey struct{}
 // Hurried marks a read that someone waits for, and that has an end. A reader that follows the log waits for the trees.
 func Hurried(ctx context.Context) context.Context { return context.WithValue(ctx, hurriedKey{}, true) }
 
-func isHurried(ctx context.Context) bool { return ctx.Value(hurriedKey{}) != nil }
+// IsHurried reports whether a read is marked by [Hurried].
+func IsHurried(ctx context.Context) bool { return ctx.Value(hurriedKey{}) != nil }
 
 // A survey is how soon each acceptor answers a replica, queues included. It is safe for concurrent use.
 type survey struct {

@@ -9,7 +9,9 @@ import "example.com/kestrel/ledger"
 func (n *Network) Scoped(node ledger.Key) bool { return n.remote(node).scoped.Load() }
 
 // forScoped reports whether a scoped node may be sent the topic.
-func (t Topic) forScoped() bool { return t == Control || t == Relay || t == History || t == Gossip }
+func (t Topic) forScoped() bool {
+	return t == Control || t == Relay || t == History || t == Gossip || t == Asks
+}
 
 // forScoped reports whether the lane has such a topic. Frames on the others are sent unasked, and may be queued before any handshake.
 func (l Lane) forScoped() bool { return l == controlLane || l == outlinesLane || l == backgroundLane }

@@ -18,11 +18,11 @@ func TestAScopedNodeIsSentNoTopicThatCarriesEntries(t *testing.T) {
 	north.Send(clinic.key, Copies, []byte("queued before the certificate is known"))
 	eventually(t, "the lane is refused", func() bool { return north.remote(clinic.key).links[copiesLane].failed.Load() })
 
-	allowed := []Topic{Control, History, Gossip, Relay}
+	allowed := []Topic{Control, History, Gossip, Relay, Asks}
 	for _, topic := range allowed {
 		north.connect(t, clinic, topic)
 	}
-	for _, topic := range append([]Topic{Blocks, Copies, Bodies, Fetched, Asks, OldBodies, Attestations}, allowed...) {
+	for _, topic := range append([]Topic{Blocks, Copies, Bodies, Fetched, OldBodies, Attestations}, allowed...) {
 		north.Send(clinic.key, topic, []byte("frame"))
 	}
 	var got []Topic

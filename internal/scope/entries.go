@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/packstore"
@@ -105,14 +106,15 @@ func (e *Entries) Read(ctx context.Context, blocks []*ledger.Block, positions []
 	return proved, nil
 }
 
-// awaitLocal meets what wants it can from this disk, and returns the others. It waits for those that the live walk is about to bring.
+// awaitLocal meets what wants it can from this disk, and returns the others.
+// Unless the read is hurried, it waits for those that the live walk is about to bring.
 func (e *Entries) awaitLocal(ctx context.Context, wants []*want) []*want {
 	var late <-chan time.Time
 	for {
 		stored := *e.stored.Load()
 		walkedFrom := ledger.Height(e.walkedFrom.Load())
 		wants = slices.DeleteFunc(wants, e.readLocal)
-		if len(wants) == 0 || walkedFrom == 0 || wants[0].block.Height < walkedFrom {
+		if len(wants) == 0 || walkedFrom == 0 || wants[0].block.Height < walkedFrom || follow.IsHurried(ctx) {
 			return wants
 		} else if late == nil {
 			late = time.After(walkWithin)

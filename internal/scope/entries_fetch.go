@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/ask"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
@@ -78,7 +79,7 @@ func (f *fetcher) avoids(m *state.Member) bool {
 
 // fetch meets wants, which are in order, and gives them to met as they are. It returns an error unless it has met them all.
 func (f *fetcher) fetch(ctx context.Context, wants []*want, met func([]*want)) error {
-	searches := f.divide(wants)
+	searches := f.divide(wants, follow.IsHurried(ctx))
 	failures := make(chan error, len(searches))
 	for _, s := range searches {
 		go func() { failures <- s.run(ctx, met) }()
@@ -92,7 +93,8 @@ func (f *fetcher) fetch(ctx context.Context, wants []*want, met func([]*want)) e
 
 // divide makes a search for each origin that is worth asking, and a few for the rest.
 // An origin is taken to have kept its packs for as long as this node has kept their outlines.
-func (f *fetcher) divide(wants []*want) (searches []*search) {
+// A hurried read gets new blocks ahead of the relay, and so ahead of the origins.
+func (f *fetcher) divide(wants []*want, hurried bool) (searches []*search) {
 	if len(wants) == 0 {
 		return nil
 	}
@@ -110,7 +112,11 @@ func (f *fetcher) divide(wants []*want) (searches []*search) {
 	var rest []*want
 	for _, w := range wants {
 		origin := membership.Member(w.listing.Signer.Key)
-		if origin != nil && (isLive(w) || held.Has(w.block.Height)) && f.config.mayAsk(origin, membership) && !f.avoids(origin) {
+		likely := held.Has(w.block.Height)
+		if isLive(w) {
+			likely = !hurried
+		}
+		if origin != nil && likely && f.config.mayAsk(origin, membership) && !f.avoids(origin) {
 			byOrigin[origin] = append(byOrigin[origin], w)
 		} else {
 			rest = append(rest, w)

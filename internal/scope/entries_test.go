@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/packstore"
@@ -140,6 +141,24 @@ func TestNothingIsDeliveredPastAnEntryThatEverySourceHides(t *testing.T) {
 		honest.Store(false)
 		if lacking := n.readAll(e); len(lacking) > 0 || e.Problem() != nil {
 			t.Fatalf("it still lacks %v, and its problem is %v", lacking, e.Problem())
+		}
+	})
+}
+
+func TestAFreshReadWaitsNeitherForTheNextBatchNorForTheOrigin(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.add("a", "east", false)
+		w.add("south", "south", true).bendEntries = func(ctx context.Context, proved []pack.Proved) []pack.Proved {
+			await.Sleep(ctx, hedgeAfter/2)
+			return proved
+		}
+		e := w.add("north", "north", true).startEntries()
+		w.commit(0, w.listing("north", "ann"))
+		time.Sleep(time.Minute)
+		b := w.commit(0, w.listing("south", "ann"))
+		began := time.Now()
+		if _, err := e.Read(follow.Hurried(t.Context()), []*ledger.Block{b.Outline()}, positionsOf(b)); err != nil || time.Since(began) > 0 {
+			t.Errorf("it took %v (%v)", time.Since(began), err)
 		}
 	})
 }

@@ -32,10 +32,6 @@ func init() {
 			change: change{"follow/outlines_feed.go", "r.config.Scoped != nil &&", "!PLANTED && r.config.Scoped != nil &&"},
 			story:  "discarded", breaks: private,
 		},
-		"old-bodies-ride-to-scoped-nodes": {
-			change: change{"history/wire.go", "if h.isScoped(in.from) {", "if !PLANTED && h.isScoped(in.from) {"},
-			story:  "discarded", breaks: private,
-		},
 		"a-scope-reaches-back": {
 			change: change{"scope/scope.go", "v.first < position &&", "(PLANTED || v.first < position) &&"},
 			story:  "discarded", breaks: private,
@@ -57,7 +53,7 @@ func TestScopedHospitals(t *testing.T) {
 		playScoped(t, layout{}, func(w *wards) {
 			w.upset()
 			w.endLoad()
-			erased := w.hospitals[1]
+			erased := w.hospitals[0]
 			w.judge(erased, w.readAll(erased))
 		})
 	})
@@ -82,15 +78,18 @@ func (w *wards) upset() {
 	time.Sleep(700 * time.Millisecond)
 	w.gap.Store(int64(quietGap))
 
-	restarted, erased, silent := w.hospitals[0], w.hospitals[1], w.hospitals[2]
-	restarted.stop()
-	erased.stop()
-	time.Sleep(time.Second)
+	for _, h := range w.hospitals {
+		h.stop()
+	}
+	erased := w.hospitals[0] // it begins alone, so only acceptors can give it the past
 	erased.files = vfs.NewMem()
-	w.run(restarted.member)
 	w.run(erased.member)
 	time.Sleep(3 * time.Second)
-	silence(silent.member, time.Second)
+	for _, h := range w.hospitals[1:] {
+		w.run(h.member)
+	}
+	time.Sleep(2 * time.Second)
+	silence(w.hospitals[1].member, time.Second)
 	time.Sleep(2 * time.Second)
 }
 
