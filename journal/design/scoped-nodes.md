@@ -71,3 +71,4 @@ What is left is spread over hashing, sorting and parsing. Halving all of it woul
 - **A short answer was first taken for a fault.** But an origin that is a few blocks behind its asker answers short quite honestly, and its load would have gone to the acceptors. Short answers now share one timeout.
 - **Old entries came at 1.3 MB/s** in the simulator, since a source reads the archive a block at a time. A range is now asked for in eight parts at once, and origins are asked for as long as they are likely to have the pack. A smaller story then gave 7 to 10 MB/s.
 - **The load's marks could not time delivery.** One key that all hospitals write would have connected every node to every other. Each entry on a shared patient carries its due time instead.
+- **The simulator's story was too kind at first.** An erased node took the past from its scoped neighbours, so two planted bugs went unseen. It now starts alone. Bodies that ride in old blocks were still caught in only one run of three, so `internal/history` tests that directly.
