@@ -24,6 +24,9 @@ var (
 // Its digest lists its ORC segments all the same, as the digests that nodes have stored do.
 var administration = tagOf("RAS")
 
+// A give is one scheduled dose. An order may have many, which all bear its number.
+var give = tagOf("RGV")
+
 // Fields of both ORC and OBR.
 const placerNumber, fillerNumber = 2, 3
 
@@ -111,6 +114,7 @@ func (d *digest) cancels() bool {
 // overtakenBy returns the hospital's entry that has cancelled an order which d places, if any has.
 // A cancellation that found the order open is spent, since some senders change an order by cancelling it and placing its number again.
 // Only a message of d's type opens it: the pharmacy's RDE follows the prescriber's ORM, and is not the order placed again.
+// The cancellation of a dose does not cancel its order, and is spent on one open give.
 // Only an order within reach before it does, and it counts only within reach of the log's end. So every lookup that it counts in judges it alike.
 // No later entry lifts it, or a copy that got AE and still lies in a paused bridge would land.
 func (d *digest) overtakenBy(entries []earlier, end, reach ledger.Position) *earlier {
@@ -118,10 +122,10 @@ func (d *digest) overtakenBy(entries []earlier, end, reach ledger.Position) *ear
 		return nil
 	}
 	placed := slices.DeleteFunc(slices.Clone(d.controls), func(c control) bool { return c.cancels })
-	open := make([]*earlier, len(placed))
+	open := make([][]ledger.Position, len(placed))
 	early := make([]*earlier, len(placed))
 	for i, e := range entries {
-		if e.digest == nil {
+		if e.digest == nil || e.digest.code == administration || e.digest.code == give && d.code != give {
 			continue
 		}
 		sameType := e.digest.code == d.code
@@ -132,11 +136,14 @@ func (d *digest) overtakenBy(entries []earlier, end, reach ledger.Position) *ear
 				case !c.sameOrder(placed[j]):
 				case !c.cancels:
 					if sameType {
-						open[j] = &entries[i]
+						open[j] = append(open[j], e.position)
 					}
 					early[j] = before[j] // it undoes only a cancellation in the same message
-				case open[j] != nil && e.position <= open[j].position+reach:
-					open[j] = nil
+				case len(open[j]) > 0 && e.position <= open[j][len(open[j])-1]+reach:
+					open[j] = open[j][:len(open[j])-1]
+					if e.digest.code != give {
+						open[j] = nil
+					}
 				case end <= e.position+reach:
 					early[j] = &entries[i]
 				}

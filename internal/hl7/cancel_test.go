@@ -116,3 +116,18 @@ func TestACancellationKeepsOutAGiveButNoAdministration(t *testing.T) {
 	x.wants(t, about("RGV^O15", "2", "NW"), "AE ZKW|0|1|north")
 	x.wants(t, about("RAS^O17", "3", "NW"), "append since 1")
 }
+
+// Each dose has its order's number, so to take one back is not to cancel the order.
+func TestACancelledDoseLeavesItsOrderOpen(t *testing.T) {
+	x := new(fakeIndex)
+	x.add("north", about("RAS^O17", "1", "CA"))
+	x.wants(t, about("RGV^O15", "2", "NW"), "append since 1")
+	x.add("north", about("RGV^O15", "2", "NW"))
+	x.add("north", about("RGV^O15", "3", "NW"))
+	x.add("north", about("RGV^O15", "4", "CA"))
+	x.add("north", about("RGV^O15", "5", "CA"))
+	x.wants(t, about("RGV^O15", "6", "NW"), "append since 5")
+	x.add("north", about("RGV^O15", "7", "CA")) // it has overtaken its dose
+	x.wants(t, about("RGV^O15", "6", "NW"), "AE ZKW|5|6|north")
+	x.wants(t, about("RDE", "8", "NW"), "append since 6")
+}
