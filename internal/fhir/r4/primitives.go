@@ -93,13 +93,19 @@ func isBase64(s string) bool {
 var narrativeTags = strings.Fields(`a abbr acronym address area b bdo big blockquote br caption cite code col colgroup dd dfn div dl dt em
 	h1 h2 h3 h4 h5 h6 hr i img kbd li map ol p pre q samp small span strong sub sup table tbody td tfoot th thead tr tt ul var`)
 
+var (
+	// hidingMarkup ends sooner for a browser than for an XML parser.
+	hidingMarkup = regexp.MustCompile(`<\?|<![^-]|<!---?>`)
+	scriptURL    = regexp.MustCompile(`(?i)^(java|vb)script:`)
+)
+
 func isNarrative(s string) bool {
 	decoder := xml.NewDecoder(strings.NewReader(s))
 	depth, roots := 0, 0
 	for {
 		token, err := decoder.Token()
 		if err != nil {
-			return errors.Is(err, io.EOF) && roots == 1
+			return errors.Is(err, io.EOF) && roots == 1 && !hidingMarkup.MatchString(s)
 		}
 		switch token := token.(type) {
 		case xml.StartElement:
@@ -117,8 +123,10 @@ func isNarrative(s string) bool {
 }
 
 func isFormatting(tag xml.StartElement) bool {
-	isHandler := func(a xml.Attr) bool { return strings.HasPrefix(strings.ToLower(a.Name.Local), "on") }
+	isScript := func(a xml.Attr) bool {
+		return strings.HasPrefix(strings.ToLower(a.Name.Local), "on") || scriptURL.MatchString(strings.Join(strings.Fields(a.Value), ""))
+	}
 	return tag.Name.Space == "http://www.w3.org/1999/xhtml" &&
 		slices.Contains(narrativeTags, tag.Name.Local) &&
-		!slices.ContainsFunc(tag.Attr, isHandler)
+		!slices.ContainsFunc(tag.Attr, isScript)
 }

@@ -13,6 +13,10 @@ func TestValidate(t *testing.T) {
 		return drug + `,"text":{"status":"generated","div":"<div xmlns='http://www.w3.org/1999/xhtml'>` + inner + `</div>"}`
 	}
 	for _, c := range []struct{ more, want string }{
+		{narrative(`<a href='https://example.org/javascript:'>x</a><!-- a note -->`), ""},
+		{narrative(`<a href=' Java&#9;Script:go()'>x</a>`), "no script"},
+		{narrative(`<![CDATA[><script>go()</script>]]>`), "no script"},
+		{narrative(`<!--><script>go()</script>-->`), "no script"},
 		{drug, ""},
 		{drug + `,"authoredOn":"2027","_status":{"extension":[{"url":"u","valueDecimal":1.0}]}`, ""},
 		{drug + `,"instantiatesUri":["a",null],"_instantiatesUri":[null,{"id":"b"}]`, ""},
