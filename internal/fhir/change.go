@@ -21,14 +21,17 @@ func (s *server) parseChange(r *request) (*change, error) {
 		return nil, err
 	}
 	ch := &change{
-		kind: r.kind, content: contentOf(resource), hospital: s.log.Hospital(),
+		kind: r.kind, content: contentOf(resource), hospital: s.log.Hospital(), user: r.by.user,
 		idempotencyKey: r.Header.Get("Idempotency-Key"), isUpdate: r.Method == http.MethodPut,
 	}
 	if ch.key, err = s.Patients.keyOf(resource); err != nil {
 		return nil, &problem{http.StatusUnprocessableEntity, "business-rule", r.kind + ".subject: " + err.Error(), r.kind + ".subject"}
 	}
-	if ch.isUpdate { // the standard has a create ignore the id
-		ch.id = resource.Text("id")
+	id := resource.Text("id")
+	if ch.isUpdate {
+		ch.id = id
+	} else if _, isOurs := keyOfID(id); !isOurs {
+		ch.senderID = id
 	}
 	if err := ch.checkIDs(r.id); err != nil {
 		return nil, err
@@ -43,6 +46,7 @@ func (s *server) parseChange(r *request) (*change, error) {
 	if ch.matching, err = s.Patients.parseCriteria(ch.kind, query); err != nil {
 		return nil, err
 	}
+	ch.query = query.Encode()
 	return ch, ch.checkMatching()
 }
 
@@ -117,7 +121,7 @@ func (ch *change) parseIfMatch(header http.Header) error {
 		return nil
 	}
 	text := entityTag.ReplaceAllString(strings.Join(header["If-Match"], ","), "$1")
-	number, isVersion := parseVersionID(text)
+	number, isVersion := parseResourceTag(text)
 	mark, err := parseChartTag(text)
 	switch {
 	case ch.isUpdate && text == "*":

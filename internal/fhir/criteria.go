@@ -47,6 +47,12 @@ func termsOf(resource r4.Object) map[string][]token {
 		"intent": {{"http://hl7.org/fhir/CodeSystem/medicationrequest-intent", resource.Text("intent")}},
 		"code":   tokensOf(drug.Children("coding"), "code"),
 	}
+	names, _ := namesIn(resource) // an error leaves none
+	for _, name := range names {
+		if name.system != "" {
+			terms["patient"] = append(terms["patient"], name.token)
+		}
+	}
 	for _, prescription := range resource.Children("authorizingPrescription") {
 		terms["prescription"] = append(terms["prescription"], token{code: prescriptionID(prescription.Text("reference"))})
 	}
@@ -120,6 +126,14 @@ func (c criterion) matches(e *entry) bool {
 type criteria struct {
 	key string // empty if they name no patient
 	all []criterion
+	// identifiers are those of the patient that have a system, if the bridge was not told which systems are the same.
+	identifiers []token
+}
+
+// mayBeAnothers reports whether a resource has the patient's number only in other systems than the criteria have.
+func (c *criteria) mayBeAnothers(e *entry) bool {
+	has := e.terms["patient"]
+	return len(has) > 0 && len(c.identifiers) > 0 && !slices.ContainsFunc(has, func(t token) bool { return slices.Contains(c.identifiers, t) })
 }
 
 func (c *criteria) match(e *entry) bool {
@@ -164,6 +178,11 @@ func (p Patients) parseCriteria(kind string, query url.Values) (*criteria, error
 	if len(names) == 0 {
 		c.key = c.keyInIDs()
 		return c, nil
+	}
+	for _, name := range names {
+		if name.system != "" && len(p.Systems) == 0 {
+			c.identifiers = append(c.identifiers, name.token)
+		}
 	}
 	var err error
 	if c.key, err = p.searchedKey(names); err != nil {

@@ -1,6 +1,7 @@
 package fhir
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 
@@ -14,14 +15,16 @@ import (
 type change struct {
 	kind, key string
 	*content
-	hospital       string
+	hospital, user string
 	idempotencyKey string
+	senderID       string // in the body of a create; it is not the resource's id, but tells two of the sender's resources apart
 
 	isUpdate bool
 	id       string    // of the resource to update, if the sender gave one
 	matching *criteria // of If-None-Exist, or of a conditional update
+	query    string    // the same, as text
 
-	ifVersion *versionID   // If-Match: the resource's current version
+	ifVersion *resourceTag // If-Match: the resource's current version
 	ifChart   *ledger.Mark // If-Match: the patient has no entry from here on
 	ifExists  bool         // If-Match: *
 }
@@ -43,7 +46,14 @@ func (ch *change) hash(id string) string {
 	} else if ch.ifChart != nil {
 		condition = chartTag(*ch.ifChart)
 	}
-	return hashOf(ch.kind, id, ch.hospital, condition, string(ch.sum[:]))
+	parts := []string{ch.kind, id, ch.hospital, condition, string(ch.sum[:])}
+	if condition != "" { // two users' writes are a race, however alike
+		parts = append(parts, ch.user)
+	}
+	if id == "" && len(ch.identifiers) == 0 {
+		parts = append(parts, ch.senderID, ch.query)
+	}
+	return hashOf(parts...)
 }
 
 func (ch *change) judge(c *chart, resendWindow uint64) (verdict, error) {
@@ -93,13 +103,16 @@ func (ch *change) judgeNew(c *chart, resendWindow uint64) (verdict, error) {
 	// With no system, an identifier means something only at its own hospital.
 	isGlobal := slices.ContainsFunc(identifiers, func(t token) bool { return t.system != "" })
 	var namesake *entry
+	siblings := map[string]bool{} // resources that share the identifiers, and that the sender gave other ids
 	for _, e := range c.versions(ch.kind, func(e *entry) bool { return e.id == id || sameIdentifiers(identifiers, e.identifiers) }) {
 		isOwn := e.hospital == ch.hospital || e.id == id
 		if (isOwn || isGlobal) && e.equal(ch.content) {
-			versions, err := c.versionsOf(ch.kind, e.id)
-			return verdict{existing: versions[len(versions)-1]}, err
+			return ch.judgeResentCreate(c, e.id)
 		}
-		if isOwn && namesake == nil {
+		if ch.senderID != "" && e.senderID != "" && e.senderID != ch.senderID && e.id != id {
+			siblings[e.id] = true
+		}
+		if isOwn && namesake == nil && !siblings[e.id] {
 			namesake = e
 		}
 	}
@@ -115,8 +128,24 @@ func (ch *change) judgeNew(c *chart, resendWindow uint64) (verdict, error) {
 	case ch.ifVersion != nil || ch.ifExists:
 		return verdict{}, conditionFailed("If-Match needs a resource, and the criteria match none")
 	}
-	next := &version{kind: ch.kind, id: id, versionID: versionID{c.asOf.Era, 1}, request: hash, content: ch.content}
+	next := &version{kind: ch.kind, id: id, versionID: versionID{c.asOf.Era, 1}, request: hash, senderID: ch.senderID, content: ch.content}
 	return verdict{next: next}, ch.checkChart(c)
+}
+
+// judgeResentCreate refuses what may as well be a cancelled order that is placed again: a 200 would lose that.
+func (ch *change) judgeResentCreate(c *chart, id string) (verdict, error) {
+	versions, err := c.versionsOf(ch.kind, id)
+	if err != nil {
+		return verdict{}, err
+	}
+	current := versions[len(versions)-1]
+	isNameless := len(ch.identifiers) == 0 && ch.ifChart == nil && cmp.Or(ch.senderID, ch.query, ch.idempotencyKey) == ""
+	if isNameless && current.hasEnded && !ch.hasEnded {
+		return verdict{}, problemf(http.StatusConflict, "duplicate",
+			"the same %s is in the log already, and has ended, at position %d: to make another, give it an identifier or an Idempotency-Key",
+			ch.kind, current.position)
+	}
+	return verdict{existing: current}, nil
 }
 
 func sameIdentifiers(a, b []token) bool {
@@ -127,7 +156,7 @@ func sameIdentifiers(a, b []token) bool {
 }
 
 func (ch *change) judgeUpdate(c *chart, versions []*entry) (verdict, error) {
-	current := versions[len(versions)-1]
+	current := c.current(versions)
 	hash := ch.hash(current.id)
 	creating := hash
 	if ch.matching != nil { // its first copy may have found no match
@@ -150,12 +179,18 @@ func (ch *change) judgeUpdate(c *chart, versions []*entry) (verdict, error) {
 		return verdict{}, problemf(http.StatusConflict, "duplicate",
 			"this update is in the log already, as version %v, and version %v has replaced it: to make it again, send it with If-Match",
 			versions[first].versionID, current.versionID)
-	case ch.ifVersion != nil && *ch.ifVersion != current.versionID:
+	case ch.ifVersion != nil && ch.ifVersion.versionID != current.versionID:
 		if ch.ifVersion.number+1 < versions[0].versionID.number {
 			return verdict{}, c.incomplete("If-Match is older than that, so this update cannot be judged: read the resource again")
 		}
 		return verdict{}, conditionFailed("the current version is %v, from %s, at position %d: read it, and decide again",
 			current.versionID, current.hospital, current.position)
+	case ch.ifVersion != nil && *ch.ifVersion != current.tag():
+		if e := current.followedBy; e != nil {
+			return verdict{}, conditionFailed("the patient's entry at position %d, from %s, came first, and may be about this order: "+
+				"it is not FHIR, so see it with kestrel lookup, then read the resource again", e.position, e.hospital)
+		}
+		return verdict{}, conditionFailed("the current version is %v: read it, and decide again", current.versionID)
 	case isBlind && !ch.hasEnded && slices.ContainsFunc(versions, func(e *entry) bool { return e.hasEnded }):
 		return verdict{}, problemf(http.StatusConflict, "business-rule",
 			"the %s has been cancelled or has ended, so an update that leaves it open needs If-Match", ch.kind)

@@ -36,10 +36,10 @@ func (s *server) viewVersions(r *request, show func(*chart, []*entry) (*answer, 
 }
 
 func (s *server) read(r *request) (*answer, error) {
-	return s.viewVersions(r, func(_ *chart, versions []*entry) (*answer, error) {
-		current := versions[len(versions)-1]
+	return s.viewVersions(r, func(c *chart, versions []*entry) (*answer, error) {
+		current := c.current(versions)
 		a := answerWith(current)
-		if strings.Contains(r.Header.Get("If-None-Match"), `"`+current.versionID.String()+`"`) {
+		if strings.Contains(r.Header.Get("If-None-Match"), `"`+current.tag().String()+`"`) {
 			a.status, a.body = http.StatusNotModified, nil
 		}
 		return a, nil
@@ -48,11 +48,14 @@ func (s *server) read(r *request) (*answer, error) {
 
 func (s *server) vread(r *request) (*answer, error) {
 	return s.viewVersions(r, func(c *chart, versions []*entry) (*answer, error) {
-		i := slices.IndexFunc(versions, func(e *entry) bool { return e.versionID.String() == r.versionID })
-		if i < 0 {
-			return nil, c.lacks("the " + r.kind + " has no such version")
+		wanted, isTag := parseResourceTag(r.versionID)
+		notFHIR := c.lastNotFHIR(wanted.followedAt + 1)
+		for _, e := range versions {
+			if seen := e.seenAfter(notFHIR); isTag && seen.tag() == wanted {
+				return answerWith(seen), nil
+			}
 		}
-		return answerWith(versions[i]), nil
+		return nil, c.lacks("the " + r.kind + " has no such version")
 	})
 }
 
@@ -90,7 +93,7 @@ func describeVersion(e *entry) r4.Object {
 
 func answerWith(e *entry) *answer {
 	a := &answer{status: http.StatusOK, header: http.Header{}, body: e.resource()}
-	a.header.Set("ETag", etag(e.versionID.String()))
+	a.header.Set("ETag", etag(e.tag().String()))
 	a.header.Set("Last-Modified", e.time.UTC().Format(http.TimeFormat))
 	return a
 }

@@ -38,6 +38,7 @@ func TestSearch(t *testing.T) {
 		"subject=Patient/ann":                      2,
 		"subject:Patient.identifier=urn:nhs|ann":   2,
 		"patient:identifier=ann&_summary=count":    2,
+		"patient=ann&_elements=status":             2,
 		"patient=nobody":                           0,
 		"patient=ann&status=active":                1,
 		"patient=ann&status=active,cancelled":      2,
@@ -59,6 +60,10 @@ func TestSearch(t *testing.T) {
 		b.get("MedicationRequest?" + query).is(400)
 	}
 	b.get("MedicationRequest?patient=ann&stauts=active", "Prefer: handling=lenient").is(200, `"total":2`, `?patient=ann"`)
+	b.get("MedicationRequest?patient=ann&_include=MedicationRequest:medication").is(200, `"total":2`, `?patient=ann"`)
+	b.get("MedicationDispense?patient=ann&_include=MedicationDispense:prescription").is(400)
+	b.get("Patient/ann/MedicationRequest?status=active").is(200, `"total":1`, "patient=ann")
+	b.get("Patient/ann/MedicationRequest?patient=bob").is(400)
 	b.Patients.Systems = []string{"urn:nhs"}
 	b.get("MedicationRequest?patient.identifier=urn:nhs|ann").is(200, `"total":2`)
 	b.get("MedicationRequest?patient.identifier=urn:north|ann").is(400, "urn:nhs")

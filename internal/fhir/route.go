@@ -44,6 +44,7 @@ var interactions = []interaction{
 	{http.MethodPost, "T", "create", (*server).write},
 	{http.MethodPut, "T", "update", (*server).write},
 	{http.MethodPost, "T/_search", "search", (*server).searchByForm},
+	{http.MethodGet, "Patient/*/T", "search", (*server).searchCompartment},
 	{http.MethodGet, "T/*", "read", (*server).read},
 	{http.MethodPut, "T/*", "update", (*server).write},
 	{http.MethodGet, "T/*/_history", "history", (*server).history},
@@ -124,6 +125,8 @@ func (r *request) route(header http.Header) (*interaction, error) {
 	steps := strings.Split(strings.Trim(rest, "/"), "/")
 	if slices.Contains(resourceTypes, steps[0]) {
 		r.kind, steps[0] = steps[0], "T"
+	} else if len(steps) == 3 && slices.Contains(resourceTypes, steps[2]) {
+		r.kind, steps[2] = steps[2], "T"
 	} else if steps[0] != "metadata" {
 		isFHIR = false
 	}

@@ -31,7 +31,18 @@ func (s *server) searchByForm(r *request) (*answer, error) {
 	return s.search(r)
 }
 
+// searchCompartment serves a search whose patient is in the path.
+func (s *server) searchCompartment(r *request) (*answer, error) {
+	r.query.Add("patient", r.id)
+	return s.search(r)
+}
+
 func (s *server) search(r *request) (*answer, error) {
+	// The standard lets a server give more elements than were asked for, and the bridge has no Medication to include.
+	delete(r.query, "_elements")
+	if slices.Equal(r.query["_include"], []string{r.kind + ":medication"}) {
+		delete(r.query, "_include")
+	}
 	if r.preference("handling") == "lenient" {
 		maps.DeleteFunc(r.query, func(name string, _ []string) bool {
 			return !isCriterion(r.kind, name) && !slices.Contains(pagingParameters, name)
@@ -54,6 +65,16 @@ func (s *server) search(r *request) (*answer, error) {
 		}
 		warnings = append(warnings, unshown(c, p)...)
 		matches := slices.DeleteFunc(latest(c.versions(r.kind, p.sees)), func(e *entry) bool { return !wanted.match(e) })
+		var doubtful []*entry
+		notFHIR := c.lastNotFHIR(p.asOf.Position)
+		for i, e := range matches {
+			matches[i] = e.seenAfter(notFHIR)
+			if wanted.mayBeAnothers(e) {
+				doubtful = append(doubtful, e)
+			}
+		}
+		matches = slices.DeleteFunc(matches, wanted.mayBeAnothers)
+		warnings = append(warnings, warnOf(doubtful, "the same number in another system has resources, which may be this patient's")...)
 		bundle := p.bundle("searchset", matches, warnings, func(*entry) r4.Object { return searchMode("match") })
 		bundle["meta"] = r4.Object{"versionId": chartTag(*p.asOf)}
 		a := &answer{status: http.StatusOK, header: http.Header{}, body: bundle.JSON()}
@@ -66,7 +87,7 @@ func searchMode(mode string) r4.Object { return r4.Object{"search": r4.Object{"m
 
 // unshown warns of the patient's entries that no search can show. HL7 messages are not translated:
 // a dose that is mapped wrongly does more harm than one that a pharmacist must read as it was sent.
-func unshown(c *chart, p *paging) (warnings []r4.Object) {
+func unshown(c *chart, p *paging) []r4.Object {
 	var messages, others []*entry
 	for _, e := range c.entries {
 		switch {
@@ -77,19 +98,20 @@ func unshown(c *chart, p *paging) (warnings []r4.Object) {
 			others = append(others, e)
 		}
 	}
-	warn := func(entries []*entry, what string) {
-		if len(entries) == 0 {
-			return
-		}
-		var places []string
-		for _, e := range slices.Backward(entries[max(0, len(entries)-maxNamedEntries):]) {
-			places = append(places, fmt.Sprintf("position %d from %s", e.position, e.hospital))
-		}
-		warnings = append(warnings, issue("warning", codeIncomplete, fmt.Sprintf(
-			"the patient also has %s, which may be orders, and are not shown: read them with kestrel lookup. %d in all, latest first: %s",
-			what, len(entries), strings.Join(places, ", "))))
+	return slices.Concat(
+		warnOf(messages, "the patient also has HL7v2 messages, which may be orders"),
+		warnOf(others, "the patient also has entries in other formats, which may be orders"))
+}
+
+// warnOf returns one warning, or none if there are no entries.
+func warnOf(entries []*entry, what string) []r4.Object {
+	if len(entries) == 0 {
+		return nil
 	}
-	warn(messages, "HL7v2 messages")
-	warn(others, "entries in other formats")
-	return warnings
+	var places []string
+	for _, e := range slices.Backward(entries[max(0, len(entries)-maxNamedEntries):]) {
+		places = append(places, fmt.Sprintf("position %d from %s", e.position, e.hospital))
+	}
+	return []r4.Object{issue("warning", codeIncomplete, fmt.Sprintf(
+		"%s, and are not shown: read them with kestrel lookup. %d in all, latest first: %s", what, len(entries), strings.Join(places, ", ")))}
 }

@@ -23,10 +23,11 @@ const (
 
 var resourceTypes = []string{medicationRequest, medicationDispense}
 
-// The systems of the bridge's own tags. Only the request's hash is stored: the others come from the entry's proof.
+// The systems of the bridge's own tags. The first two are stored, and the others come from the entry's proof.
 const (
 	ownTags     = "urn:kestrel:"
 	requestTag  = ownTags + "request"
+	senderIDTag = ownTags + "sender-id"
 	hospitalTag = ownTags + "hospital"
 	positionTag = ownTags + "position"
 )
@@ -54,7 +55,9 @@ type entry struct {
 	hospital string
 	time     time.Time
 	isHL7    bool
-	*version // nil unless it is a version of a resource
+	// followedBy is set only in a copy that [entry.seenAfter] makes.
+	followedBy *entry
+	*version   // nil unless it is a version of a resource
 }
 
 // A version is one state of a resource. Its payload in the log is the whole resource, in JSON.
@@ -62,6 +65,7 @@ type version struct {
 	kind, id  string
 	versionID versionID
 	request   string // the hash of the request that wrote it
+	senderID  string // the id that a create had in its body, if any
 	*content
 }
 
@@ -157,8 +161,11 @@ func readVersion(key string, payload []byte) *version {
 	}
 	v := &version{kind: resource.Text("resourceType"), id: resource.Text("id"), versionID: number, content: contentOf(resource)}
 	for _, tag := range tokensOf(meta.Children("tag"), "code") {
-		if tag.system == requestTag {
+		switch tag.system {
+		case requestTag:
 			v.request = tag.code
+		case senderIDTag:
+			v.senderID = tag.code
 		}
 	}
 	return v
@@ -167,11 +174,18 @@ func readVersion(key string, payload []byte) *version {
 func (v *version) path() string { return v.kind + "/" + v.id }
 
 // payload returns the resource as the log has it.
-func (v *version) payload() []byte { return v.json(nil, tag(requestTag, v.request)) }
+func (v *version) payload() []byte {
+	tags := []any{tag(requestTag, v.request)}
+	if v.senderID != "" {
+		tags = append(tags, tag(senderIDTag, v.senderID))
+	}
+	return v.json(r4.Object{"versionId": v.versionID.String()}, tags...)
+}
 
 // resource returns the resource as a client is given it.
 func (e *entry) resource() []byte {
-	return e.json(r4.Object{"lastUpdated": instant(e.time)}, tag(hospitalTag, e.hospital), tag(positionTag, fmt.Sprint(e.position)))
+	meta := r4.Object{"versionId": e.tag().String(), "lastUpdated": instant(e.time)}
+	return e.json(meta, tag(hospitalTag, e.hospital), tag(positionTag, fmt.Sprint(e.position)))
 }
 
 func (v *version) json(moreMeta r4.Object, moreTags ...any) []byte {
@@ -182,7 +196,6 @@ func (v *version) json(moreMeta r4.Object, moreTags ...any) []byte {
 	maps.Copy(meta, moreMeta)
 	tags, _ := meta["tag"].([]any)
 	meta["tag"] = append(tags, moreTags...)
-	meta["versionId"] = v.versionID.String()
 	// No type or id needs an escape, and no body is empty.
 	return fmt.Appendf(nil, `{"resourceType":"%s","id":"%s","meta":%s,%s`, v.kind, v.id, meta.JSON(), v.body[len("{"):])
 }

@@ -35,10 +35,11 @@ func TestAResendLandsOnce(t *testing.T) {
 		l.intercept = lose
 		first.update(id, "on-hold", `If-Match: W/"1"`).is(503)
 		second.update(id, "on-hold", `If-Match: W/"1"`).is(200, `"versionId":"2"`)
+		first.create(orderFor(ann)).is(200, id, "on-hold")
 		second.update(id, "cancelled", `If-Match: W/"2"`).is(200, `"versionId":"3"`)
 		late()
 		first.update(id, "on-hold", `If-Match: W/"1"`).is(200, `"versionId":"2"`)
-		first.create(orderFor(ann)).is(200, id, "cancelled")
+		first.create(orderFor(ann)).is(409, "in the log already")
 		l.has(t, 3)
 	}
 }
@@ -112,7 +113,32 @@ func TestAChartsTagCoversHL7Messages(t *testing.T) {
 	b.create(order("2"), `If-Match: W/"chart-9"`).is(412, "beyond the end")
 	b.create(order("2"), `If-Match: `).is(400)
 	b.create(order("2"), b.get("MedicationRequest?patient=ann").is(200, "HL7v2 messages", "position 1 from south").ifMatch()).is(201)
-	b.update(id, "on-hold", `If-Match: "1"`).is(200) // a version is only its resource's
+}
+
+func TestAResourcesTagCoversHL7MessagesButNoOtherResource(t *testing.T) {
+	l := new(fakeLog)
+	b := l.bridge(t, "north")
+	l.add("south", "ann", hl7Order)
+	id := b.create(order("1")).id()
+	path := "MedicationRequest/" + id
+	b.create(order("2")).is(201)
+	held := b.update(id, "on-hold", `If-Match: "1"`).is(200)
+
+	l.add("south", "ann", hl7Order)
+	b.update(id, "active", held.ifMatch()).is(412, "position 4, from south")
+	b.update(id, "on-hold", `If-Match: "1"`).is(200, held.Body.String())
+	read := b.get(path, `If-None-Match: W/"2"`).is(200, `"versionId":"2-4"`)
+	b.get(path+"/_history/2-4").is(200, read.Body.String())
+	b.get(path + "/_history/2-5").is(404)
+	b.get("MedicationRequest?patient=ann").is(200, read.Body.String())
+
+	l.add("south", "ann", "an order in another format")
+	b.update(id, "active", read.ifMatch()).is(412, "position 5")
+	read = b.get(path)
+	for range 2 {
+		b.update(id, "active", read.ifMatch()).is(200, `"versionId":"3"`)
+	}
+	l.has(t, 7)
 }
 
 func TestAnUpdateWithNoConditionCannotUndoALaterOne(t *testing.T) {
@@ -126,6 +152,7 @@ func TestAnUpdateWithNoConditionCannotUndoALaterOne(t *testing.T) {
 	b.update(id, "on-hold", "Idempotency-Key: a").is(200, `"versionId":"4"`)
 	b.update(id, "cancelled", "Idempotency-Key: a").is(409, "Idempotency-Key")
 	b.update(id, "cancelled").is(200)
+	b.create(order("1")).is(200, id, "cancelled")
 	b.update(id, "draft").is(409, "needs If-Match")
 	b.update(id, "active", `If-Match: W/"5"`).is(200)
 	b.update(id, "draft").is(409) // its first copy may lie in a paused bridge

@@ -9,7 +9,7 @@ All figures are from three cores of a machine whose load average was 150 to 900,
 |---|---|
 | The id is the entry's position | Not known until the entry lands, so the payload could not hold it. It also needs a read by position, which no access record could tie to a patient |
 | A second entry, keyed by the id, points to the patient | Allows clients' own ids. But it doubles the appends, is not atomic, and each pointer would count as a patient of a scoped hospital |
-| **The id holds the patient's key and the request's hash** | Chosen. It costs PUT-to-create, limits identifiers to 52 characters, and puts them in URLs |
+| **The id holds the patient's key and the request's hash** | Chosen. It costs PUT-to-create, limits identifiers to 51 characters, and puts them in URLs |
 
 Only the last was built. Its first form was `KEY-HASH`, but another server's `RX-20270104001` then read as an order of patient `RX`, and its dispense would be refused. The joint is now `.k`.
 
