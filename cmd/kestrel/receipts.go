@@ -10,20 +10,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-
-	"example.com/kestrel/ledger"
 )
 
 // maxSaveAttempts bounds how often other commands may take a name first.
 const maxSaveAttempts = 8
-
-func writeReceipt(dir string, receipt *ledger.Receipt) error {
-	data, err := receipt.MarshalJSON() // json.Marshal would go through all of it again
-	if err != nil {
-		return err
-	}
-	return writeDocument(filepath.Join(dir, fmt.Sprintf("%d.json", receipt.Position)), data)
-}
 
 // saveDocument is writeDocument, and makes the name durable too.
 func saveDocument(path string, document any) error {
@@ -62,12 +52,12 @@ func writeDocument(path string, data []byte) (err error) {
 
 // writeNew syncs a file that must not exist yet. If that fails, it leaves no part of the file.
 func writeNew(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := trialCreate(path)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err = errors.Join(err, trialSyncFile(file), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil

@@ -80,21 +80,27 @@ func (q *receiptQueue) save(batch []queuedReceipt) {
 	failures := make([]error, len(batch))
 	var files errgroup.Group
 	files.SetLimit(filesAtOnce)
+	if trial("256") {
+		files.SetLimit(256)
+	}
+	var shared *sharedLineage
 	for i, r := range batch {
 		if r.receipt == nil {
 			continue
 		}
-		whole, err := q.client.StandAlone(r.receipt) // in turn, so that all gain if the first finds an anchor
-		if err != nil {
-			failures[i] = err
-			continue
+		if !shared.fits(r.receipt) || trial("unshared") {
+			if shared, failures[i] = shareLineage(q.client, r.receipt); failures[i] != nil {
+				continue
+			}
 		}
+		lineage := shared
 		files.Go(func() error {
-			failures[i] = writeReceipt(q.dir, whole)
+			failures[i] = lineage.writeReceipt(q.dir, r.receipt)
 			return nil
 		})
 	}
 	_ = files.Wait() // each has a failure of its own
+	trialSync(q.dir, batch)
 	unsynced := syncPath(q.dir)
 	for i, r := range batch {
 		r.saved(cmp.Or(failures[i], unsynced))
