@@ -1,0 +1,38 @@
+package paxos
+
+import (
+	"slices"
+	"time"
+)
+
+// Waking a thread costs more than the chores do. So while nothing but heartbeats passes, the core asks for one tick a heartbeat.
+
+// idleAfter is how long the core stays on short ticks after any other work. It outlasts the retries of that work.
+const idleAfter = time.Second
+
+// nextChores returns when the chores next need a tick of their own.
+func (c *Core) nextChores() time.Duration {
+	v := c.view
+	idle := c.ran >= c.workedAt+idleAfter && v.trustedLeaderAlive() && c.candidate.campaign == nil && !v.unfit()
+	switch {
+	case !idle:
+		return c.choresAt
+	case v.leads():
+		return max(c.choresAt, v.heartbeatAt)
+	default:
+		// The leader's heartbeat brings a tick too. A follower waits a little for that one, and so falls into step with the leader.
+		leaderMissedAt := c.ran + v.leaderUntil - c.now
+		return max(c.choresAt, min(v.heartbeatAt+choreEvery, leaderMissedAt))
+	}
+}
+
+func isWork(m Message) bool {
+	_, heartbeat := m.(*Heartbeat)
+	return !heartbeat
+}
+
+// hasWork reports whether the effects are more than heartbeats.
+func (e *Effects) hasWork() bool {
+	return len(e.Write)+len(e.AfterSync)+len(e.Commits) > 0 ||
+		slices.ContainsFunc(e.Send, func(e Envelope) bool { return isWork(e.Message) })
+}
