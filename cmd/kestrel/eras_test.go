@@ -127,7 +127,7 @@ func TestNoReceiptIsOverwrittenByAnother(t *testing.T) {
 	l, abandoned := ledgertest.RecoveredFork(false)
 	dir := t.TempDir()
 	for _, r := range []*ledger.Receipt{abandoned.Receipt(1), l.Receipt(1), l.Receipt(1)} {
-		check(t, saveDocument(dir+"/1.json", r))
+		check(t, saveReceipts(dir, []*ledger.Receipt{r}, asItIs)[0])
 	}
 	paths, err := filepath.Glob(dir + "/*.json")
 	check(t, err)

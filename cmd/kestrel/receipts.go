@@ -21,7 +21,7 @@ func saveDocument(path string, document any) error {
 	if err != nil {
 		return err
 	}
-	if err := writeDocument(path, data); err != nil {
+	if err := writeDocument(path, append(data, '\n')); err != nil {
 		return err
 	}
 	return syncPath(filepath.Dir(path))
@@ -30,7 +30,6 @@ func saveDocument(path string, document any) error {
 // writeDocument syncs a document to NAME.json. It renames any other of that name to NAME.RANDOM.json: after
 // a recovery or a fork, one position has two receipts, and the old one may be the only record of a lost order.
 func writeDocument(path string, data []byte) (err error) {
-	data = append(data, '\n')
 	for range maxSaveAttempts {
 		err = writeNew(path, data)
 		if !errors.Is(err, fs.ErrExist) {
@@ -50,15 +49,24 @@ func writeDocument(path string, data []byte) (err error) {
 	return err
 }
 
-// writeNew syncs a file that must not exist yet. If that fails, it leaves no part of the file.
+// writeNew syncs a file that must not exist yet.
 func writeNew(path string, data []byte) error {
-	file, err := trialCreate(path)
+	file, err := createNew(path)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(data)
-	if err = errors.Join(err, trialSyncFile(file), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
+	return finishNew(file, err)
+}
+
+func createNew(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+}
+
+// finishNew syncs and closes a new file. If that fails, or the write did, it leaves no part of the file.
+func finishNew(file *os.File, unwritten error) error {
+	if err := errors.Join(unwritten, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return nil
 }

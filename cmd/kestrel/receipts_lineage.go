@@ -2,11 +2,8 @@ package main
 
 import (
 	"bytes"
-	"fmt"
-	"path/filepath"
 	"slices"
 
-	"example.com/kestrel/client"
 	"example.com/kestrel/ledger"
 )
 
@@ -17,9 +14,8 @@ type sharedLineage struct {
 	text     []byte
 }
 
-// shareLineage fails unless the receipt can be made to stand alone.
-func shareLineage(c *client.Client, receipt *ledger.Receipt) (*sharedLineage, error) {
-	whole, err := c.StandAlone(receipt)
+func lineageOf(receipt *ledger.Receipt, complete standAlone) (*sharedLineage, error) {
+	whole, err := complete(receipt)
 	if err != nil {
 		return nil, err
 	}
@@ -27,7 +23,7 @@ func shareLineage(c *client.Client, receipt *ledger.Receipt) (*sharedLineage, er
 	if err != nil {
 		return nil, err
 	}
-	return &sharedLineage{chartersOf(receipt), text}, nil
+	return &sharedLineage{chartersOf(whole), text}, nil
 }
 
 // fits reports whether a receipt has this lineage. None has a nil one.
@@ -35,13 +31,10 @@ func (l *sharedLineage) fits(receipt *ledger.Receipt) bool {
 	return l != nil && l.charters == chartersOf(receipt)
 }
 
-// writeReceipt takes a receipt that fits.
-func (l *sharedLineage) writeReceipt(dir string, receipt *ledger.Receipt) error {
+// document returns the whole file of a receipt that fits.
+func (l *sharedLineage) document(receipt *ledger.Receipt) ([]byte, error) {
 	own, _, err := cutAtLineage(receipt)
-	if err != nil {
-		return err
-	}
-	return writeDocument(filepath.Join(dir, fmt.Sprintf("%d.json", receipt.Position)), slices.Concat(own, l.text))
+	return slices.Concat(own, l.text, []byte{'\n'}), err
 }
 
 // chartersOf returns those of the first and the last block of a receipt's commit, which decide its lineage.

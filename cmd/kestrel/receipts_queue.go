@@ -1,21 +1,13 @@
 package main
 
 import (
-	"cmp"
-
-	"golang.org/x/sync/errgroup"
-
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
 
-const (
-	// maxQueuedReceipts bounds those that wait for the disk, and those that share one sync of their folder.
-	maxQueuedReceipts = 1024
-	// filesAtOnce lets the file system join the files' syncs.
-	filesAtOnce = 64
-)
+// maxQueuedReceipts bounds those that wait for the disk, and those that share one sync of their folder.
+const maxQueuedReceipts = 1024
 
 // A receiptQueue saves receipts many at a time, and reports on them in order.
 type receiptQueue struct {
@@ -68,41 +60,19 @@ func (q *receiptQueue) run() {
 	defer close(q.drained)
 	for first := range q.waiting {
 		batch := []queuedReceipt{first}
-		for range len(q.waiting) {
+		for range min(len(q.waiting), maxOpenReceipts()-1) {
 			batch = append(batch, <-q.waiting)
 		}
 		q.save(batch)
 	}
 }
 
-// save writes nothing that could not be verified against genesis alone.
 func (q *receiptQueue) save(batch []queuedReceipt) {
-	failures := make([]error, len(batch))
-	var files errgroup.Group
-	files.SetLimit(filesAtOnce)
-	if trial("256") {
-		files.SetLimit(256)
-	}
-	var shared *sharedLineage
+	receipts := make([]*ledger.Receipt, len(batch))
 	for i, r := range batch {
-		if r.receipt == nil {
-			continue
-		}
-		if !shared.fits(r.receipt) || trial("unshared") {
-			if shared, failures[i] = shareLineage(q.client, r.receipt); failures[i] != nil {
-				continue
-			}
-		}
-		lineage := shared
-		files.Go(func() error {
-			failures[i] = lineage.writeReceipt(q.dir, r.receipt)
-			return nil
-		})
+		receipts[i] = r.receipt
 	}
-	_ = files.Wait() // each has a failure of its own
-	trialSync(q.dir, batch)
-	unsynced := syncPath(q.dir)
-	for i, r := range batch {
-		r.saved(cmp.Or(failures[i], unsynced))
+	for i, err := range saveReceipts(q.dir, receipts, q.client.StandAlone) {
+		batch[i].saved(err)
 	}
 }

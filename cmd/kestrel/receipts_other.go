@@ -1,0 +1,9 @@
+//go:build !linux
+
+package main
+
+import "os"
+
+func startWriteback(*os.File) {}
+
+func maxOpenReceipts() int { return filesAtOnce }
