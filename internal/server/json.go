@@ -55,14 +55,10 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 func countElements(text []byte) (elements int) {
 	const listDepth = 2
 	depth := 0
-	inString := false
 	for i := 0; i < len(text); i++ {
 		switch c := text[i]; {
 		case c == '"':
-			inString = !inString
-		case inString && c == '\\':
-			i++
-		case inString:
+			i = endOfString(text, i)
 		case c == '{':
 			depth++
 		case c == '[':
@@ -77,6 +73,33 @@ func countElements(text []byte) (elements int) {
 	return elements
 }
 
+// endOfString returns the index of the quote that closes the one at start, or else the text's length.
+func endOfString(text []byte, start int) int {
+	for at := start + 1; ; at++ {
+		n := bytes.IndexByte(text[at:], '"')
+		if n < 0 {
+			return len(text)
+		}
+		backslashes := n - len(bytes.TrimRight(text[at:at+n], `\`))
+		at += n
+		if backslashes%2 == 0 {
+			return at
+		}
+	}
+}
+
+// mayHaveNull reports whether the word follows a colon anywhere. By itself it is in one megabyte of base64 in sixteen.
+func mayHaveNull(text []byte) bool {
+	for before := range bytes.SplitSeq(text, []byte(null)) {
+		if bytes.HasSuffix(bytes.TrimSpace(before), []byte(":")) {
+			return true
+		}
+	}
+	return false
+}
+
+const null = "null"
+
 // jsonMarks is the marks of an append or a batch, under both names that protojson takes.
 type jsonMarks struct {
 	Snake   json.RawMessage `json:"unchanged_since"`
@@ -86,8 +109,7 @@ type jsonMarks struct {
 
 // refuseNullMarks looks at the text, because protojson reads null as a field that was left out.
 func refuseNullMarks(data []byte) error {
-	const null = "null"
-	if !bytes.Contains(data, []byte(null)) {
+	if !mayHaveNull(data) {
 		return nil
 	}
 	var request jsonMarks
