@@ -4,6 +4,7 @@ Both are written from docs/reference/formats.md and docs/use/api.md, and not fro
 structures and of the rules (C1, R3, P2) are those of docs/reference/formats.md.
 """
 
+from .batch import Draft
 from .client import Client, History, Writer
 from .consumer import Consumer
 from .consumer_instance import Delivery, Lag
@@ -14,6 +15,6 @@ from .structures import Entry, Mark, Proof, Receipt, Refusal
 from .verifier import Verifier
 
 __all__ = [
-    "Client", "ConditionFailed", "Consumer", "Delivery", "Entry", "Error", "History", "Invalid", "Lag", "Mark", "NewEra", "Proof",
+    "Client", "ConditionFailed", "Consumer", "Delivery", "Draft", "Entry", "Error", "History", "Invalid", "Lag", "Mark", "NewEra", "Proof",
     "Receipt", "Refusal", "Refused", "Unavailable", "Verifier", "Writer", "is_record",
 ]

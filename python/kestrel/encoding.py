@@ -4,8 +4,10 @@ A type is anything with read(reader) and write(value).
 """
 
 import hashlib
+import operator
 from collections import namedtuple
 from enum import IntEnum
+from functools import lru_cache
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
@@ -94,7 +96,8 @@ def struct(type_name, /, **fields):
         return cls(*values.values())
 
     cls.read = read
-    cls.write = lambda value: b"".join(f.write(v) for f, v in zip(fields.values(), value))
+    writers = [field.write for field in fields.values()]
+    cls.write = lambda value: b"".join(map(operator.call, writers, value))
     # The body is every field but the last, which is a signature or an anchor.
     cls.body = lambda value: b"".join(f.write(v) for f, v in zip(fields.values(), value[:-1]))
     return cls
@@ -145,6 +148,7 @@ def leaf(data):
     return sha256(b"\0" + data)
 
 
+@lru_cache(maxsize=64)  # the paths of neighbouring entries share most of their steps
 def node(left, right):
     return sha256(b"\1" + left + right)
 

@@ -18,11 +18,14 @@ class Refused(Error):
 
 
 class ConditionFailed(Error):
-    """The entry took no position, as the verified refusal proves. Look the key up and decide again."""
+    """The entry took no position, as the verified refusal proves. Look the key up and decide again.
 
-    def __init__(self, refusal):
+    In a batch, `receipts` are those of the entries before it. The entries behind it were not sent.
+    """
+
+    def __init__(self, refusal, receipts=()):
         super().__init__(f"the condition failed: {refusal.reason} ({refusal.detail})")
-        self.refusal = refusal
+        self.refusal, self.receipts = refusal, list(receipts)
         self.winner = refusal.detail if refusal.reason == "conflict" else None
 
 

@@ -129,6 +129,12 @@ def json_base64(value):
     return data
 
 
+def json_path(value: object) -> tuple[bytes, ...]:
+    data = json_base64(value)
+    require(len(data) % 32 == 0, "malformed: a path is not made of hashes")
+    return tuple([data[at : at + 32] for at in range(0, len(data), 32)])
+
+
 def json_encoded(type_):
     return lambda value: decode(type_, json_base64(value))
 

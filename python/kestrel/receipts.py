@@ -1,5 +1,7 @@
 """Entries, packs, receipts and refusals (docs/reference/formats.md, sections 4 and 7)."""
 
+import re
+
 from .encoding import U64, Kind, digest, includes, leaf, list_of, require, sha256
 from .log import check_enrolment
 from .structures import FINAL_REASONS, REASONS, Refusal, Skip, era_of
@@ -8,6 +10,7 @@ MAX_PAYLOAD_BYTES = 1 << 20
 MAX_PACK_ENTRIES = 8192
 MAX_PACK_BYTES = 4 << 20
 MAX_SIBLINGS = 32
+SURROGATE = re.compile("[\ud800-\udfff]")  # stands for a byte that is not UTF-8
 
 
 def check_receipt(receipt, lineage):
@@ -46,7 +49,7 @@ def check_placement(placement, header, lineage):
 def is_valid(entry):
     names = entry.origin + entry.system + entry.writer + entry.key
     return (entry.origin and entry.system and entry.writer and entry.sequence >= 1
-            and not any("\ud800" <= c <= "\udfff" for c in names)  # stands for a byte that is not UTF-8
+            and not SURROGATE.search(names)
             and 1 <= len(entry.payload) <= MAX_PAYLOAD_BYTES
             and (entry.key or entry.condition is None))
 
