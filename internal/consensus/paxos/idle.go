@@ -13,9 +13,8 @@ const idleAfter = time.Second
 // nextChores returns when the chores next need a tick of their own.
 func (c *Core) nextChores() time.Duration {
 	v := c.view
-	idle := c.ran >= c.workedAt+idleAfter && v.trustedLeaderAlive() && c.candidate.campaign == nil && !v.unfit()
 	switch {
-	case !idle:
+	case !c.idle():
 		return c.choresAt
 	case v.leads():
 		return max(c.choresAt, v.heartbeatAt)
@@ -24,6 +23,12 @@ func (c *Core) nextChores() time.Duration {
 		leaderMissedAt := c.ran + v.leaderUntil - c.now
 		return max(c.choresAt, min(v.heartbeatAt+choreEvery, leaderMissedAt))
 	}
+}
+
+// idle reports whether the core may do with few ticks. A stretched one may not: a long rest would count part of each pause as time that it ran.
+func (c *Core) idle() bool {
+	return c.ran >= c.workedAt+idleAfter && c.stretch == 1 &&
+		c.view.trustedLeaderAlive() && c.candidate.campaign == nil && !c.view.unfit()
 }
 
 func isWork(m Message) bool {
