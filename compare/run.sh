@@ -36,6 +36,9 @@ nats() { peer -bin "$work/nats" -system nats-sync -server-env "GOMAXPROCS=6 GOGC
 etcd_highest() { etcd -batch 512 -inflight 16 "$@"; }
 nats_highest() { nats -publish atomic -batch 1000 -inflight 16 "$@"; }
 
+# A virtual machine is slow the first time that it touches a page. So one run is not counted.
+etcd_highest -server-env "GOMAXPROCS=8 GOGC=800" >/dev/null
+
 if [ "${1:-}" = settings ]; then
 	try() { echo "[${*:2}] $("$@" 2>&1)"; }
 	try etcd_highest
@@ -65,6 +68,7 @@ one_hospital() { kestrel "$1" --clients 1 --replicas 2 --writers 10000; }
 for _ in $(seq "$rounds"); do
 	kestrel 0
 	etcd_highest
+	etcd_highest -batch 128 -inflight 64 # about as good
 	nats_highest
 	one_hospital 0
 	one_hospital 120000
