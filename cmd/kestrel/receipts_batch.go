@@ -64,13 +64,15 @@ func writeReceipts(dir string, receipts []*ledger.Receipt, complete standAlone) 
 		}
 		f := &files[i]
 		if !latest.fits(receipt) {
-			if latest, f.err = lineageOf(receipt, complete); f.err != nil {
+			latest, f.err = lineageOf(receipt, complete)
+			if f.err != nil {
 				continue
 			}
 		}
 		lineage := latest
 		f.path = filepath.Join(dir, fmt.Sprintf("%d.json", receipt.Position))
-		if f.file, f.err = createNew(f.path); f.err == nil || errors.Is(f.err, fs.ErrExist) {
+		f.file, f.err = createNew(f.path)
+		if f.err == nil || errors.Is(f.err, fs.ErrExist) {
 			writes.Go(func() error {
 				f.err = f.write(receipt, lineage)
 				return nil

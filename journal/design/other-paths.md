@@ -41,7 +41,7 @@ The disk writes 2 GB/s, and 10,000 receipts are 200 MB. So the limit was the syn
 | the lock; write all, then one `syncfs` | 13,300, 11,200, 11,200 |
 
 The guesses were the encoding, which was over a quarter of the profile, and threads spinning on the folder's lock. Neither was the limit. The shared lineage stays for machines with few cores.
-The likely cause is that each sync writes the folder's and the inode table's blocks, which the next creation dirties again. That is read from the kernel's profile, on ext4 with no journal. No other file system was tried.
+The likely cause is that each sync writes the folder's and the inode table's blocks, which the next creation dirties again. That is reasoned, and only ext4 was tried.
 
 The fifth row was kept, with one goroutine creating the files in place of the lock. Each file stays open until its own sync, so no write error is missed.
 `syncfs` gained little, waits for other programs' writes, and does nothing on some file systems.
