@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/bridge"
 	"example.com/kestrel/internal/peer/handshake"
 	"example.com/kestrel/ledger"
 )
@@ -46,12 +47,13 @@ type Inbound struct {
 type server struct {
 	Inbound
 	index    keyIndex
+	scoped   bool // the client's key is
 	appendIf func(context.Context, order, ledger.Mark) (ledger.Position, error)
 	entryAt  func(context.Context, ledger.Position) (*ledger.Entry, error) // verified
 
 	stop     context.CancelCauseFunc
-	end      atomic.Uint64       // a length that the log has had
-	writers  chan *client.Writer // idle ones; there is at most one for each order in flight
+	end      atomic.Uint64 // a length that the log has had
+	appender *bridge.Appender
 	seed     maphash.Seed
 	slots    [patientSlots]slot
 	kept     keptLookups
@@ -61,8 +63,9 @@ type server struct {
 // Serve takes messages until ctx ends, or the client meets an error that no resend can cure. It closes the listener.
 func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 	serving, stop := context.WithCancelCause(ctx)
-	s := &server{Inbound: in, stop: stop, writers: make(chan *client.Writer, maxConnections*batchPatientsAtOnce), seed: maphash.MakeSeed()}
+	s := &server{Inbound: in, stop: stop, appender: bridge.NewAppender(in.Client, maxConnections*batchPatientsAtOnce), seed: maphash.MakeSeed()}
 	s.index = in.Client
+	s.scoped = in.Client != nil && in.Client.Scoped()
 	s.appendIf = s.appendByWriter
 	s.entryAt = s.readEntry
 	for i := range s.slots {
@@ -217,7 +220,7 @@ func (s *server) ack(logger *slog.Logger, m message, a answer) string {
 
 // stopsBridge reports whether no resend can cure an error.
 func stopsBridge(err error) bool {
-	return errors.Is(err, client.ErrForked) || errors.Is(err, client.ErrNewEra) || errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrClosed)
+	return bridge.ClientEnded(err) || errors.Is(err, client.ErrDenied)
 }
 
 // settle answers an order, with AR if its outcome is unknown.
