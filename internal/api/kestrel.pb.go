@@ -646,8 +646,10 @@ type AppendBatchRequest struct {
 	// Allow an entry behind a conditional one of its writer. It is appended even if that condition fails.
 	// Set it if the entries do not depend on each other.
 	PastConditions bool `protobuf:"varint,3,opt,name=past_conditions,json=pastConditions,proto3" json:"past_conditions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Give the entries' proofs as a stream does. They are a small part of the size of receipts, which a caller can make from them.
+	WithAcknowledgements bool `protobuf:"varint,4,opt,name=with_acknowledgements,json=withAcknowledgements,proto3" json:"with_acknowledgements,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *AppendBatchRequest) Reset() {
@@ -701,12 +703,21 @@ func (x *AppendBatchRequest) GetPastConditions() bool {
 	return false
 }
 
+func (x *AppendBatchRequest) GetWithAcknowledgements() bool {
+	if x != nil {
+		return x.WithAcknowledgements
+	}
+	return false
+}
+
 type AppendBatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each entry, in order.
-	Outcomes      []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Outcomes []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// If asked for. They count the request's entries from 0.
+	Acknowledgements []*Acknowledgement `protobuf:"bytes,2,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AppendBatchResponse) Reset() {
@@ -742,6 +753,13 @@ func (*AppendBatchResponse) Descriptor() ([]byte, []int) {
 func (x *AppendBatchResponse) GetOutcomes() []*Outcome {
 	if x != nil {
 		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *AppendBatchResponse) GetAcknowledgements() []*Acknowledgement {
+	if x != nil {
+		return x.Acknowledgements
 	}
 	return nil
 }
@@ -5339,13 +5357,15 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\tR\areceipt\x12\x12\n" +
-	"\x04link\x18\x03 \x01(\tR\x04link\"\x97\x01\n" +
+	"\x04link\x18\x03 \x01(\tR\x04link\"\xcc\x01\n" +
 	"\x12AppendBatchRequest\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.kestrel.v1.AppendRequestR\aentries\x12#\n" +
 	"\rwith_receipts\x18\x02 \x01(\bR\fwithReceipts\x12'\n" +
-	"\x0fpast_conditions\x18\x03 \x01(\bR\x0epastConditions\"F\n" +
+	"\x0fpast_conditions\x18\x03 \x01(\bR\x0epastConditions\x123\n" +
+	"\x15with_acknowledgements\x18\x04 \x01(\bR\x14withAcknowledgements\"\x8f\x01\n" +
 	"\x13AppendBatchResponse\x12/\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\"\x94\x01\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\x12G\n" +
+	"\x10acknowledgements\x18\x02 \x03(\v2\x1b.kestrel.v1.AcknowledgementR\x10acknowledgements\"\x94\x01\n" +
 	"\aOutcome\x12\x1f\n" +
 	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x88\x01\x01\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\tR\areceipt\x12-\n" +
@@ -5857,88 +5877,89 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
 	6,  // 1: kestrel.v1.AppendBatchRequest.entries:type_name -> kestrel.v1.AppendRequest
 	10, // 2: kestrel.v1.AppendBatchResponse.outcomes:type_name -> kestrel.v1.Outcome
-	5,  // 3: kestrel.v1.Outcome.failure:type_name -> kestrel.v1.Failure
-	13, // 4: kestrel.v1.AppendStreamResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	14, // 5: kestrel.v1.AppendStreamResponse.refusals:type_name -> kestrel.v1.Refusal
-	5,  // 6: kestrel.v1.Refusal.failure:type_name -> kestrel.v1.Failure
-	20, // 7: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
-	19, // 8: kestrel.v1.PackStreamResponse.late:type_name -> kestrel.v1.Late
-	5,  // 9: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
-	22, // 10: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
-	13, // 11: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	71, // 12: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
-	25, // 13: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
-	33, // 14: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
-	27, // 15: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
-	31, // 16: kestrel.v1.ReadResponse.proved:type_name -> kestrel.v1.ProvedEntries
-	28, // 17: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
-	30, // 18: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
-	32, // 19: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
-	1,  // 20: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
-	33, // 21: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
-	27, // 22: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
-	35, // 23: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
-	2,  // 24: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	50, // 25: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	51, // 26: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	55, // 27: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 28: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	55, // 29: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	59, // 30: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	60, // 31: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	58, // 32: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	61, // 33: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 34: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	70, // 35: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	6,  // 36: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	8,  // 37: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	11, // 38: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	15, // 39: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	21, // 40: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	24, // 41: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	24, // 42: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	34, // 43: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	29, // 44: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	37, // 45: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	39, // 46: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	41, // 47: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	43, // 48: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	45, // 49: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	47, // 50: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	49, // 51: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	53, // 52: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	56, // 53: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	62, // 54: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	64, // 55: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	66, // 56: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	68, // 57: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	7,  // 58: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	9,  // 59: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	12, // 60: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	16, // 61: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	23, // 62: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	26, // 63: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	26, // 64: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	36, // 65: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	31, // 66: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	38, // 67: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	40, // 68: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	42, // 69: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	44, // 70: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	46, // 71: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	48, // 72: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	52, // 73: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	54, // 74: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	57, // 75: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	63, // 76: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	65, // 77: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	67, // 78: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	69, // 79: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	58, // [58:80] is the sub-list for method output_type
-	36, // [36:58] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	13, // 3: kestrel.v1.AppendBatchResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
+	5,  // 4: kestrel.v1.Outcome.failure:type_name -> kestrel.v1.Failure
+	13, // 5: kestrel.v1.AppendStreamResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
+	14, // 6: kestrel.v1.AppendStreamResponse.refusals:type_name -> kestrel.v1.Refusal
+	5,  // 7: kestrel.v1.Refusal.failure:type_name -> kestrel.v1.Failure
+	20, // 8: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
+	19, // 9: kestrel.v1.PackStreamResponse.late:type_name -> kestrel.v1.Late
+	5,  // 10: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
+	22, // 11: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
+	13, // 12: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
+	71, // 13: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	25, // 14: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
+	33, // 15: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
+	27, // 16: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
+	31, // 17: kestrel.v1.ReadResponse.proved:type_name -> kestrel.v1.ProvedEntries
+	28, // 18: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
+	30, // 19: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
+	32, // 20: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
+	1,  // 21: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
+	33, // 22: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
+	27, // 23: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
+	35, // 24: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
+	2,  // 25: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	50, // 26: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	51, // 27: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	55, // 28: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 29: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	55, // 30: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	59, // 31: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	60, // 32: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	58, // 33: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	61, // 34: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 35: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	70, // 36: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	6,  // 37: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	8,  // 38: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	11, // 39: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	15, // 40: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	21, // 41: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	24, // 42: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	24, // 43: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	34, // 44: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	29, // 45: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	37, // 46: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	39, // 47: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	41, // 48: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	43, // 49: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	45, // 50: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	47, // 51: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	49, // 52: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	53, // 53: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	56, // 54: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	62, // 55: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	64, // 56: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	66, // 57: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	68, // 58: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	7,  // 59: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	9,  // 60: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	12, // 61: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	16, // 62: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	23, // 63: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	26, // 64: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	26, // 65: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	36, // 66: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	31, // 67: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	38, // 68: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	40, // 69: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	42, // 70: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	44, // 71: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	46, // 72: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	48, // 73: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	52, // 74: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	54, // 75: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	57, // 76: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	63, // 77: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	65, // 78: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	67, // 79: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	69, // 80: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	59, // [59:81] is the sub-list for method output_type
+	37, // [37:59] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }

@@ -242,7 +242,7 @@ func (w *walker) followLive(ctx context.Context) {
 		case <-w.commits:
 		case <-timer.C:
 		}
-		timer.Reset(f.step())
+		timer.Reset(await.Aligned(f.step()))
 	}
 }
 
@@ -347,7 +347,7 @@ func (w *walker) holes() disk.Ranges {
 
 func (w *walker) copyHistory(ctx context.Context) {
 	c := &copier{walker: w, walk: walk{BodyFetcher: w.BodyFetcher, class: history}}
-	for rest := time.Duration(0); await.Sleep(ctx, rest); {
+	for rest := time.Duration(0); await.Sleep(ctx, await.Aligned(rest)); {
 		began := time.Now()
 		rest = IdleRest
 		if w.currentPlan(w.config.View()).acceptor {

@@ -107,7 +107,7 @@ type reader func(ctx context.Context, from ledger.Height, into *additions) ([]*l
 // rest ends early for a lookup.
 func (x *Index) rest(ctx context.Context, d time.Duration) {
 	select {
-	case <-time.After(d):
+	case <-time.After(await.Aligned(d)):
 	case <-x.hurry:
 	case <-ctx.Done():
 	}
