@@ -44,6 +44,12 @@ type Status struct {
 	Protocol       ledger.Protocol `json:"protocol"`
 	UpgradeAskedBy string          `json:"upgrade_asked_by,omitempty"`
 
+	// ScopeDays is for how long a patient stays a hospital's, or 0 before protocol version 7.
+	// ScopeAskedBy is the hospital whose operator has asked for ScopeAskedDays instead, if one has.
+	ScopeDays      uint64 `json:"scope_days"`
+	ScopeAskedBy   string `json:"scope_asked_by,omitempty"`
+	ScopeAskedDays uint64 `json:"scope_asked_days,omitempty"`
+
 	NextPosition ledger.Position `json:"next_position"`
 	Height       ledger.Height   `json:"height"`
 	Round        string          `json:"round"`
@@ -69,6 +75,7 @@ type Member struct {
 	Acceptor    bool       `json:"acceptor"` // these are the roles that it should have, which it may not have yet
 	Matchmaker  bool       `json:"matchmaker"`
 	Replica     bool       `json:"replica"`
+	Scoped      bool       `json:"scoped"` // a replica that holds only its hospital's patients' entries
 	GatewayOnly bool       `json:"gateway_only"`
 	Barred      bool       `json:"barred"`              // its key is revoked or convicted
 	Standing    string     `json:"standing"`            // "serving", "leaving", "withdrawing" or "released"

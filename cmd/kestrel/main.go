@@ -24,6 +24,7 @@ func rootCommand() *cobra.Command {
 		cli.Group("bridge", "Connect systems that speak other protocols", mllpCommand()),
 		// Operating.
 		statusCommand(), consoleCommand(), memberCommand(), upgradeCommand(), vouchCommand(), revokeCommand(), shutOutCommand(), actionsCommand(),
+		scopeCommand(), accessCommand(),
 		// Checking and blaming.
 		verifyCommand(), auditCommand(), archiveCommand(), orphansCommand(),
 		cli.Group("evidence", "Keep evidence for an auditor", exportCommand(), reportCommand()),

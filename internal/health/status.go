@@ -42,7 +42,7 @@ func Describe(s *api.StatusResponse) *admin.Status {
 			Site: m.GetSite(), Acceptor: m.GetAcceptor(), Matchmaker: m.GetMatchmaker(), GatewayOnly: m.GetGatewayOnly(),
 			Standing:  strings.ToLower(strings.TrimPrefix(m.GetStanding().String(), "STANDING_")),
 			Successor: m.GetSuccessor(), Heartbeat: heartbeats[m.GetName()],
-			Version: m.GetVersion(), Protocol: ledger.Protocol(m.GetProtocol()),
+			Scoped: m.GetScoped(), Version: m.GetVersion(), Protocol: ledger.Protocol(m.GetProtocol()),
 		})
 	}
 	if a := s.GetArchive(); a != nil {

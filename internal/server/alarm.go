@@ -54,9 +54,10 @@ func (s *server) checkKey(ctx context.Context) error {
 	return nil
 }
 
-var leftToTheReleased = []string{api.LogHeadProcedure, api.LogLineageProcedure, api.LogMembersProcedure}
+var leftToTheReleased = []string{api.LogHeadProcedure, api.LogLineageProcedure, api.LogMembersProcedure, api.AccessKeepRecordsProcedure}
 
-// checkReleased leaves a released key only its own node, and the calls with which that node checks its last receipts and finds the acceptors.
+// checkReleased leaves a released key only its own node, and the calls with which that node checks its last receipts,
+// finds the acceptors, and hands them its last records of access.
 func (s *server) checkReleased(c *call) error {
 	exempt := slices.Contains(leftToTheReleased, c.path) || c.caller.Key == s.credentials.Key
 	switch {

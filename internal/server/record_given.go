@@ -1,9 +1,22 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/disclosure"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/ledger"
 )
+
+// recordTimeout is how long a lookup out of scope waits for its record. It is under the Go client's limit on one attempt.
+const recordTimeout = 3 * time.Second
 
 type outOfScopeKey struct{}
 
@@ -13,4 +26,106 @@ func noteOutOfScope(ctx context.Context) {
 	if flag, ok := ctx.Value(outOfScopeKey{}).(*atomic.Bool); ok {
 		flag.Store(true)
 	}
+}
+
+// A givenRecorder puts each answer that gives a client entries in the node's signed records.
+// It sits outside the handlers, so that an answer is recorded whichever of them made it.
+type givenRecorder struct{ records *disclosure.Recorder }
+
+func (c *call) given(kind disclosure.Kind, key, origin string) disclosure.Event {
+	e := disclosure.Event{Request: disclosure.Request{
+		Kind: kind, Hospital: c.caller.Hospital, System: c.caller.Name, Origin: clip(origin), Scoped: c.caller.Scoped,
+	}}
+	if c.passedOn() {
+		e.Via = c.sender.Name
+	}
+	if key != "" {
+		e.Keys = []pack.KeyHash{pack.HashKey(key)}
+	}
+	return e
+}
+
+func (g givenRecorder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		if _, isLookup := req.Any().(*api.LookupRequest); isLookup {
+			return g.lookup(ctx, req, next)
+		}
+		res, err := next(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		switch req := req.Any().(type) {
+		case *api.ReadRequest:
+			g.notePage(callOf(ctx), req, res.Any().(*api.ReadResponse))
+		case *api.ReceiptRequest:
+			e := callOf(ctx).given(disclosure.Receipt, "", "")
+			e.From, e.Next = ledger.Position(req.Position), ledger.Position(req.Position+1)
+			g.records.Note(e)
+		}
+		return res, nil
+	}
+}
+
+func (g givenRecorder) lookup(ctx context.Context, request connect.AnyRequest, next connect.UnaryFunc) (connect.AnyResponse, error) {
+	outOfScope := new(atomic.Bool)
+	res, err := next(context.WithValue(ctx, outOfScopeKey{}, outOfScope), request)
+	req := request.Any().(*api.LookupRequest)
+	if err != nil || req.Key == "" {
+		return res, err
+	}
+	e := callOf(ctx).given(disclosure.Lookup, req.Key, req.Origin)
+	e.User, e.Purpose = clip(req.User), clip(req.Purpose)
+	if !outOfScope.Load() {
+		g.records.Note(e)
+		return res, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	if err := g.records.Record(ctx, e); err != nil {
+		return nil, wire(fmt.Errorf("the lookup could not be recorded, so it is not answered: %w", err))
+	}
+	return res, nil
+}
+
+func (g givenRecorder) notePage(c *call, req *api.ReadRequest, page *api.ReadResponse) {
+	if page.Next > page.From {
+		e := c.given(disclosure.Read, cmp.Or(req.Key, req.Outlined.GetKey()), cmp.Or(req.Origin, req.Outlined.GetOrigin()))
+		e.From, e.Next = ledger.Position(page.From), ledger.Position(page.Next)
+		g.records.Note(e)
+	}
+}
+
+func (g givenRecorder) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		if conn.Spec().Procedure == api.LogReadProcedure {
+			conn = &givenStream{StreamingHandlerConn: conn, recorder: g, call: callOf(ctx)}
+		}
+		return next(ctx, conn)
+	}
+}
+
+func (givenRecorder) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+type givenStream struct {
+	connect.StreamingHandlerConn
+	recorder givenRecorder
+	call     *call
+	read     *api.ReadRequest
+}
+
+func (s *givenStream) Receive(req any) error {
+	if s.read == nil {
+		s.read = req.(*api.ReadRequest)
+	}
+	return s.StreamingHandlerConn.Receive(req)
+}
+
+// Send records a page first, because one whose sending fails may still have arrived.
+func (s *givenStream) Send(res any) error {
+	if page, ok := res.(*api.ReadResponse); ok {
+		s.recorder.notePage(s.call, s.read, page)
+	}
+	return s.StreamingHandlerConn.Send(res)
 }

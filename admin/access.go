@@ -1,0 +1,37 @@
+package admin
+
+import "time"
+
+// A DisclosureKind says what a [Disclosure] stands for.
+type DisclosureKind string
+
+// The first three come from the nodes' signed records, and the next two from the log.
+const (
+	DisclosedByLookup  DisclosureKind = "lookup"
+	DisclosedByRead    DisclosureKind = "read" // of a range that covered some of the entries
+	DisclosedByReceipt DisclosureKind = "receipt"
+	PatientGained      DisclosureKind = "gained"  // the hospital wrote on the key, and so is owed others' entries on it
+	HoldsEverything    DisclosureKind = "holds"   // the node has every patient's entries, or may have
+	RecordsMissing     DisclosureKind = "missing" // the node may have given the entries to others too
+)
+
+// A Disclosure is one way in which a patient's entries were given out, or a gap in what is known of that.
+type Disclosure struct {
+	Kind     DisclosureKind `json:"kind"`
+	Hospital string         `json:"hospital"`         // that was given the entries, or whose node is meant
+	System   string         `json:"system,omitempty"` // the name in the certificate that asked
+	User     string         `json:"user"`             // as a lookup stated it
+	Purpose  string         `json:"purpose"`
+	Node     string         `json:"node,omitempty"` // that gave the entries, that holds them, or whose records are missing
+	Via      string         `json:"via,omitempty"`  // the node that passed the call on
+
+	// OutOfScope marks a scoped key's lookup of entries that its hospital is not owed.
+	OutOfScope bool `json:"out_of_scope,omitempty"`
+
+	// Time and Until are of the first and the last that are added up here. For missing records they are the gap's ends, if it has them.
+	Time  time.Time `json:"time,omitzero"`
+	Until time.Time `json:"until,omitzero"`
+	Count uint64    `json:"count,omitempty"` // of records, or of the entries of a hospital that has gained the patient
+
+	Detail string `json:"detail,omitempty"` // the node's role, or why its records are missing
+}

@@ -1,0 +1,278 @@
+// Package disclosure records to whom a node has given entries, so that the record outlives the node.
+//
+// A node adds up events in memory (pending.go), and signs them in batches that form a hash chain (batch.go). It saves each
+// batch (store.go), and hands it to two keepers. The keepers are the acceptors, which pass all batches to each other and to
+// each newcomer (spread.go, push.go, keep.go). Any keeper can then say who was given a key's entries (report.go, search.go),
+// and where a chain has a gap (gaps.go).
+//
+// Nothing here enters the log, and no append waits for it. Only a lookup out of scope waits for its record.
+// docs/design/storage.md has the format.
+package disclosure
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// After a burst of sealBurst batches, a node signs one in each sealEvery. That bounds the syncs that it costs the keepers.
+	sealEvery = 5 * time.Second
+	sealBurst = 16
+	// sealSteadyEvery is how long events wait that only carry on a read which is recorded already.
+	sealSteadyEvery = time.Minute
+	// stopGrace is how long a node that stops tries to hand over its last records.
+	stopGrace = 500 * time.Millisecond
+	// leastBytes is the smallest bound on a store.
+	leastBytes = 1 << 20
+)
+
+// A Member is another node.
+type Member struct {
+	Key                     ledger.Key
+	Name, Hospital, Address string
+}
+
+// MemberOf returns what a recorder needs to know of a member.
+func MemberOf(m *state.Member) Member {
+	return Member{m.Key(), m.Name(), m.Enrolment.Hospital, m.ClientAddress}
+}
+
+// Config is what a recorder needs of its node.
+type Config struct {
+	Credentials *enrol.Credentials
+	Lineage     *ledger.Lineage
+	Folder      disk.Folder // the node's data folder
+	MaxBytes    int64
+	Keepers     func() []Member               // the acceptors, perhaps with this node
+	Spare       func(bytes int) time.Duration // claims what appends leave of the link, and says how long to wait for it
+	// Dial returns a client of a member, and the way to close its idle connections.
+	Dial func(Member) (_ api.AccessClient, hangUp func())
+}
+
+// A Recorder makes one node's records, and on a keeper holds every node's. A nil one notes nothing.
+type Recorder struct {
+	config Config
+	store  *store
+
+	routine, outOfScope chain
+	opening             await.Mutex
+	run                 atomic.Uint64 // 0 until the recorder is open
+	failure             atomic.Pointer[error]
+
+	sealing, relaying schedule
+	spreading         await.Signal
+
+	mu      sync.Mutex
+	keepers map[Member]*keeper
+}
+
+// A chain is the growing end of one of this node's series.
+type chain struct {
+	id      seriesID
+	pending pending
+
+	mu       await.Mutex
+	previous ledger.Hash
+	signed   number
+	unsaved  []*batch
+}
+
+// New returns a recorder. It does not touch the disk until it is used.
+func New(config Config) *Recorder {
+	self := config.Credentials.Key
+	return &Recorder{
+		config:  config,
+		store:   &store{folder: config.Folder, maxBytes: max(config.MaxBytes, leastBytes)},
+		routine: chain{id: seriesID{self, false}}, outOfScope: chain{id: seriesID{self, true}},
+		sealing: newSchedule(), relaying: newSchedule(), spreading: await.NewSignal(),
+		keepers: map[Member]*keeper{},
+	}
+}
+
+// Note records an event in the background. A lookup's event has one key.
+func (r *Recorder) Note(e Event) {
+	if r == nil {
+		return
+	}
+	if r.routine.pending.add(e) {
+		r.sealing.now.Raise()
+	} else {
+		r.sealing.later.Raise()
+	}
+}
+
+// Record returns once a lookup out of scope is on this node's disk and on a keeper's, if there is another keeper.
+func (r *Recorder) Record(ctx context.Context, e Event) error {
+	lost := r.outOfScope.pending.everLost.Load()
+	r.outOfScope.pending.add(e)
+	if r.outOfScope.pending.everLost.Load() != lost {
+		r.sealing.now.Raise()
+		return errFull
+	}
+	if _, err := r.seal(&r.outOfScope, false); err != nil {
+		return err
+	}
+	defer r.spreading.Raise()
+	return r.spread(ctx, 1)
+}
+
+// KeepersChanged says that the acceptors may have changed. It does not block.
+func (r *Recorder) KeepersChanged() {
+	if r == nil {
+		return
+	}
+	r.sealing.now.Raise() // this node may be about to be switched off
+	r.spreading.Raise()
+	r.relaying.now.Raise()
+}
+
+// Run signs and hands over records until ctx ends, and then closes the chain. By then the node must have stopped serving.
+func (r *Recorder) Run(ctx context.Context) {
+	if r == nil {
+		return
+	}
+	var tasks sync.WaitGroup
+	tasks.Go(func() { r.keepSpreading(ctx) })
+	tasks.Go(func() { r.keepRelaying(ctx) })
+	r.keepSealing(ctx)
+	tasks.Wait()
+
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopGrace)
+	defer cancel()
+	_, _ = r.seal(&r.routine, true) // if either fails, a search shows the chain as cut
+	_ = r.spread(grace, copies)
+	r.relay(grace, &tasks)
+	tasks.Wait()
+	r.setKeepers(nil)
+}
+
+func (r *Recorder) keepSealing(ctx context.Context) {
+	turns := rate.NewLimiter(rate.Every(sealEvery), sealBurst)
+	for {
+		_, err := r.sealBoth()
+		r.failure.Store(&err)
+		if err != nil {
+			r.sealing.now.Raise()
+			await.Sleep(ctx, pace.SlowestRetry)
+		}
+		if !r.sealing.await(ctx, sealSteadyEvery) {
+			return
+		}
+		if !r.routine.pending.empty() && turns.Wait(ctx) != nil {
+			return
+		}
+	}
+}
+
+// sealBoth saves all that has been noted, and says how far the chains have got.
+func (r *Recorder) sealBoth() (*api.FlushRecordsResponse, error) {
+	routine, err := r.seal(&r.routine, false)
+	if err != nil {
+		return nil, err
+	}
+	outOfScope, err := r.seal(&r.outOfScope, false)
+	r.spreading.Raise()
+	return &api.FlushRecordsResponse{Run: r.run.Load(), Routine: uint64(routine), OutOfScope: uint64(outOfScope)}, err
+}
+
+// seal signs and saves a chain's pending events, and returns the chain's length. Concurrent callers share a sync.
+// A routine chain begins and ends with a batch even if it has no events, so that a run that is cut short shows.
+func (r *Recorder) seal(c *chain, final bool) (number, error) {
+	if err := r.open(); err != nil {
+		return 0, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := r.save(c); err != nil { // meanwhile events stay pending, where they are bounded
+		return 0, err
+	}
+	events, lost := c.pending.take()
+	for due := final || lost > 0 || c == &r.routine && c.signed == 0; due || len(events) > 0; due = false {
+		count := fitting(events)
+		c.signed++
+		b := &batch{
+			Node: *r.config.Credentials.Enrolment, OutOfScope: c.id.outOfScope, Run: r.run.Load(), Number: c.signed,
+			Previous: c.previous, Time: now(), Final: final && count == len(events), Lost: lost, Events: events[:count],
+		}
+		c.previous = b.hash()
+		b.Signature = ledger.SignAccess(r.config.Lineage.ID(), c.previous, r.config.Credentials.PrivateKey)
+		c.unsaved = append(c.unsaved, b)
+		events, lost = events[count:], 0
+	}
+	return c.signed, r.save(c)
+}
+
+func (r *Recorder) save(c *chain) error {
+	if len(c.unsaved) == 0 {
+		return nil
+	} else if err := r.store.add(c.unsaved); err != nil {
+		return err
+	}
+	c.unsaved = nil
+	r.relaying.later.Raise()
+	return nil
+}
+
+// open begins a run, and joins its chains to those on the disk. So a node on an old disk never signs one number twice.
+func (r *Recorder) open() error {
+	r.opening.Lock()
+	defer r.opening.Unlock()
+	if r.run.Load() != 0 {
+		return nil
+	}
+	run := uint64(time.Now().UnixNano())
+	for _, c := range []*chain{&r.routine, &r.outOfScope} {
+		latest, err := r.store.latest(c.id)
+		if err != nil {
+			return err
+		} else if latest != nil {
+			c.previous = latest.hash()
+			run = max(run, latest.Run+1)
+		}
+	}
+	r.run.Store(run)
+	return nil
+}
+
+// Problems says if the records cannot be written.
+func (r *Recorder) Problems() []string {
+	if err := r.failure.Load(); err != nil && *err != nil {
+		return []string{fmt.Sprintf("its signed records of access cannot be saved, and wait in memory: %v", *err)}
+	}
+	return nil
+}
+
+func now() uint64 { return uint64(time.Now().UnixMilli()) }
+
+// A schedule wakes a goroutine now, or after a delay. It has no timer while there is no work.
+type schedule struct{ now, later await.Signal }
+
+func newSchedule() schedule { return schedule{await.NewSignal(), await.NewSignal()} }
+
+// await reports whether ctx is still alive.
+func (s schedule) await(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-s.now:
+	case <-s.later:
+		select {
+		case <-ctx.Done():
+		case <-s.now:
+		case <-time.After(delay):
+		}
+	}
+	return ctx.Err() == nil
+}

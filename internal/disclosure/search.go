@@ -1,0 +1,124 @@
+package disclosure
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	// flushTimeout is how long a search waits for a member's latest records, and maxFlushes how many members it asks at once.
+	flushTimeout = 4 * time.Second
+	maxFlushes   = 128
+)
+
+// A Gathering is the members, and what each has said of its chains just now.
+type Gathering struct {
+	members []Member
+	answers []*api.FlushRecordsResponse // nil for a member that gave none
+}
+
+// Gather has the members in service hand this keeper all that they have noted so far.
+func (r *Recorder) Gather(ctx context.Context, membership *state.Membership) (*Gathering, error) {
+	var members []Member
+	for i := range membership.Members {
+		if m := &membership.Members[i]; m.Standing != state.Released {
+			members = append(members, MemberOf(m))
+		}
+	}
+	own, err := r.sealBoth()
+	if err != nil {
+		return nil, err
+	}
+	g := &Gathering{members, make([]*api.FlushRecordsResponse, len(members))}
+	var asking errgroup.Group
+	asking.SetLimit(maxFlushes)
+	for i, m := range members {
+		if m.Key == r.config.Credentials.Key {
+			g.answers[i] = own
+			continue
+		}
+		asking.Go(func() error {
+			call, cancel := context.WithTimeout(ctx, flushTimeout)
+			defer cancel()
+			client, hangUp := r.config.Dial(m)
+			defer hangUp()
+			if answer, err := client.FlushRecords(call, &api.FlushRecordsRequest{Run: own.Run}); err == nil {
+				g.answers[i] = answer
+			}
+			return context.Cause(ctx)
+		})
+	}
+	return g, asking.Wait()
+}
+
+// search passes each event that matches to found, and returns the gaps in the records.
+// Those of a member that is not in the gathering have no gap at their end if it closed them.
+func (r *Recorder) search(ctx context.Context, g *Gathering, matches func(*Event) bool, found func(*batch, *Event)) ([]gap, error) {
+	all, err := r.store.listing()
+	if err != nil {
+		return nil, err
+	}
+	histories := map[seriesID]*history{}
+	for _, in := range all {
+		h := &history{dropped: in.dropped}
+		histories[in.id] = h
+		for _, f := range in.files {
+			batches, err := r.store.read(f.name, 0, f.size)
+			if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+				return nil, err
+			}
+			for _, b := range r.genuine(in.id, batches) {
+				h.add(b)
+				for i := range b.Events {
+					if matches(&b.Events[i]) {
+						found(b.batch, &b.Events[i])
+					}
+				}
+			}
+		}
+	}
+	return g.gaps(histories), nil
+}
+
+// A hashed is a batch with its hash.
+type hashed struct {
+	*batch
+	sum ledger.Hash
+}
+
+// genuine leaves out the batches that have been altered on this disk, and returns the rest, last first.
+// A batch whose hash is in a genuine one needs no check of its signature.
+func (r *Recorder) genuine(id seriesID, batches []*batch) (sound []hashed) {
+	var vouched ledger.Hash
+	for _, b := range slices.Backward(batches) {
+		sum := b.hash()
+		if b.series() == id && (sum == vouched || b.verify(r.config.Lineage) == nil) {
+			sound = append(sound, hashed{b, sum})
+			vouched = b.Previous
+		}
+	}
+	return sound
+}
+
+// listing copies what a search needs of each series.
+func (s *store) listing() (all []series, _ error) {
+	err := s.locked(func() error {
+		for id, in := range s.series {
+			listed := series{id: id, dropped: in.dropped}
+			for _, f := range in.files {
+				listed.files = append(listed.files, &file{name: f.name, size: f.size})
+			}
+			all = append(all, listed)
+		}
+		return nil
+	})
+	return all, err
+}
