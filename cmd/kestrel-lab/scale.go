@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	founders = swapAcceptors + swapSpares
+	founders  = swapAcceptors + swapSpares
+	mostNodes = 2000
 
 	scaleDiskBytes = 12 << 30 // shared out among the nodes
 	leastRetain    = 8 << 20
@@ -28,14 +29,16 @@ const (
 	watchedReplicas = 4
 	lostShare       = 10 // one replica in this many is killed
 	settleTimeout   = time.Minute
+	censusPerNode   = 2 * time.Millisecond
 	pollEvery       = 100 * time.Millisecond
 )
 
 // A scale is one run of the scale command.
 type scale struct {
 	loadRun
-	nodes int
-	idle  time.Duration
+	nodes  int
+	scoped bool
+	idle   time.Duration
 
 	began    time.Time
 	all      []dev.Node
@@ -81,17 +84,24 @@ func scaleCommand() *cobra.Command {
 	flags := cmd.Flags()
 	s.config.AddFlags(flags)
 	flags.IntVar(&s.nodes, "nodes", 60, "processes in all: seven acceptors, two spares, and the rest replicas")
+	flags.BoolVar(&s.scoped, "scoped", false, "make each replica the scoped node of a hospital of its own; each client is one of those hospitals")
 	flags.Var(&s.retain, "retain", "how much of the log each node keeps (default: about 12 GiB in all)")
 	flags.DurationVar(&s.idle, "idle", 5*time.Second, "how long replicas rest after the load, and are then measured; 0 skips it")
 	// Off, since it only chooses a scenario: turn it on to run that. It has no gain to measure. Mentioned in journal/design/readers-and-recovery.md.
 	flags.BoolVar(&s.control, "control", false, "replace and kill nothing, for comparison")
+	cmd.MarkFlagsMutuallyExclusive("scoped", "via")
+	cmd.MarkFlagsMutuallyExclusive("scoped", "watch")
 	return cmd
 }
 
 // check says what is wrong with the flags.
 func (s *scale) check() error {
-	if s.nodes < founders {
-		return fmt.Errorf("--nodes is %d, and must be at least %d", s.nodes, founders)
+	if s.nodes < founders || s.nodes > mostNodes {
+		return fmt.Errorf("--nodes is %d, and must be at least %d and at most %d", s.nodes, founders, mostNodes)
+	}
+	s.cast()
+	if s.scoped && s.config.Via == nil {
+		return fmt.Errorf("--scoped needs a replica that stays for each of the %d clients: raise --nodes, or lower --clients", s.config.Clients)
 	}
 	return s.config.Check()
 }
@@ -103,6 +113,15 @@ func (s *scale) start(ctx context.Context) (*scratch.Cluster, error) {
 	cli.Progress(s.cmd, "starting %d nodes", s.nodes)
 	s.began = time.Now()
 	options := dev.Options{Acceptors: swapAcceptors, Spares: swapSpares, Replicas: s.nodes - founders, Retain: int64(s.retain)}
+	if s.scoped {
+		options.Replicas, options.Scoped = 0, options.Replicas
+	}
+	// Real replicas have machines of their own, so here they should not take the acceptors' and the writers' processors.
+	options.Launched = func(node dev.Node) {
+		if slices.Contains(s.replicaNames(), node.Name) && !slices.Contains(s.config.Via, node.Name) {
+			scratch.Yield(node)
+		}
+	}
 	return scratch.Start(ctx, options)
 }
 
@@ -111,13 +130,24 @@ func (s *scale) prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	s.cast(s.all[founders:])
+	for i, node := range s.all[founders:] {
+		if s.isDoomed(i) {
+			s.doomed = append(s.doomed, node)
+		} else {
+			s.replicas = append(s.replicas, node)
+		}
+	}
 	if err := s.awaitCensus(ctx); err != nil {
 		return err
 	}
 	s.result.Nodes, s.result.StartS = s.nodes, round(time.Since(s.began).Seconds())
 	cli.Progress(s.cmd, "started in %.1f s", s.result.StartS)
-	return nil
+	if !s.scoped {
+		return nil
+	}
+	writing := slices.DeleteFunc(s.cluster.Scoped(), func(h dev.Scoped) bool { return !slices.Contains(s.config.Via, h.Node) })
+	s.config.Via = nil
+	return loadAsScoped(s.cluster, writing, &s.config)
 }
 
 // watch measures the nodes until the load's time is up, and so leaves out the drain.
@@ -145,32 +175,37 @@ func (s *scale) lastLine() any {
 	return s.result
 }
 
-// cast chooses the replicas to kill, and from the rest those that clients write through and read at.
-func (s *scale) cast(replicas []dev.Node) {
-	for i, node := range replicas {
-		if i%lostShare == 0 && len(replicas) > 1 && !s.control {
-			s.doomed = append(s.doomed, node)
-		} else {
-			s.replicas = append(s.replicas, node)
+func (s *scale) replicaNames() (names []string) {
+	for number := founders + 1; number <= s.nodes; number++ {
+		names = append(names, fmt.Sprint("n", number))
+	}
+	return names
+}
+
+// isDoomed reports whether the nth replica is to be killed.
+func (s *scale) isDoomed(nth int) bool {
+	return nth%lostShare == 0 && s.nodes > founders+1 && !s.control
+}
+
+// cast chooses, from the replicas that stay, those that clients write through and read at.
+func (s *scale) cast() {
+	var staying []string
+	for i, name := range s.replicaNames() {
+		if !s.isDoomed(i) {
+			staying = append(staying, name)
 		}
 	}
 	spread := func(count int) (names []string) { // the last is the likeliest to be far from the acceptors
-		for i := range min(count, len(s.replicas)) {
-			names = append(names, s.replicas[len(s.replicas)-1-i*len(s.replicas)/min(count, len(s.replicas))].Name)
+		for i := range min(count, len(staying)) {
+			names = append(names, staying[len(staying)-1-i*len(staying)/min(count, len(staying))])
 		}
 		return names
 	}
-	if s.config.Via == nil && len(s.replicas) >= s.config.Clients {
+	if s.config.Via == nil && len(staying) >= s.config.Clients {
 		s.config.Via = spread(s.config.Clients)
 	}
 	if s.config.Watch == nil {
 		s.config.Watch = spread(watchedReplicas)
-	}
-	// Real replicas have machines of their own, so here they should not take the writers' processors.
-	for _, node := range replicas {
-		if !slices.Contains(s.config.Via, node.Name) && node.PID != 0 {
-			scratch.Yield(node)
-		}
 	}
 }
 
@@ -259,7 +294,8 @@ func (s *scale) disturb(ctx context.Context) error {
 
 // awaitCensus waits until the status shows just the killed replicas as not following.
 func (s *scale) awaitCensus(ctx context.Context) error {
-	return settle(ctx, func(ctx context.Context) error {
+	// Each status commits a block, which every node must take.
+	return settle(ctx, max(pollEvery, time.Duration(s.nodes)*censusPerNode), func(ctx context.Context) error {
 		began := time.Now()
 		status, err := s.cluster.Operator.Status(ctx)
 		if err != nil {
@@ -285,7 +321,7 @@ func (s *scale) checkReplicas(ctx context.Context) error {
 		if slices.Contains(s.killed, node.Name) || slices.Contains(status.Spares, node.Name) {
 			continue
 		}
-		err := settle(ctx, func(ctx context.Context) error {
+		err := settle(ctx, pollEvery, func(ctx context.Context) error {
 			switch metrics, err := scratch.Metrics(ctx, node); {
 			case err != nil:
 				return err
@@ -304,11 +340,11 @@ func (s *scale) checkReplicas(ctx context.Context) error {
 }
 
 // settle repeats a check until it passes. If time runs out, it says what was last in the way.
-func settle(ctx context.Context, check func(context.Context) error) error {
+func settle(ctx context.Context, every time.Duration, check func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
 	for last := check(ctx); last != nil; {
-		time.Sleep(pollEvery)
+		time.Sleep(every)
 		err := check(ctx)
 		if err != nil && ctx.Err() != nil {
 			return last

@@ -28,3 +28,10 @@ func TestScale(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestScaleWithScopedHospitals(t *testing.T) {
+	code, last := lab(t.Context(), t, func(string) {}, "scale --scoped --nodes 13 --rate 100 --duration 3s --clients 2 --idle 0s")
+	if code != cli.ExitDone || last["acked"] != 300.0 || last["wrong"] != 0.0 {
+		t.Fatalf("exit code %d, with %v", code, last)
+	}
+}
