@@ -132,7 +132,7 @@ type Disclosure struct {
 	// Of the first and the last time, by the node's clock. For missing, the ends of the gap, or 0 for an open end.
 	UnixMs     uint64 `protobuf:"varint,9,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	LastUnixMs uint64 `protobuf:"varint,10,opt,name=last_unix_ms,json=lastUnixMs,proto3" json:"last_unix_ms,omitempty"`
-	// How many records of one day the line stands for. For gained, how many entries the hospital has on the key.
+	// How many records of one day the line stands for.
 	Count uint64 `protobuf:"varint,11,opt,name=count,proto3" json:"count,omitempty"`
 	// For holds, the node's role. For missing, the cause.
 	Detail        string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -336,7 +336,7 @@ type KeepRecordsRequest struct {
 	// The caller's run, which changes each time that it starts.
 	Run     uint64         `protobuf:"varint,1,opt,name=run,proto3" json:"run,omitempty"`
 	Offered []*RecordRange `protobuf:"bytes,2,rep,name=offered,proto3" json:"offered,omitempty"`
-	// Each is a signed batch, as in docs/design/storage.md. A node with no right to a seat may hand over only its own.
+	// Each is a signed batch, as in docs/reference/formats.md. A node with no right to a seat may hand over only its own.
 	Batches       [][]byte `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -6,7 +6,7 @@
 // and where a chain has a gap (gaps.go).
 //
 // Nothing here enters the log, and no append waits for it. Only a lookup out of scope waits for its record.
-// docs/design/storage.md has the format.
+// docs/reference/formats.md has the format.
 package disclosure
 
 import (
@@ -23,6 +23,8 @@ import (
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/scope"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
@@ -56,8 +58,9 @@ type Config struct {
 	Lineage     *ledger.Lineage
 	Folder      disk.Folder // the node's data folder
 	MaxBytes    int64
-	Keepers     func() []Member               // the acceptors, perhaps with this node
-	Spare       func(bytes int) time.Duration // claims what appends leave of the link, and says how long to wait for it
+	Keepers     func() []Member                                            // the acceptors, perhaps with this node
+	Spare       func(bytes int) time.Duration                              // claims what appends leave of the link, and says how long to wait for it
+	Scopes      func(context.Context, pack.KeyHash) ([]scope.Scope, error) // as [scope.Patients.Scopes]
 	// Dial returns a client of a member, and the way to close its idle connections.
 	Dial func(Member) (_ api.AccessClient, hangUp func())
 }
@@ -126,7 +129,7 @@ func (r *Recorder) Record(ctx context.Context, e Event) error {
 		return err
 	}
 	defer r.spreading.Raise()
-	return r.spread(ctx, 1)
+	return r.spread(ctx, 1, hedgeAfter)
 }
 
 // KeepersChanged says that the acceptors may have changed. It does not block.
@@ -153,7 +156,7 @@ func (r *Recorder) Run(ctx context.Context) {
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopGrace)
 	defer cancel()
 	_, _ = r.seal(&r.routine, true) // if either fails, a search shows the chain as cut
-	_ = r.spread(grace, copies)
+	_ = r.spread(grace, copies, hedgeAfter)
 	r.relay(grace, &tasks)
 	tasks.Wait()
 	r.setKeepers(nil)

@@ -2,11 +2,12 @@ package disclosure
 
 import (
 	"cmp"
+	"context"
 	"slices"
-	"time"
 
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/scope"
 	"example.com/kestrel/ledger"
 )
 
@@ -16,6 +17,8 @@ type Patient struct {
 	Entries      []Entry         // in order
 	CompleteFrom ledger.Position // any entries before this are not known
 	Membership   *state.Membership
+
+	scopes []scope.Scope // see FindScopes
 }
 
 // An Entry is what an outline says of one.
@@ -26,14 +29,33 @@ type Entry struct {
 	Origin   string
 }
 
-// lasts reports whether a scope that an entry has begun or renewed still holds for a block.
-func (p *Patient) lasts(since *Entry, height ledger.Height, at uint64) bool {
-	return at <= since.Time+p.Membership.Scopes.DaysAt(height)*uint64(24*time.Hour/time.Millisecond)
+// lasts reports whether a scope that was last renewed at a time still holds for a block.
+func (p *Patient) lasts(since uint64, height ledger.Height, at uint64) bool {
+	return scope.Lasts(since, &ledger.Header{Height: height, Time: at}, &p.Membership.Scopes)
 }
 
 // IsOf reports whether the patient is a hospital's at a time.
 func (p *Patient) IsOf(hospital string, at uint64) bool {
-	return slices.ContainsFunc(p.Entries, func(e Entry) bool { return e.Origin == hospital && p.lasts(&e, ^ledger.Height(0), at) })
+	return slices.ContainsFunc(p.scopes, func(s scope.Scope) bool { return s.Hospital == hospital && p.lasts(s.Last, ^ledger.Height(0), at) })
+}
+
+// FindScopes works out who has gained the patient. The hospitals' sets of patients outlast the index, but a node
+// that is asked about them must keep them. So they are asked only if some of the entries are not known.
+func (r *Recorder) FindScopes(ctx context.Context, p *Patient) {
+	if p.CompleteFrom > 0 {
+		if scopes, err := r.config.Scopes(ctx, p.Key); err == nil {
+			p.scopes = scopes
+			return
+		}
+	}
+	open := map[string]int{}
+	for _, e := range p.Entries {
+		if i, ok := open[e.Origin]; !ok || !p.lasts(p.scopes[i].Last, e.Height, e.Time) {
+			open[e.Origin] = len(p.scopes)
+			p.scopes = append(p.scopes, scope.Scope{Hospital: e.Origin, First: e.Position, Began: e.Time})
+		}
+		p.scopes[open[e.Origin]].Last = e.Time
+	}
 }
 
 // owed returns the entries that each hospital is owed.
@@ -43,7 +65,7 @@ func (p *Patient) owed() map[string][]*Entry {
 		e := &p.Entries[i]
 		latest[e.Origin] = e
 		for hospital, since := range latest {
-			if p.lasts(since, e.Height, e.Time) {
+			if p.lasts(since.Time, e.Height, e.Time) {
 				owed[hospital] = append(owed[hospital], e)
 			}
 		}

@@ -30,7 +30,7 @@ func (r *Recorder) Report(ctx context.Context, g *Gathering, p *Patient) ([]*api
 		}
 	}
 	if self := r.config.Credentials; p.CompleteFrom > 0 {
-		cause := fmt.Sprintf("has not matched reads, receipts and gains with any entries before position %d", p.CompleteFrom)
+		cause := fmt.Sprintf("cannot tell which entries before position %d are this patient's, so reads and gains of those may be left out", p.CompleteFrom)
 		gaps = append(gaps, gap{node: self.Name, hospital: self.Hospital, cause: cause})
 	}
 	report := slices.Concat(slices.Collect(maps.Values(t.lines)), p.gains(), holders(p.Membership))
@@ -86,16 +86,8 @@ func (t *tally) add(b *batch, e *Event) {
 
 // gains has a line for each scope: from the entry that began it to the last that renewed it.
 func (p *Patient) gains() (lines []*api.Disclosure) {
-	open, latest := map[string]*api.Disclosure{}, map[string]*Entry{}
-	for i := range p.Entries {
-		e := &p.Entries[i]
-		if since := latest[e.Origin]; since == nil || !p.lasts(since, e.Height, e.Time) {
-			open[e.Origin] = &api.Disclosure{Kind: "gained", Hospital: e.Origin, UnixMs: e.Time}
-			lines = append(lines, open[e.Origin])
-		}
-		latest[e.Origin] = e
-		open[e.Origin].LastUnixMs = e.Time
-		open[e.Origin].Count++
+	for _, s := range p.scopes {
+		lines = append(lines, &api.Disclosure{Kind: "gained", Hospital: s.Hospital, UnixMs: s.Began, LastUnixMs: s.Last})
 	}
 	return lines
 }

@@ -20,7 +20,8 @@ import (
 const (
 	// copies is how many keepers a node hands its own batches to.
 	copies = 2
-	// hedgeAfter is how long a keeper may be silent before the next is tried as well.
+	// hedgeAfter is how long a keeper may be silent before the next is tried as well, if anything waits for it.
+	// In the background that is relayEvery, or hundreds of nodes would descend on all the keepers just when those are slow.
 	hedgeAfter = 200 * time.Millisecond
 	// relayEvery is how long a keeper gathers batches before it offers them to the others.
 	relayEvery = sealEvery
@@ -68,8 +69,8 @@ func (r *Recorder) keepSpreading(ctx context.Context) {
 			return
 		case <-r.spreading:
 		}
-		retry := pace.NewBackoff(hedgeAfter, relayEvery)
-		for r.spread(ctx, copies) != nil {
+		retry := pace.NewBackoff(pace.SlowestRetry, 2*relayEvery)
+		for r.spread(ctx, copies, relayEvery) != nil {
 			if !await.Sleep(ctx, retry.Next()) {
 				return
 			}
@@ -79,7 +80,7 @@ func (r *Recorder) keepSpreading(ctx context.Context) {
 
 // spread tries to bring so many keepers up to date with this node's own batches. It fails only if none is: one passes them on.
 // It uses other hospitals' keepers, if there are any, so that no one hospital has every copy.
-func (r *Recorder) spread(ctx context.Context, want int) error {
+func (r *Recorder) spread(ctx context.Context, want int, hedge time.Duration) error {
 	members := r.config.Keepers()
 	if len(members) == 0 {
 		return errNoKeeper
@@ -99,7 +100,7 @@ func (r *Recorder) spread(ctx context.Context, want int) error {
 			pushes.Go(func() { outcomes <- r.pushOwn(ctx, k) })
 		}
 		select {
-		case <-time.After(hedgeAfter):
+		case <-time.After(hedge):
 			hedges++
 		case err := <-outcomes:
 			open--

@@ -23,6 +23,7 @@ func Describe(s *api.StatusResponse) *admin.Status {
 		Notes:          list(s.GetNotes()),
 		SilentReplicas: list(s.GetSilentReplicas()),
 		Protocol:       ledger.Protocol(s.GetProtocol()), UpgradeAskedBy: s.GetUpgradeAskedBy(),
+		ScopeDays: uint64(s.GetScopeDays()), ScopeAskedBy: s.GetScopeAskedBy(), ScopeAskedDays: uint64(s.GetScopeAskedDays()),
 	}
 	// Heartbeats are gathered now and then, so lags count from the highest of them.
 	heartbeats := map[string]*admin.Heartbeat{s.GetNode(): {Alive: true, Current: true}}

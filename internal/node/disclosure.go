@@ -10,7 +10,7 @@ func (n *node) newDisclosures() *disclosure.Recorder {
 	calls := &server.Config{Credentials: n.config.Credentials, Dial: dial, Node: n, ForkDetector: n.forkDetector, Roster: n.roster}
 	return disclosure.New(disclosure.Config{
 		Credentials: n.config.Credentials, Lineage: n.lineage, Folder: n.dataFolder(), MaxBytes: n.config.AccessBytes,
-		Keepers: n.keepers, Spare: n.link.Out.ReserveLink, Dial: calls.DialAccess,
+		Keepers: n.keepers, Spare: n.link.Out.ReserveLink, Scopes: n.patients.Scopes, Dial: calls.DialAccess,
 	})
 }
 

@@ -49,6 +49,7 @@ func (k keeper) search(ctx context.Context, key pack.KeyHash) (*api.DisclosuresR
 	if err := k.findEntries(ctx, patient, markAfter(&k.holder.Head().Header)); err != nil {
 		return nil, err
 	}
+	k.records.FindScopes(ctx, patient)
 	if id := caller(ctx); (id.Scoped || !id.Reader) && !patient.IsOf(id.Hospital, status.Committed.Time) {
 		return nil, errNotOwnPatient
 	}

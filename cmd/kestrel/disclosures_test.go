@@ -1,0 +1,131 @@
+package main
+
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/admin"
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/tools/cli"
+)
+
+// runWith is run with another profile.
+func (c cluster) runWith(profile, stdin, line string) outcome {
+	return kestrel(c.t, stdin, append(strings.Fields(line), "--profile", profile, "--timeout", "1m")...)
+}
+
+// awaitDisclosure asks until the report on ann has a line, since a busy node may miss its turn to hand over records.
+func (c cluster) awaitDisclosure(what string, is func(admin.Disclosure) bool) (found admin.Disclosure, all []admin.Disclosure) {
+	c.t.Helper()
+	for ctx := deadline(c.t); ctx.Err() == nil; {
+		all = nil
+		for line := range strings.Lines(c.run("", "access --key ann --json").exits(cli.ExitDone).stdout) {
+			all = append(all, admin.Disclosure{})
+			check(c.t, json.Unmarshal([]byte(line), &all[len(all)-1]))
+		}
+		if i := slices.IndexFunc(all, is); i >= 0 {
+			return all[i], all
+		}
+	}
+	c.t.Fatalf("the report lacks %s: %+v", what, all)
+	return found, nil
+}
+
+func (c cluster) fetchFirstReceipt() {
+	dir := filepath.Dir(c.ProfilePath())
+	credentials, err := enrol.Load(enrol.Files{
+		Root: filepath.Join(dir, "root.pem"), Certificate: filepath.Join(dir, "certificate.pem"), Key: filepath.Join(dir, "key.pem"),
+	})
+	check(c.t, err)
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.ClientTLS()}}
+	defer web.CloseIdleConnections()
+	n1, err := c.Node("n1")
+	check(c.t, err)
+	for ctx := deadline(c.t); await.Sleep(ctx, api.RepeatEvery); {
+		if _, err = api.NewLogClient(web, n1.ClientURL).Receipt(ctx, &api.ReceiptRequest{}); err == nil {
+			return
+		}
+	}
+	c.t.Fatal(err)
+}
+
+func TestAccessSaysWhoWasGivenAPatientEvenAfterANodeIsErased(t *testing.T) {
+	t.Parallel()
+	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Spares: 1, Scoped: 2, DieWithParent: true})
+	treating, other := c.Scoped()[0], c.Scoped()[1]
+	c.runWith(treating.Profile, "5 mg\n", "append --key ann").exits(cli.ExitDone)
+	c.runWith(other.Profile, "10 mg\n", "append --key bob").exits(cli.ExitDone)
+	c.runWith(other.Profile, "", "read --fresh --raw").exits(cli.ExitDone).prints("10 mg\n")
+	c.runWith(treating.Profile, "", "read --fresh --raw").exits(cli.ExitDone).prints("5 mg\n")
+	c.fetchFirstReceipt()
+	for kind, hospital := range map[admin.DisclosureKind]string{
+		admin.DisclosedByRead: treating.Hospital, admin.PatientGained: treating.Hospital,
+		admin.DisclosedByReceipt: "hospital-01", admin.HoldsEverything: "hospital-02",
+	} {
+		_, all := c.awaitDisclosure(string(kind), func(d admin.Disclosure) bool { return d.Kind == kind && d.Hospital == hospital })
+		if slices.ContainsFunc(all, func(d admin.Disclosure) bool { return d.Hospital == other.Hospital && d.Kind != admin.RecordsMissing }) {
+			t.Fatalf("%s was given nothing of ann: %+v", other.Hospital, all)
+		}
+	}
+
+	operator, err := c.OperatorFor(other.Hospital)
+	check(t, err)
+	for _, profile := range []string{other.Profile, operator} {
+		c.runWith(profile, "", "access --key bob").exits(cli.ExitDone)
+		c.runWith(profile, "", "access --key ann").exits(cli.ExitFailed, "not among your hospital's patients").prints("")
+		c.runWith(profile, "", "access --key nobody").exits(cli.ExitFailed, "not among your hospital's patients").prints("")
+	}
+	c.run("", "access").exits(cli.ExitUsage, "--key")
+
+	c.runWith(other.Profile, "", "lookup ann --user dr-a --purpose emergency").exits(cli.ExitDone)
+	isLookup := func(d admin.Disclosure) bool {
+		return d.Hospital == other.Hospital && d.User == "dr-a" && d.Purpose == "emergency" && d.OutOfScope
+	}
+	given, _ := c.awaitDisclosure("the lookup", func(d admin.Disclosure) bool { return isLookup(d) && d.Node != other.Node })
+	giver, err := c.Node(given.Node)
+	check(t, err)
+	check(t, c.Kill(giver.Name, other.Node))
+	check(t, os.RemoveAll(giver.DataDir))
+	c.run("", "member replace "+giver.Name+"=n4").exits(cli.ExitDone)
+	c.awaitDisclosure("the erased node's lookup", func(d admin.Disclosure) bool { return isLookup(d) && d.Node == giver.Name })
+	for _, name := range []string{giver.Name, other.Node} {
+		c.awaitDisclosure("a gap of "+name, func(d admin.Disclosure) bool { return d.Kind == admin.RecordsMissing && d.Node == name })
+	}
+}
+
+func TestARecordedPurposeCannotPassForAnotherLine(t *testing.T) {
+	text := strings.Map(visible, describeDisclosure(admin.Disclosure{Kind: admin.DisclosedByLookup, System: "a\x1b[2J", Purpose: "care\nMISSING"}))
+	if strings.ContainsAny(text, "\n\x1b") {
+		t.Errorf("printed %q", text)
+	}
+}
+
+func TestTwoHospitalsSetThePeriodOfAScope(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	for _, days := range []string{"0", "36501", "90d"} {
+		c.run("", "scope "+days).exits(cli.ExitUsage, "from 1 to 36500")
+	}
+	awaitStatus := func(days, asked uint64) {
+		t.Helper()
+		var status client.Status
+		for ctx := deadline(t); status.ScopeDays != days || status.ScopeAskedDays != asked; check(t, ctx.Err()) {
+			c.run("", "status --json").decodeStatus(&status)
+		}
+	}
+	c.run("", "scope 90 --json").exits(cli.ExitDone).prints(`{"scope_days":90,"seconded":false}` + "\n")
+	awaitStatus(365, 90)
+	second, err := c.OperatorFor("hospital-02")
+	check(t, err)
+	c.runWith(second, "", "scope 90").exits(cli.ExitDone).prints("A scope lasts 90 days.\n")
+	awaitStatus(90, 0)
+}

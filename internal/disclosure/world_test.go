@@ -1,0 +1,186 @@
+package disclosure
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/scope"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/disk/vfs"
+	"example.com/kestrel/ledger"
+)
+
+// A world is six recorders on a virtual clock. At first n1, n2 and n3 are the keepers.
+type world struct {
+	*testing.T
+	log     *ledgertest.Log
+	keepers atomic.Pointer[[]Member]
+	nodes   sync.Map // of *testNode, by name
+	calls   atomic.Int64
+}
+
+type testNode struct {
+	*Recorder
+	disk   *vfs.Mem
+	cutOff atomic.Bool
+	paused atomic.Bool
+	stop   func()
+}
+
+func inWorld(t *testing.T, test func(*world)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{T: t, log: ledgertest.New(1, 3, 3)}
+		w.seat("n1", "n2", "n3")
+		for i := range 6 {
+			w.start(fmt.Sprint("n", i+1), vfs.NewMem())
+		}
+		w.rest()
+		test(w)
+	})
+}
+
+func (w *world) must(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+// rest lets all records be signed and spread.
+func (w *world) rest() { time.Sleep(2 * sealSteadyEvery) }
+
+func (w *world) node(name string) *testNode {
+	value, _ := w.nodes.Load(name)
+	n, _ := value.(*testNode)
+	return n
+}
+
+func (w *world) seat(names ...string) {
+	var keepers []Member
+	for _, name := range names {
+		keepers = append(keepers, MemberOf(w.log.State.Membership.Named(name)))
+	}
+	w.keepers.Store(&keepers)
+	for _, n := range w.nodes.Range {
+		n.(*testNode).KeepersChanged()
+	}
+	synctest.Wait()
+}
+
+func (w *world) start(name string, on *vfs.Mem) {
+	member := w.log.Enrol(ledger.RoleNode, name)
+	e := member.Enrolment
+	credentials := &enrol.Credentials{PrivateKey: member.Private}
+	credentials.Identity = enrol.Identity{Name: name, Hospital: e.Hospital, Key: e.Key, Node: true, Seat: name != "n6"}
+	credentials.Enrolment = &e
+	n := &testNode{disk: on}
+	n.Recorder = New(Config{
+		Credentials: credentials, Lineage: w.log.Lineage, Folder: disk.Folder{FS: on, Dir: "data", Log: w.log.ID},
+		Keepers: func() []Member { return *w.keepers.Load() },
+		Spare:   func(int) time.Duration { return 0 },
+		Scopes:  func(context.Context, pack.KeyHash) ([]scope.Scope, error) { return nil, scope.ErrIncomplete },
+		Dial:    func(to Member) (api.AccessClient, func()) { return wire{world: w, from: n, to: to.Name}, func() {} },
+	})
+	ctx, cancel := context.WithCancel(w.Context())
+	var running sync.WaitGroup
+	n.stop = func() {
+		cancel()
+		running.Wait()
+		n.cutOff.Store(true)
+	}
+	w.nodes.Store(name, n)
+	running.Go(func() { n.Run(ctx) })
+	w.Cleanup(n.stop)
+}
+
+// kill returns the node's disk, as a power cut leaves it.
+func (w *world) kill(name string) *vfs.Mem {
+	n := w.node(name)
+	n.cutOff.Store(true)
+	defer n.stop()
+	return n.disk.Crash(func() bool { return false })
+}
+
+type wire struct {
+	api.AccessClient
+	world *world
+	from  *testNode
+	to    string
+}
+
+func (c wire) reach(ctx context.Context) (*testNode, error) {
+	c.world.calls.Add(1)
+	to := c.world.node(c.to)
+	if to == nil || to.cutOff.Load() || c.from.cutOff.Load() {
+		return nil, errors.New("connection refused")
+	} else if to.paused.Load() {
+		<-ctx.Done()
+	}
+	return to, ctx.Err()
+}
+
+func (c wire) KeepRecords(ctx context.Context, req *api.KeepRecordsRequest) (*api.KeepRecordsResponse, error) {
+	to, err := c.reach(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return to.Keep(c.from.config.Credentials.Identity, req)
+}
+
+func (c wire) FlushRecords(ctx context.Context, req *api.FlushRecordsRequest) (*api.FlushRecordsResponse, error) {
+	to, err := c.reach(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return to.Flush(ctx, c.from.config.Credentials.Key, req)
+}
+
+func lookup(key, user string) Event {
+	return Event{Request: Request{Kind: Lookup, Hospital: "south", System: "ehr", User: user}, Keys: []pack.KeyHash{pack.HashKey(key)}}
+}
+
+func read(system string, from, next ledger.Position) Event {
+	return Event{Request: Request{Kind: Read, Hospital: "south", System: system}, From: from, Next: next}
+}
+
+// report is a keeper's on ann, whose entries are north's at 10, south's at 20, and north's at 30 and, two years later, at 40.
+func (w *world) report(keeper string) []*api.Disclosure {
+	w.Helper()
+	p := &Patient{Key: pack.HashKey("ann"), Membership: w.log.State.Membership}
+	p.Entries = []Entry{{10, 1, 1, "north"}, {20, 2, 2, "south"}, {30, 3, 3, "north"}, {40, 4, 730 * dayMillis, "north"}}
+	r := w.node(keeper)
+	r.FindScopes(w.Context(), p)
+	g, err := r.Gather(w.Context(), p.Membership)
+	w.must(err)
+	lines, err := r.Report(w.Context(), g, p)
+	w.must(err)
+	return lines
+}
+
+// want requires exactly these lines of a report, besides the gains and the holders.
+func (w *world) want(keeper string, want ...string) {
+	w.Helper()
+	var got []string
+	for _, d := range w.report(keeper) {
+		if d.Kind != "gained" && d.Kind != "holds" {
+			got = append(got, strings.Join(strings.Fields(fmt.Sprintln(d.Node, d.System, d.User, d.Detail)), " "))
+		}
+	}
+	slices.Sort(got)
+	slices.Sort(want)
+	if !slices.Equal(got, want) {
+		w.Fatalf("%s reports %q, want %q", keeper, got, want)
+	}
+}
