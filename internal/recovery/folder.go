@@ -20,6 +20,7 @@ var disks vfs.FS = vfs.OS{}
 // A folder is a stopped node's data, opened.
 type folder struct {
 	*blockstore.Store
+	stepwise
 	dir   string
 	packs *packstore.Store
 	found *chain.Disk
@@ -51,6 +52,16 @@ func openExisting(dir string, log ledger.Hash) (*folder, error) {
 		f.view = view
 	}
 	return f, err
+}
+
+// readFolder opens a node's folder for as long as read runs. A failure to read the disk outweighs whatever read made of it.
+func readFolder(dir string, log ledger.Hash, read func(*folder) error) error {
+	f, err := openExisting(dir, log)
+	if err != nil {
+		return err
+	}
+	err = read(f)
+	return cmp.Or(f.Close(), err)
 }
 
 func openStores(dir string, o disk.Options) (*folder, error) {

@@ -47,12 +47,8 @@ func checkWanted(blocks []*api.BlockPositions) error {
 
 // entries waits only for the first block, and fails only if it has no entry to give.
 func (s *server) entries(ctx context.Context, wanted []*api.BlockPositions) (*api.ProvedEntries, error) {
-	for head := s.holder.Head(); uint64(head.Height) < wanted[0].Height; head = s.holder.Head() {
-		select {
-		case <-head.Moved():
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		}
+	if _, err := s.awaitHeight(ctx, ledger.Height(wanted[0].Height)); err != nil {
+		return nil, err
 	}
 	res := new(api.ProvedEntries)
 	size := 0
