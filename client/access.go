@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -60,6 +61,9 @@ func (c *Client) askDisclosures(ctx context.Context, req *api.DisclosuresRequest
 		if idle := c.nodes.best(unasked); len(idle) > 0 && len(answers)+attempts.Open() < needed+hedges {
 			attempts.Try(ctx, idle[0], func(ctx context.Context) (*api.DisclosuresResponse, error) {
 				res, err := idle[0].link().access().Disclosures(ctx, req)
+				if code := connect.CodeOf(err); code == connect.CodeUnimplemented || code == connect.CodeNotFound {
+					return nil, errors.New("its program keeps no signed records of access: upgrade the acceptors")
+				}
 				return res, callError(err)
 			})
 			continue

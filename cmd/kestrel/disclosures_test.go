@@ -8,11 +8,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/kestrel/admin"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/tools/cli"
@@ -50,7 +50,7 @@ func (c cluster) fetchFirstReceipt() {
 	defer web.CloseIdleConnections()
 	n1, err := c.Node("n1")
 	check(c.t, err)
-	for ctx := deadline(c.t); await.Sleep(ctx, api.RepeatEvery); {
+	for ctx := deadline(c.t); ctx.Err() == nil; time.Sleep(api.RepeatEvery) {
 		if _, err = api.NewLogClient(web, n1.ClientURL).Receipt(ctx, &api.ReceiptRequest{}); err == nil {
 			return
 		}

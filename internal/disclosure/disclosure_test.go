@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/disk/vfs"
@@ -128,6 +129,20 @@ func TestACrashShowsAsACutAndAStopDoesNot(t *testing.T) {
 		w.start("n5", w.node("n5").disk)
 		w.start("n6", w.kill("n6"))
 		w.want("n1", "n5 ehr dr-a", "n6 "+cut)
+	})
+}
+
+func TestALeaverIsNamedUnlessItClosedItsRecords(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.node("n5").stop()
+		w.kill("n6")
+		membership := w.log.State.Membership
+		unheard := state.NodeInfo{Enrolment: w.log.Enrol(ledger.RoleNode, "n7").Enrolment}
+		membership.Members = append(membership.Members, state.Member{NodeInfo: unheard})
+		for _, name := range []string{"n5", "n6", "n7"} {
+			membership.Named(name).Standing = state.Released
+		}
+		w.want("n1", "n6 "+cut, "n7 "+none)
 	})
 }
 

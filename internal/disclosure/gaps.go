@@ -10,6 +10,7 @@ import (
 // These say why some of a node's records are missing. Each reads on from the node's name.
 const (
 	silent   = "did not hand over its latest records"
+	none     = "has left, and handed over no records"
 	cut      = "did not close its records, so the last may be lost"
 	hole     = "signed records that are not here"
 	broken   = "has a break in its chain of records, as after the loss of its disk"
@@ -60,6 +61,11 @@ func (g *Gathering) gaps(histories map[seriesID]*history) (gaps []gap) {
 			if answer != nil {
 				h.head = &place{Run: answer.Run, Number: number(signed)}
 			}
+		}
+	}
+	for _, m := range g.released {
+		if histories[seriesID{node: m.Key}] == nil {
+			gaps = append(gaps, gap{node: m.Name, hospital: m.Hospital, cause: none})
 		}
 	}
 	for id, h := range histories {

@@ -23,21 +23,25 @@ const (
 type Gathering struct {
 	members []Member
 	answers []*api.FlushRecordsResponse // nil for a member that gave none
+
+	released []Member // which are not asked
 }
 
 // Gather has the members in service hand this keeper all that they have noted so far.
 func (r *Recorder) Gather(ctx context.Context, membership *state.Membership) (*Gathering, error) {
-	var members []Member
+	var members, released []Member
 	for i := range membership.Members {
 		if m := &membership.Members[i]; m.Standing != state.Released {
 			members = append(members, MemberOf(m))
+		} else {
+			released = append(released, MemberOf(m))
 		}
 	}
 	own, err := r.sealBoth()
 	if err != nil {
 		return nil, err
 	}
-	g := &Gathering{members, make([]*api.FlushRecordsResponse, len(members))}
+	g := &Gathering{members, make([]*api.FlushRecordsResponse, len(members)), released}
 	var asking errgroup.Group
 	asking.SetLimit(maxFlushes)
 	for i, m := range members {
