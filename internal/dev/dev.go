@@ -40,6 +40,7 @@ type Options struct {
 	// node's configuration before it is written, and Prepare the command that starts a node.
 	Configure func(name string, f *config.File) error
 	Prepare   func(name string, cmd *exec.Cmd)
+	Launched  func(Node) // is told of each process that Up starts
 
 	// Created, if set, may change a new cluster's disks before any node has run.
 	Created func(*Cluster) error
@@ -100,10 +101,7 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	started, err := c.start(ctx, names...)
-	if err == nil {
-		err = c.waitAdmitted(ctx, names...)
-	}
+	started, err := c.startInWaves(ctx, names, o.Launched)
 	if err == nil {
 		err = c.WaitHealthy(ctx)
 	}

@@ -52,6 +52,11 @@ func (c *Cluster) start(ctx context.Context, names ...string) (launched []string
 	if launched, err = c.launchStopped(names); err != nil {
 		return launched, err
 	}
+	return c.awaitServing(ctx, names, launched)
+}
+
+// awaitServing adds to the nodes that were launched any that it has to launch itself.
+func (c *Cluster) awaitServing(ctx context.Context, names, launched []string) ([]string, error) {
 	for _, name := range names {
 		err := c.waitServing(ctx, name)
 		if errors.Is(err, errEnded) && !slices.Contains(launched, name) { // it was dying when first seen

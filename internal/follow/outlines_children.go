@@ -26,7 +26,10 @@ const (
 	maxAsks             = 4 // in progress
 
 	// Every node copies the membership for each block that changes it, so newcomers go in together.
-	admitEvery = 100 * time.Millisecond
+	// The more members there are to pay for a block, the longer the leader gathers newcomers.
+	admitEvery     = 100 * time.Millisecond
+	admitPerMember = 8 * time.Millisecond
+	admitWithin    = time.Second
 )
 
 // A feeder is a node's side of its dealings with its children.
@@ -116,7 +119,7 @@ func (r *Relay) onAsk(from ledger.Key, a *spanAsk) error {
 	r.feeding.Lock()
 	defer r.feeding.Unlock()
 	if a.NodeInfo != nil && status.Leader == status.Seat {
-		r.admit(*a.NodeInfo)
+		r.admit(*a.NodeInfo, len(status.Membership.Members))
 	}
 	by := r.askers[from]
 	if by == nil {
@@ -145,11 +148,11 @@ func (r *Relay) onAsk(from ledger.Key, a *spanAsk) error {
 	return nil
 }
 
-// admit hands the node info to the core, with any others that come within admitEvery.
+// admit hands the node info to the core, with any others that come soon after.
 // The caller must hold r.feeding.
-func (r *Relay) admit(nodeInfo state.NodeInfo) {
+func (r *Relay) admit(nodeInfo state.NodeInfo, members int) {
 	if len(r.nodeInfos) == 0 {
-		time.AfterFunc(admitEvery, func() {
+		time.AfterFunc(min(max(admitEvery, time.Duration(members)*admitPerMember), admitWithin), func() {
 			r.feeding.Lock()
 			defer r.feeding.Unlock()
 			r.config.Admit(slices.Collect(maps.Values(r.nodeInfos)))

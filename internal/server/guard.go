@@ -51,6 +51,12 @@ func rule(procedure string, c *call) (uses resource, right string, has bool) {
 		return readCalls, "a reader", id.Reader
 	case api.LogCopyIndexProcedure, api.LogCopyPatientsProcedure, api.LogEntriesProcedure:
 		return readCalls, "a node, on its own connection", id.Node && !c.passedOn()
+	case api.AccessDisclosuresProcedure:
+		return readCalls, "a reader or an operator, on its own connection", (id.Reader || id.Operator) && !c.passedOn()
+	case api.AccessKeepRecordsProcedure:
+		return otherCalls, "a node, on its own connection", id.Node && !c.passedOn()
+	case api.AccessFlushRecordsProcedure:
+		return otherCalls, "a node with the right to a seat, on its own connection", id.Seat && !c.passedOn()
 	case api.LogReportProcedure, api.LogEvidenceProcedure:
 		return otherCalls, "a writer, a reader or an operator", id.Writer || id.Reader || id.Operator || id.Node
 	case api.LogHeadProcedure, api.LogLineageProcedure, api.LogMembersProcedure, api.LogStatusProcedure,

@@ -148,6 +148,9 @@ func (g guardedPacks) Send(res *api.PackStreamResponse) error {
 	if err := g.server.checkKey(g.ctx); err != nil {
 		return err
 	}
+	if g.server.takesPacks() { // or else it passes on an acceptor's word
+		res.NoRoom = g.server.node.Status().Room.Refusal(caller(g.ctx).Hospital)
+	}
 	return g.Server.Send(res)
 }
 

@@ -124,6 +124,9 @@ func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 		Protocol:    uint32(membership.Protocol), UpgradeAskedBy: membership.UpgradeAskedBy,
 		Notes: anchorNotes(s.lineage.SinceAnchor(status.Committed.Charter)),
 	}
+	if scopes := &membership.Scopes; membership.Protocol >= ledger.Protocol7 {
+		res.ScopeDays, res.ScopeAskedBy, res.ScopeAskedDays = uint32(scopes.Days()), scopes.AskedBy, uint32(scopes.AskedDays)
+	}
 	if s.archive != nil {
 		res.Archive = s.archive(status)
 	}

@@ -29,6 +29,7 @@ const (
 type Consortium struct {
 	dir       string
 	authority *enrol.Authority
+	cache     issuedCache
 }
 
 // Found makes a consortium's root key and recovery key.
@@ -53,7 +54,7 @@ func Found(dir, name string) (*Consortium, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Consortium{dir, authority}, nil
+	return &Consortium{dir: dir, authority: authority}, nil
 }
 
 // Open reads a consortium's folder.
@@ -76,7 +77,7 @@ func open(dir string, key ed25519.PrivateKey) (*Consortium, error) {
 	if err != nil {
 		return nil, inputf("%w: give the folder that `kestrel consortium found` made", err)
 	}
-	return &Consortium{dir, &enrol.Authority{PrivateKey: key, Root: root}}, nil
+	return &Consortium{dir: dir, authority: &enrol.Authority{PrivateKey: key, Root: root}}, nil
 }
 
 // Authority returns the holder of the root key. What it issues is not recorded in the folder.
@@ -194,12 +195,12 @@ func (c *Consortium) checkKeyIsNew(id enrol.Identity) error {
 		if !entry.IsDir() || entry.Name() == id.Name {
 			continue
 		}
-		certificate, err := enrol.ReadCertificate(filepath.Join(c.Issued(entry.Name()), certificateFile))
+		key, err := c.issuedKey(entry.Name())
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:
 			return err
-		case ed25519.PublicKey(id.Key[:]).Equal(certificate.PublicKey):
+		case ed25519.PublicKey(id.Key[:]).Equal(key):
 			return inputf("the key of %s is enrolled as %s: make a new key", id.Name, entry.Name())
 		}
 	}
@@ -236,7 +237,7 @@ func (c *Consortium) holders() ([]holder, error) {
 		if !entry.IsDir() {
 			continue
 		}
-		switch h, err := c.holder(entry.Name()); {
+		switch h, err := c.issuedHolder(entry.Name()); {
 		case err == nil:
 			holders = append(holders, h)
 		case !errors.Is(err, fs.ErrNotExist): // an enrolment that is cut short has no request

@@ -27,6 +27,8 @@ func (s *State) Follow(b *Block, after *Tables) error {
 		s.Sessions = after.sessions
 		s.Keys = after.keys
 		s.unsettled = nil
+	} else if s.bringsHospital(b) {
+		s.Settle()
 	}
 	return s.finish(b)
 }

@@ -59,7 +59,7 @@ func (c *Cluster) start(ctx context.Context, options dev.Options) (err error) {
 	if err := dev.Create(options); err != nil { // which can take long, but waits for nothing
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, startTimeout+time.Duration(options.Replicas)*replicaTimeout)
+	ctx, cancel := context.WithTimeout(ctx, startTimeout+time.Duration(options.Replicas+options.Scoped)*replicaTimeout)
 	defer cancel()
 	if c.Cluster, err = dev.Up(ctx, options); err != nil {
 		return fmt.Errorf("starting a throwaway cluster (`kestrel dev up` makes one whose logs stay): %w", err)
