@@ -23,12 +23,12 @@ func (c cluster) runWith(profile, stdin, line string) outcome {
 	return kestrel(c.t, stdin, append(strings.Fields(line), "--profile", profile, "--timeout", "1m")...)
 }
 
-// awaitDisclosure asks until the report on ann has a line, since a busy node may miss its turn to hand over records.
-func (c cluster) awaitDisclosure(what string, is func(admin.Disclosure) bool) (found admin.Disclosure, all []admin.Disclosure) {
+// awaitDisclosure asks until the report on a key has a line, since a busy node may miss its turn to hand over records.
+func (c cluster) awaitDisclosure(key, what string, is func(admin.Disclosure) bool) (found admin.Disclosure, all []admin.Disclosure) {
 	c.t.Helper()
 	for ctx := deadline(c.t); ctx.Err() == nil; {
 		all = nil
-		for line := range strings.Lines(c.run("", "access --key ann --json").exits(cli.ExitDone).stdout) {
+		for line := range strings.Lines(c.run("", "access --json --key "+key).exits(cli.ExitDone).stdout) {
 			all = append(all, admin.Disclosure{})
 			check(c.t, json.Unmarshal([]byte(line), &all[len(all)-1]))
 		}
@@ -40,18 +40,24 @@ func (c cluster) awaitDisclosure(what string, is func(admin.Disclosure) bool) (f
 	return found, nil
 }
 
-func (c cluster) fetchFirstReceipt() {
-	dir := filepath.Dir(c.ProfilePath())
+func (c cluster) callN1(profile string) api.LogClient {
+	dir := filepath.Dir(profile)
 	credentials, err := enrol.Load(enrol.Files{
 		Root: filepath.Join(dir, "root.pem"), Certificate: filepath.Join(dir, "certificate.pem"), Key: filepath.Join(dir, "key.pem"),
 	})
 	check(c.t, err)
 	web := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.ClientTLS()}}
-	defer web.CloseIdleConnections()
+	c.t.Cleanup(web.CloseIdleConnections)
 	n1, err := c.Node("n1")
 	check(c.t, err)
+	return api.NewLogClient(web, n1.ClientURL)
+}
+
+func (c cluster) fetchFirstReceipt() {
+	n1 := c.callN1(c.ProfilePath())
+	var err error
 	for ctx := deadline(c.t); ctx.Err() == nil; time.Sleep(api.RepeatEvery) {
-		if _, err = api.NewLogClient(web, n1.ClientURL).Receipt(ctx, &api.ReceiptRequest{}); err == nil {
+		if _, err = n1.Receipt(ctx, &api.ReceiptRequest{}); err == nil {
 			return
 		}
 	}
@@ -71,7 +77,7 @@ func TestAccessSaysWhoWasGivenAPatientEvenAfterANodeIsErased(t *testing.T) {
 		admin.DisclosedByRead: treating.Hospital, admin.PatientGained: treating.Hospital,
 		admin.DisclosedByReceipt: "hospital-01", admin.HoldsEverything: "hospital-02",
 	} {
-		_, all := c.awaitDisclosure(string(kind), func(d admin.Disclosure) bool { return d.Kind == kind && d.Hospital == hospital })
+		_, all := c.awaitDisclosure("ann", string(kind), func(d admin.Disclosure) bool { return d.Kind == kind && d.Hospital == hospital })
 		if slices.ContainsFunc(all, func(d admin.Disclosure) bool { return d.Hospital == other.Hospital && d.Kind != admin.RecordsMissing }) {
 			t.Fatalf("%s was given nothing of ann: %+v", other.Hospital, all)
 		}
@@ -90,16 +96,72 @@ func TestAccessSaysWhoWasGivenAPatientEvenAfterANodeIsErased(t *testing.T) {
 	isLookup := func(d admin.Disclosure) bool {
 		return d.Hospital == other.Hospital && d.User == "dr-a" && d.Purpose == "emergency" && d.OutOfScope
 	}
-	given, _ := c.awaitDisclosure("the lookup", func(d admin.Disclosure) bool { return isLookup(d) && d.Node != other.Node })
+	given, _ := c.awaitDisclosure("ann", "the lookup", func(d admin.Disclosure) bool { return isLookup(d) && d.Node != other.Node })
 	giver, err := c.Node(given.Node)
 	check(t, err)
 	check(t, c.Kill(giver.Name, other.Node))
 	check(t, os.RemoveAll(giver.DataDir))
 	c.run("", "member replace "+giver.Name+"=n4").exits(cli.ExitDone)
-	c.awaitDisclosure("the erased node's lookup", func(d admin.Disclosure) bool { return isLookup(d) && d.Node == giver.Name })
+	c.awaitDisclosure("ann", "the erased node's lookup", func(d admin.Disclosure) bool { return isLookup(d) && d.Node == giver.Name })
 	for _, name := range []string{giver.Name, other.Node} {
-		c.awaitDisclosure("a gap of "+name, func(d admin.Disclosure) bool { return d.Kind == admin.RecordsMissing && d.Node == name })
+		c.awaitDisclosure("ann", "a gap of "+name, func(d admin.Disclosure) bool { return d.Kind == admin.RecordsMissing && d.Node == name })
 	}
+}
+
+func TestALookupOutOfScopeIsNotAnsweredUntilAnotherNodeHasItsRecord(t *testing.T) {
+	t.Parallel()
+	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Scoped: 1, DieWithParent: true})
+	scoped := c.Scoped()[0].Profile
+	c.run("5 mg\n", "append --key ann").exits(cli.ExitDone)
+	c.runWith(scoped, "", "lookup ann --fresh --node n1 --user dr-a --purpose care").exits(cli.ExitDone)
+	check(t, c.Kill("n2", "n3"))
+	n1 := c.callN1(scoped)
+	for ctx := deadline(t); ; check(t, ctx.Err()) {
+		res, err := n1.Lookup(ctx, &api.LookupRequest{Key: "ann", AsOf: "1", User: "dr-b", Purpose: "care"})
+		if err == nil {
+			t.Fatalf("n1 alone gave %v", res)
+		} else if strings.Contains(err.Error(), "could not be recorded") {
+			break
+		}
+	}
+}
+
+func TestEachFHIRUserOfAnotherHospitalsPatientIsRecorded(t *testing.T) {
+	t.Parallel()
+	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Scoped: 1, DieWithParent: true})
+	full, scoped := c.fhirBridge(c.ProfilePath()).address+"/MedicationRequest", c.fhirBridge(c.Scoped()[0].Profile).address+"/MedicationRequest"
+	call := func(user, method, url, body string, status int, holds string) {
+		t.Helper()
+		a := fhirAnswer{status: http.StatusServiceUnavailable}
+		for ctx := deadline(t); a.status == http.StatusServiceUnavailable; {
+			a = callFHIR(ctx, &http.Client{Transport: fhirUser(user)}, method, url, body, "")
+		}
+		if a.status != status || !strings.Contains(a.body, holds) {
+			t.Fatalf("%q got %+v, want %d and %s", user, a, status, holds)
+		}
+	}
+	search := scoped + "?patient.identifier=urn:nhs|SECRET-ann"
+	call("", http.MethodPost, full, fhirOrder("ann", "1", ""), http.StatusCreated, "")
+	call("dr-a", http.MethodGet, search, "", http.StatusOK, `"total":1`)
+	call("dr-b", http.MethodGet, search, "", http.StatusOK, `"total":1`)
+	call("", http.MethodPost, scoped, fhirOrder("ann", "2", ""), http.StatusCreated, "")
+	call("dr-c", http.MethodGet, search, "", http.StatusOK, `"total":2`)
+	call("dr-d", http.MethodGet, search, "", http.StatusOK, `"total":2`) // the cached chart now ends in scope
+	call("", http.MethodGet, search, "", http.StatusForbidden, "Kestrel-User")
+	var first struct{ Key string }
+	c.run("", "read --limit 1 --json").decode(&first)
+	for _, user := range []string{"dr-a", "dr-b", "dr-c", "dr-d"} {
+		c.awaitDisclosure(first.Key, user, func(d admin.Disclosure) bool { return d.User == user && d.Purpose == "FHIR search" && d.OutOfScope })
+	}
+}
+
+// A fhirUser puts its name on each request.
+type fhirUser string
+
+func (u fhirUser) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set("Kestrel-User", string(u))
+	return (&http.Transport{DisableKeepAlives: true}).RoundTrip(r)
 }
 
 func TestARecordedPurposeCannotPassForAnotherLine(t *testing.T) {

@@ -47,6 +47,9 @@ type chartName struct {
 // lookUp returns a chart that has every append which was acknowledged before the call.
 func (s *server) lookUp(ctx context.Context, name chartName, by reader) (*chart, error) {
 	c := cmp.Or(s.charts.get(name), new(chart))
+	if err := s.recordOutOfScope(ctx, name, by, c); err != nil {
+		return nil, err
+	}
 	c, more, err := s.readOn(ctx, name, by, c, c.reread())
 	if !more {
 		return c, err
@@ -62,6 +65,16 @@ func (s *server) lookUp(ctx context.Context, name chartName, by reader) (*chart,
 		c, more, err = s.readOn(ctx, name, by, c, c.asOf.Position)
 	}
 	return c, err
+}
+
+// recordOutOfScope looks up a cached chart's first entry again, if that is from before the hospital's scope.
+// Its last entry may be in scope, and a node would then not record that this reader is given more.
+func (s *server) recordOutOfScope(ctx context.Context, name chartName, by reader, c *chart) error {
+	if !s.log.Scoped() || len(c.entries) < 2 || c.entries[0].hospital == s.log.Hospital() {
+		return nil
+	}
+	_, err := s.ask(ctx, name, by, c.entries[0].position, func(client.Entry) bool { return true })
+	return err
 }
 
 // readOn extends a chart by one lookup.
@@ -107,7 +120,7 @@ func (s *server) ask(ctx context.Context, name chartName, by reader, from ledger
 
 // lookupOptions returns the options that all of a reader's lookups have.
 func (by reader) lookupOptions() client.LookupOptions {
-	return client.LookupOptions{Fresh: true}
+	return client.LookupOptions{Fresh: true, User: by.user, Purpose: by.purpose}
 }
 
 // reread returns where the next request's lookup begins. It takes in the last entry again, so that

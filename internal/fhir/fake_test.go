@@ -35,6 +35,8 @@ type fakeClient struct {
 
 func (c fakeClient) Hospital() string { return c.hospital }
 
+func (fakeClient) Scoped() bool { return false }
+
 func (l *fakeLog) add(hospital, key, payload string) ledger.Position {
 	position := ledger.Position(len(l.entries))
 	l.entries = append(l.entries, client.Entry{

@@ -52,6 +52,7 @@ type Bridge struct {
 // A sharedLog is what the bridge needs of the cluster.
 type sharedLog interface {
 	Hospital() string
+	Scoped() bool
 	Lookup(ctx context.Context, key string, options client.LookupOptions) (*client.History, error)
 	AppendIf(ctx context.Context, key string, since ledger.Mark, payload []byte) (*ledger.Receipt, error)
 }

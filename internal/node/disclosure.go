@@ -1,6 +1,8 @@
 package node
 
 import (
+	"github.com/prometheus/client_golang/prometheus"
+
 	"example.com/kestrel/internal/disclosure"
 	"example.com/kestrel/internal/server"
 )
@@ -26,4 +28,13 @@ func (n *node) keepers() (keepers []disclosure.Member) {
 		keepers = append(keepers, disclosure.MemberOf(m))
 	}
 	return keepers
+}
+
+func (n *node) collectGains(s scrape) {
+	given := describe("patients_gained_total", "Patients on which this node has given a scoped hospital other hospitals' entries.", "hospital")
+	delayed := describe("gains_delayed_total", "Calls that this node has held up, because a hospital gains patients too fast.", "hospital")
+	for _, g := range n.patients.Gains() {
+		s <- prometheus.MustNewConstMetric(given, prometheus.CounterValue, float64(g.Given), g.Hospital)
+		s <- prometheus.MustNewConstMetric(delayed, prometheus.CounterValue, float64(g.Delayed), g.Hospital)
+	}
 }

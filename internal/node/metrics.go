@@ -19,6 +19,7 @@ func (n *node) metrics() *prometheus.Registry {
 		status := n.Status()
 		n.collectOwn(to, status)
 		n.collectDisk(to)
+		n.collectGains(to)
 		n.collectAlarm(to, status)
 		collectVouch(to, status)
 		if status.Leads() {
