@@ -23,6 +23,7 @@ func Describe(s *api.StatusResponse) *admin.Status {
 		Notes:          list(s.GetNotes()),
 		SilentReplicas: list(s.GetSilentReplicas()),
 		Protocol:       ledger.Protocol(s.GetProtocol()), UpgradeAskedBy: s.GetUpgradeAskedBy(),
+		ScopeDays: uint64(s.GetScopeDays()), ScopeAskedBy: s.GetScopeAskedBy(), ScopeAskedDays: uint64(s.GetScopeAskedDays()),
 	}
 	// Heartbeats are gathered now and then, so lags count from the highest of them.
 	heartbeats := map[string]*admin.Heartbeat{s.GetNode(): {Alive: true, Current: true}}
@@ -42,7 +43,7 @@ func Describe(s *api.StatusResponse) *admin.Status {
 			Site: m.GetSite(), Acceptor: m.GetAcceptor(), Matchmaker: m.GetMatchmaker(), GatewayOnly: m.GetGatewayOnly(),
 			Standing:  strings.ToLower(strings.TrimPrefix(m.GetStanding().String(), "STANDING_")),
 			Successor: m.GetSuccessor(), Heartbeat: heartbeats[m.GetName()],
-			Version: m.GetVersion(), Protocol: ledger.Protocol(m.GetProtocol()),
+			Scoped: m.GetScoped(), Version: m.GetVersion(), Protocol: ledger.Protocol(m.GetProtocol()),
 		})
 	}
 	if a := s.GetArchive(); a != nil {
