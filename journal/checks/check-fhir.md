@@ -27,6 +27,5 @@ The bridge was used with Python's standard library and default flags on a `dev` 
 - The table of elements agrees with the 4.0.1 StructureDefinitions in all 1,051 names and cardinalities.
 - For 60 s, 24 senders used four FHIR bridges, two of them with a scoped key, and an HL7 bridge, on 150 unevenly busy patients. Bridges and nodes were killed or paused 22 times.
   Each of 2,893 accepted writes was in the log once, and none of 700 refused ones was. Each condition held, and each of 3,901 searches was fresh and equal to the log at its mark.
-  That build also passed the user and purpose to lookups, without which a scoped key cannot write for another hospital's patient.
 
 Speed was not measured again.
