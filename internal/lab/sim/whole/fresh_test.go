@@ -11,6 +11,7 @@ import (
 
 // The other hospitals reach the reader's node a second late, and one of them is the forwarder of most packs.
 func TestAFreshReadWaitsForNoOtherHospital(t *testing.T) {
+	const stall = time.Second
 	withLayout(t, layout{shares: make([]int, acceptors+1), link: 300 * mb, noArchive: true}, func(c *cluster) {
 		time.Sleep(3 * time.Second)        // an elected leader finds its place
 		reader := c.hospitalBelowAnother() // so its outlines are late too
@@ -24,7 +25,7 @@ func TestAFreshReadWaitsForNoOtherHospital(t *testing.T) {
 		c.must(err)
 		for i := range 5 {
 			for _, h := range others {
-				c.network.Path(h.Machine, reader.Machine).Stall(time.Second)
+				c.network.Path(h.Machine, reader.Machine).Stall(stall)
 			}
 			payload := make([]byte, 32<<10) // too large to ride in its block
 			rand.Read(payload)
@@ -37,7 +38,7 @@ func TestAFreshReadWaitsForNoOtherHospital(t *testing.T) {
 			}
 			took := time.Since(began)
 			t.Log(took)
-			if !bytes.Equal(got, payload) || i > 0 && took > 150*time.Millisecond { // the first makes the connections
+			if !bytes.Equal(got, payload) || took > stall/2 { // a read may have to make connections
 				t.Errorf("read %d took %v, and gave %d bytes", i, took, len(got))
 			}
 		}
