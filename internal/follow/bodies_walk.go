@@ -320,9 +320,13 @@ func (f *liveWalk) abandon() {
 func (f *liveWalk) release(room int) {
 	taken := 0
 	for ; taken < len(f.deferred) && room > 0; taken++ {
-		room -= weight(&f.deferred[taken].pack.PackHeader)
+		if r := f.deferred[taken]; f.config.Packs.Holds(r.key) { // a reader has fetched it meanwhile
+			r.then([]byte{})
+		} else {
+			room -= weight(&r.pack.PackHeader)
+			f.asks = append(f.asks, r)
+		}
 	}
-	f.asks = append(f.asks, f.deferred[:taken]...)
 	f.deferred = slices.Delete(f.deferred, 0, taken)
 }
 

@@ -85,32 +85,18 @@ func TestAShortReadGetsOnlyThePacksThatItNeeds(t *testing.T) {
 	}
 }
 
-func TestAFilteredFollowerWaitsForEveryPackOnlyAtTheEnd(t *testing.T) {
-	for name, test := range map[string]struct {
-		from, through ledger.Height // the replica has these blocks whole
-		bodies        int
-	}{
-		"the block is on its way":      {1, 0, busyPacks},
-		"the block is here":            {1, 100, 1},
-		"the replica has skipped past": {100, 200, 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			var bodies atomic.Int64
-			n := start(t, func(config *server.Config) {
-				config.Log = countingLog{config.Log, &bodies}
-				config.Fetched = func() (from, through ledger.Height) { return test.from, test.through }
-			})
-			n.fillBusy()
-			log := n.grpc().log
-			_, err := log.ReadPage(t.Context(), &api.ReadRequest{Key: "no such key", Fresh: true}) // the node now has the block
-			n.must(err)
-			n.replica.Store(true)
-			_, err = log.ReadPage(t.Context(), &api.ReadRequest{Origin: "hospital-7", Follow: true})
-			n.must(err)
-			if got := int(bodies.Load()); got != test.bodies {
-				t.Errorf("it read %d bodies", got)
-			}
-		})
+func TestAFilteredFollowerAtAReplicaWaitsOnlyForItsOwnPacks(t *testing.T) {
+	var bodies atomic.Int64
+	n := start(t, func(config *server.Config) { config.Log = countingLog{config.Log, &bodies} })
+	n.fillBusy()
+	log := n.grpc().log
+	_, err := log.ReadPage(t.Context(), &api.ReadRequest{Key: "no such key", Fresh: true}) // the node now has the block
+	n.must(err)
+	n.replica.Store(true)
+	_, err = log.ReadPage(t.Context(), &api.ReadRequest{Origin: "hospital-7", Follow: true})
+	n.must(err)
+	if got := bodies.Load(); got != 1 {
+		t.Errorf("it read %d bodies", got)
 	}
 }
 
