@@ -9,6 +9,7 @@ import (
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/peer"
 	"example.com/kestrel/internal/peer/budget"
+	"example.com/kestrel/internal/rank"
 	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
 )
@@ -161,6 +162,7 @@ func (s *bodyServer) work(q *queue) {
 			}
 			continue
 		}
+		done := rank.Live.Turn()
 		answers := s.lookUp(q, jobs)
 		topic := peer.Bodies
 		if q.class == history {
@@ -169,6 +171,7 @@ func (s *bodyServer) work(q *queue) {
 		for some := range slices.Chunk(append(answers, late...), maxFrameRefs) {
 			s.config.Send(q.node, topic, (&bodyReply{q.class, some}).parts()...)
 		}
+		done()
 	}
 }
 
