@@ -9,7 +9,6 @@ import (
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/peer"
 	"example.com/kestrel/internal/peer/budget"
-	"example.com/kestrel/internal/rank"
 	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
 )
@@ -162,7 +161,6 @@ func (s *bodyServer) work(q *queue) {
 			}
 			continue
 		}
-		done := rank.Live.Turn()
 		answers := s.lookUp(q, jobs)
 		topic := peer.Bodies
 		if q.class == history {
@@ -171,7 +169,6 @@ func (s *bodyServer) work(q *queue) {
 		for some := range slices.Chunk(append(answers, late...), maxFrameRefs) {
 			s.config.Send(q.node, topic, (&bodyReply{q.class, some}).parts()...)
 		}
-		done()
 	}
 }
 

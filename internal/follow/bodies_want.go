@@ -11,7 +11,6 @@ import (
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/peer"
-	"example.com/kestrel/internal/rank"
 	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
 )
@@ -303,7 +302,6 @@ func (f *scheduler) onReply(from ledger.Key, m *bodyReply) (unaskedBytes int) {
 	}
 	f.mu.Unlock()
 	verdicts := make([]verdict, len(m.Answers))
-	done := rank.Live.Turn()
 	for i := range m.Answers { // hashing is done outside the lock
 		a := &m.Answers[i]
 		verdicts[i] = verdictOn(a, wants[i])
@@ -311,7 +309,6 @@ func (f *scheduler) onReply(from ledger.Key, m *bodyReply) (unaskedBytes int) {
 			unaskedBytes += len(a.ID) + len(a.Body)
 		}
 	}
-	done()
 	if s == nil {
 		return unaskedBytes + 1
 	}

@@ -15,7 +15,6 @@ import (
 	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/internal/pack"
-	"example.com/kestrel/internal/rank"
 	"example.com/kestrel/ledger"
 )
 
@@ -53,7 +52,6 @@ func (x *Index) Run(ctx context.Context) {
 			tables.Go(func() { x.digests.run(ctx) })
 			tables.Go(func() { x.watchForMessages(ctx) })
 		}
-		rank.Rest.OwnThread()
 		x.run(ctx)
 		tables.Wait()
 	}()
@@ -247,7 +245,6 @@ func (f *feeder) note(ctx context.Context, err error) (ok bool) {
 func (f *feeder) extend(ctx context.Context, c coverage) error {
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
-	defer rank.Rest.Turn()()
 	var more additions
 	blocks, err := f.read(ctx, c.Height+1, &more)
 	if _, gone := errors.AsType[*history.GoneError](err); gone || err == nil && blocks[0].Parent != c.Tip {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/kestrel/internal/rank"
 	"example.com/kestrel/ledger"
 )
 
@@ -103,15 +102,6 @@ func (l Lane) maxQueueBytes() int {
 		return maxControlQueueBytes
 	}
 	return maxOtherQueueBytes
-}
-
-func (l Lane) ownThread() {
-	switch l {
-	case bodiesLane:
-		rank.Live.OwnThread()
-	case backgroundLane:
-		rank.Rest.OwnThread()
-	}
 }
 
 // live reports whether appends wait on the lane. Live lanes are dialled together,
