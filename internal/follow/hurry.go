@@ -86,6 +86,14 @@ func (g *BodyFetcher) Nearest() []ledger.Key {
 	return nodes
 }
 
+// Answered is Nearest, without the acceptors that have yet to answer any ping.
+func (g *BodyFetcher) Answered() []ledger.Key {
+	nodes := g.Nearest()
+	g.survey.mu.Lock()
+	defer g.survey.mu.Unlock()
+	return slices.DeleteFunc(nodes, func(node ledger.Key) bool { return g.survey.trips[node].usual == 0 })
+}
+
 func (s *survey) onEcho(from ledger.Key) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -69,6 +69,9 @@ func (r *replicator) Hurry(height ledger.Height, end ledger.Position) {
 	r.Relay.Hurry(height, end, r.BodyFetcher.Nearest())
 }
 
+// Nearest lists the acceptors that have answered, the quickest first.
+func (r *replicator) Nearest() []ledger.Key { return r.BodyFetcher.Answered() }
+
 // forReplicator reports whether a topic's frames are for the replicator.
 func forReplicator(topic peer.Topic) bool {
 	return topic == peer.Relay || topic == peer.History || topic == peer.Asks || topic == peer.Bodies || topic == peer.OldBodies

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/holder"
 	"example.com/kestrel/internal/server/barrier"
 	"example.com/kestrel/ledger"
@@ -37,40 +36,13 @@ func (s *server) barrier(ctx context.Context) (*holder.Head, error) {
 
 // barrierUpstream is barrier by way of another acceptor.
 func (s *server) barrierUpstream(ctx context.Context) (*holder.Head, error) {
-	s.expectHurry()
+	s.turnToNearest()
 	fresh, err := s.askFresh(ctx)
 	if err != nil {
 		return nil, err
 	}
 	s.hurryTo(fresh.Height, 0)
 	return s.reach(ctx, fresh)
-}
-
-// hurryTo has a replica fetch the outlines up to a height and a position now, since a reader needs them. It does not wait.
-func (s *server) hurryTo(height ledger.Height, end ledger.Position) {
-	if s.hurry != nil && !s.gatewayOnly && s.relayed() {
-		s.hurry(height, end)
-	}
-}
-
-// expectHurry lets a replica find its nearest acceptor while a barrier is on its way.
-func (s *server) expectHurry() { s.hurryTo(0, 0) }
-
-// passHead passes on a call for the head. A client reads up to a fresh head as soon as it has it, unless it is only confirming its receipts.
-func (s *server) passHead(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {
-	if req.Confirm != api.Confirm_CONFIRM_UNSPECIFIED {
-		return pass(ctx, s, upstreamTimeout, provedHead, req)
-	}
-	s.expectHurry()
-	res, err := pass(ctx, s, upstreamTimeout, provedHead, req)
-	s.hurryTo(0, ledger.Position(res.GetNextPosition()))
-	return res, err
-}
-
-// hurried returns the context for a read that ends at a position, and hurries the outlines up to there.
-func (s *server) hurried(ctx context.Context, end ledger.Position) context.Context {
-	s.hurryTo(0, end)
-	return follow.Hurried(ctx)
 }
 
 func (s *server) awaitHeight(ctx context.Context, height ledger.Height) (*holder.Head, error) {

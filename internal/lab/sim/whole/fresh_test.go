@@ -29,10 +29,14 @@ func TestAFreshReadWaitsForNoOtherHospital(t *testing.T) {
 			}
 			payload := make([]byte, 32<<10) // too large to ride in its block
 			rand.Read(payload)
-			_, err := w.Append(c.ctx, "", payload)
+			_, err := w.Append(c.ctx, "patient", payload)
 			c.must(err)
 			began, got := time.Now(), []byte(nil)
-			for e, err := range reader.client.Read(c.ctx, client.Query{Last: 1, Fresh: true}) {
+			query := client.Query{Last: 1, Fresh: true}
+			if i%2 == 1 { // its node may not pass this one on
+				query.Key = "patient"
+			}
+			for e, err := range reader.client.Read(c.ctx, query) {
 				c.must(err)
 				got = e.Payload
 			}

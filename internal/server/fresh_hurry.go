@@ -1,0 +1,77 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/follow"
+	"example.com/kestrel/ledger"
+)
+
+// A replica is always a moment behind a fresh head, so a fresh read does not wait for the relay. A read of a few entries
+// is passed to the acceptor that proved the head. For any other, and for a lookup, the replica fetches what it lacks at once.
+
+// maxPassedEntries bounds a read that a replica passes on. Their proofs cost an acceptor far less than the outlines would.
+const maxPassedEntries = 128
+
+// A Hurrier is a replica's way past the relay. No method blocks.
+type Hurrier interface {
+	Hurry(ledger.Height, ledger.Position) // fetches the outlines up to both
+	Nearest() []ledger.Key                // the acceptors that have answered, the quickest first
+}
+
+func (s *server) hurries() bool { return s.hurrier != nil && !s.gatewayOnly && s.relayed() }
+
+// hurryTo has a replica fetch the outlines up to a height and a position now. It does not wait for them.
+func (s *server) hurryTo(height ledger.Height, end ledger.Position) {
+	if head := s.holder.Head(); s.hurries() && (head.Height < height || head.End() < end) {
+		s.hurrier.Hurry(height, end)
+	}
+}
+
+// hurried returns the context for a read that ends at a position, and hurries the outlines up to there.
+func (s *server) hurried(ctx context.Context, end ledger.Position) context.Context {
+	s.hurryTo(0, end)
+	return follow.Hurried(ctx)
+}
+
+// turnToNearest makes a replica's nearest acceptor its upstream, unless it has had to leave one.
+// An acceptor that fails calls may still answer pings.
+func (s *server) turnToNearest() {
+	if !s.hurries() {
+		return
+	}
+	nearest, u := s.hurrier.Nearest(), s.upstream
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	all := u.acceptors()
+	i := slices.IndexFunc(all, func(c follow.Contact) bool { return len(nearest) > 0 && c.Key == nearest[0] })
+	if i >= 0 && u.left == 0 && (u.current == nil || u.current.Contact != all[i]) {
+		u.current = u.reach(all[i])
+	}
+}
+
+// passHead passes on a call for the head, and notes how far the client may now read.
+func (s *server) passHead(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {
+	if req.Confirm == api.Confirm_CONFIRM_UNSPECIFIED { // no one waits for a confirmation
+		s.turnToNearest()
+	}
+	res, err := pass(ctx, s, upstreamTimeout, provedHead, req)
+	if err == nil {
+		s.freshEnd.Store(res.GetNextPosition())
+	}
+	return res, err
+}
+
+// outrunsRelay reports whether a replica lacks entries that a client wants, and knows of from a fresh head.
+func (s *server) outrunsRelay(req *api.ReadRequest) bool {
+	end := req.From + req.Limit
+	return s.hurries() && req.Limit > 0 && uint64(s.holder.Head().End()) < end && end <= s.freshEnd.Load()
+}
+
+// betterPassed reports whether such a read is small, and one of which the client checks everything.
+func (s *server) betterPassed(ctx context.Context, req *api.ReadRequest) bool {
+	plain := req.Spans && req.Last == 0 && req.SinceUnixMs == 0 && req.AfterBlock == "" && req.Origin == "" && req.Key == ""
+	return plain && req.Limit <= maxPassedEntries && s.outrunsRelay(req) && !s.credentials.Scoped && !caller(ctx).Scoped
+}
