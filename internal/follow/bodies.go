@@ -104,7 +104,7 @@ func (g *BodyFetcher) Run(ctx context.Context) {
 // Commit tells of a newly committed block, which View and Outline must already show. It never blocks.
 func (g *BodyFetcher) Commit(b *ledger.Block) {
 	g.writers.commit(b)
-	g.shedder.blockTime.Store(b.Time)
+	g.shedder.commit(b)
 	g.walker.commit(b)
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/peer"
 	"example.com/kestrel/internal/probe"
 	"example.com/kestrel/ledger"
@@ -25,8 +26,10 @@ const (
 
 	// It is short of processor if that delay is leastDelay more than twice its typical mate's, in two reports running.
 	leastDelay = time.Millisecond
-	// It is behind if its typical mate has all the bodies of this much more of the log.
-	behindAfter = 400 * time.Millisecond
+	// It is behind if its typical mate has got this much further, and twice that mate's own lag, in behindReports running.
+	// Queues drain unevenly after a stall, and a replica that shed for that would slow the others' catching up.
+	behindAfter   = 400 * time.Millisecond
+	behindReports = 4
 
 	// A replica that has shed its work soon looks well. So it goes on shedding for this long after it was last slow,
 	// unless its mates have become as short of processor as it was, or wait matesLateAfter for their bodies.
@@ -34,6 +37,9 @@ const (
 	matesLateAfter = time.Second
 	// One in so many of a group's forwarders may shed at once: the slowest.
 	shedOneIn = 4
+
+	// A replica also sheds while its own copies take over one part in this many of its link, if it writes over twice the mean.
+	heavyOneIn = 4
 )
 
 // A shedder knows which replicas shed their forwarding, and decides whether this one does.
@@ -41,6 +47,7 @@ type shedder struct {
 	*BodyFetcher
 	shed      atomic.Pointer[[]ledger.Key] // in this node's group and the one above
 	blockTime atomic.Uint64                // of the last committed block
+	ownBytes  atomic.Uint64                // of the committed packs that this node signed
 	handicap  atomic.Int64                 // tests add this to each delay, since a virtual clock is never late
 
 	mu    sync.Mutex
@@ -65,30 +72,55 @@ func newShedder(g *BodyFetcher) *shedder {
 // shedding lists the replicas that come last in every rota. The list must not be changed.
 func (s *shedder) shedding() []ledger.Key { return *s.shed.Load() }
 
+func (s *shedder) commit(b *ledger.Block) {
+	s.blockTime.Store(b.Time)
+	for i := range b.Packs {
+		if h := &b.Packs[i].PackHeader; h.Signer.Key == s.config.Self {
+			s.ownBytes.Add(h.Bytes)
+		}
+	}
+}
+
 func (s *shedder) run(ctx context.Context) {
 	var own slowness
-	logRate := 0.0 // bytes a second
+	var logRate, ownRate float64 // bytes a second
+	var heavyAt time.Time
 	for ctx.Err() == nil {
-		began, bytes := time.Now(), s.walker.committedBytes.Load()
+		began, bytes, ownBytes := time.Now(), s.walker.committedBytes.Load(), s.ownBytes.Load()
 		view := s.config.View()
 		plan := s.currentPlan(view)
 		if plan.replica() && logRate > busyBytesPerSecond && reportsLoad(view.Membership.Protocol) {
 			delay := s.timerDelay(ctx)
 			typical, known := s.typicalMate(plan)
 			probe.Trace("load", plan.self, delay, typical.delay, typical.ahead, typical.lag)
-			own.update(delay, typical, known && s.restCanCarry(plan, logRate))
-			s.report(plan, load{at: time.Now(), delay: cmp.Or(own.worst, delay), sheds: own.worst > 0})
+			mayShed := known && s.restCanCarry(plan, logRate)
+			own.update(delay, typical, mayShed)
+			if mayShed && s.writesMuch(view, ownRate, logRate) {
+				heavyAt = time.Now()
+			}
+			s.report(plan, load{at: time.Now(), delay: cmp.Or(own.worst, delay), sheds: own.worst > 0 || time.Since(heavyAt) < shedFor})
 		} else {
 			await.Sleep(ctx, IdleRest)
 		}
 		s.review(plan)
-		logRate = float64(s.walker.committedBytes.Load()-bytes) / max(time.Since(began), loadReportEvery).Seconds()
+		took := max(time.Since(began), loadReportEvery).Seconds()
+		logRate = float64(s.walker.committedBytes.Load()-bytes) / took
+		ownRate = float64(s.ownBytes.Load()-ownBytes) / took
 	}
+}
+
+func (s *shedder) writesMuch(view FetchView, ownRate, logRate float64) bool {
+	if copiesWritten*ownRate < s.config.Link.Out.Rate()/heavyOneIn {
+		return false
+	}
+	replicas := view.Membership.Keys(func(m *state.Member) bool { return m.Replica })
+	return ownRate*float64(len(replicas)) > 2*logRate
 }
 
 // A slowness is a replica's verdict on itself.
 type slowness struct {
 	lastDelay time.Duration
+	behindFor int           // reports running
 	worst     time.Duration // the most that it has been late or behind since it asked to shed, or 0 if it does not ask
 	slowAt    time.Time
 }
@@ -97,8 +129,12 @@ func (s *slowness) update(delay time.Duration, mate load, mayShed bool) {
 	lasting := min(delay, s.lastDelay)
 	s.lastDelay = delay
 	allowed := leastDelay + 2*mate.delay
+	s.behindFor++
+	if mate.ahead <= behindAfter+2*mate.lag {
+		s.behindFor = 0
+	}
 	switch {
-	case mayShed && mate.ahead > behindAfter:
+	case mayShed && s.behindFor >= behindReports:
 		s.worst, s.slowAt = max(s.worst, mate.ahead), time.Now()
 	case mayShed && lasting > allowed:
 		s.worst, s.slowAt = max(s.worst, lasting), time.Now()
@@ -204,11 +240,12 @@ func (s *shedder) review(plan *groupPlan) {
 		slices.SortStableFunc(asking, func(a, b ledger.Key) int { return cmp.Compare(s.loads[b].delay, s.loads[a].delay) })
 		shed = append(shed, asking[:min(len(asking), len(forwarders)/shedOneIn)]...)
 	}
-	s.shed.Store(&shed)
+	before := *s.shed.Swap(&shed)
+	s.config.Health.pressed.Store(s.loads[plan.self].sheds)
 	switch sheds := slices.Contains(shed, plan.self); {
-	case s.config.Health.sheds.Swap(sheds) == sheds:
+	case slices.Contains(before, plan.self) == sheds:
 	case sheds:
-		s.config.Logger.Warn("this node is much slower than the other replicas, so it has stopped passing the log on to them", "late_by", s.loads[plan.self].delay)
+		s.config.Logger.Info("not passing the log on: this node is much slower than the other replicas, or writes much more", "late_by", s.loads[plan.self].delay)
 	default:
 		s.config.Logger.Info("passing the log on again")
 	}

@@ -27,7 +27,7 @@ func starve(replicas ...*member) {
 func (w *world) wantShedding(want ...*member) {
 	w.Helper()
 	for _, m := range w.replicas {
-		if sheds := m.config.Health.sheds.Load(); sheds != slices.Contains(want, m) {
+		if sheds := slices.Contains(m.shedder.shedding(), m.key); sheds != slices.Contains(want, m) || sheds && !m.config.Health.Pressed() {
 			w.Errorf("%s sheds: %v", m.name, sheds)
 		}
 	}
@@ -43,7 +43,7 @@ func TestSlowReplicasShedAndThenHoldNoOneUp(t *testing.T) {
 				w.warmUp(ledger.Protocol7)
 				slow, rest := w.replicas[:2], w.replicas[2:]
 				w.locked(func() { slowDown(slow[0]); slowDown(slow[1]) })
-				w.passArchived(4 * time.Second)
+				w.passArchived(7 * time.Second)
 				w.reset()
 				w.passArchived(backoffFor + time.Second)
 				w.wantShedding(slow...)
@@ -64,6 +64,18 @@ func TestOnlyTheSlowestTwoOfEightShed(t *testing.T) {
 		starve(w.replicas[:3]...)
 		w.passArchived(2 * time.Second)
 		w.wantShedding(w.replicas[1:3]...)
+	})
+}
+
+func TestAReplicaShedsIfItWritesFarMoreThanTheRest(t *testing.T) {
+	play(t, eight, func(w *world) {
+		w.makes = w.replicas // each one's copies take nearly half of its link
+		w.warmUp(ledger.Protocol7)
+		w.passArchived(time.Second)
+		w.wantShedding()
+		w.makes = append(slices.Repeat(w.replicas[:1], 3), w.replicas...)
+		w.passArchived(2 * time.Second)
+		w.wantShedding(w.replicas[0])
 	})
 }
 
@@ -133,7 +145,7 @@ func TestAParentThatShedsIsLeftAtOnce(t *testing.T) {
 	playRelays(t, 12, largePayload, func(w *relayWorld) {
 		slow := w.nodes[worldAcceptors]
 		w.locked(func() { slow.lag = 120 * time.Millisecond }) // too little for a hedge to show
-		slow.config.Health.sheds.Store(true)
+		slow.config.Health.pressed.Store(true)
 		w.pass(streamFor + 2*spanEvery)
 		w.locked(func() {
 			for _, m := range w.nodes {

@@ -28,11 +28,15 @@ const (
 // A peer that is slow or full fails only that service: an acceptor with no room for another child still has bodies to give.
 // A peer that lies fails them all.
 type Health struct {
-	sheds atomic.Bool // this node itself is too slow to pass the log on
+	pressed atomic.Bool
 
 	mu    sync.Mutex
 	until map[ledger.Key][services]time.Time
 }
+
+// Pressed reports whether this node should do no work for others that another could: it is much slower than
+// its mates, or its hospital writes so much that the copies take a large part of its link.
+func (h *Health) Pressed() bool { return h.pressed.Load() }
 
 // BackOff has a peer avoided for one service.
 func (h *Health) BackOff(node ledger.Key, s service) { h.set(node, s, time.Now().Add(backoffFor)) }

@@ -126,7 +126,7 @@ func (r *Relay) onAsk(from ledger.Key, a *spanAsk) error {
 		return nil
 	}
 	needsRoom := a.NodeInfo == nil && a.From > 0 && !a.Hedge
-	shed := a.NodeInfo == nil && r.config.Health.sheds.Load() // a child that the tree has placed has standbys
+	shed := a.NodeInfo == nil && r.config.Health.Pressed() // a child that the tree has placed has standbys
 	refused := shed || r.config.NodeInfo.GatewayOnly || status.Released() || needsRoom && !r.adopt(from, status)
 	if !refused {
 		r.config.Wake()

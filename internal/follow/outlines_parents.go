@@ -164,7 +164,7 @@ func (f *spanFollower) judge() {
 
 // leave backs off from a parent, and forgets what it owes.
 func (f *spanFollower) leave(p *parent, why string, args ...any) {
-	if f.proven(p) && !f.config.Health.backsOff(p.key, newOutlines) && f.latest.Leader != (ledger.Seat{}) {
+	if used := p.from > 0 || f.config.NodeInfo.GatewayOnly; used && f.proven(p) && !f.config.Health.backsOff(p.key, newOutlines) && f.latest.Leader != (ledger.Seat{}) {
 		f.config.Logger.Info("left a parent", append([]any{"parent", f.status.Membership.NameOf(p.key), "why", why}, args...)...)
 	}
 	f.config.Health.BackOff(p.key, newOutlines)
