@@ -13,8 +13,12 @@ var roomy = setting{replicas: 16, archived: true, link: 300e6}
 
 // warmUp runs the log in a version of the protocol, until the replicas have found it busy and told each other of their loads.
 func (w *world) warmUp(p ledger.Protocol) {
-	w.see(func(v *FetchView) { v.Membership = new(*v.Membership); v.Membership.Protocol = p })
+	w.speak(p)
 	w.passArchived(IdleRest + 3*loadReportEvery/2)
+}
+
+func (w *world) speak(p ledger.Protocol) {
+	w.see(func(v *FetchView) { v.Membership = new(*v.Membership); v.Membership.Protocol = p })
 }
 
 // starve makes replicas' timers late, each by more than the last.

@@ -65,6 +65,7 @@ func TestAReplicaThatWritesMuchDoesNotCarry(t *testing.T) {
 	for busy, excused := range map[int]int{1: 1, 2: 2, 8: 0} { // when all are busy, all carry
 		t.Run(fmt.Sprint(busy), func(t *testing.T) {
 			playEachWay(t, eight, func(w *world) {
+				w.speak(ledger.FirstProtocol) // none sheds, so the rota alone must do it
 				w.makes = slices.Repeat(w.replicas[:busy], packers)
 				w.passArchived(3 * time.Second)
 				w.reset()
