@@ -128,7 +128,6 @@ type slowness struct {
 func (s *slowness) update(delay time.Duration, mate load, mayShed bool) {
 	lasting := min(delay, s.lastDelay)
 	s.lastDelay = delay
-	allowed := leastDelay + 2*mate.delay
 	s.behindFor++
 	if mate.ahead <= behindAfter+2*mate.lag {
 		s.behindFor = 0
@@ -136,9 +135,9 @@ func (s *slowness) update(delay time.Duration, mate load, mayShed bool) {
 	switch {
 	case mayShed && s.behindFor >= behindReports:
 		s.worst, s.slowAt = max(s.worst, mate.ahead), time.Now()
-	case mayShed && lasting > allowed:
+	case mayShed && lasting > leastDelay+2*mate.delay:
 		s.worst, s.slowAt = max(s.worst, lasting), time.Now()
-	case s.worst <= allowed, mate.lag > matesLateAfter, time.Since(s.slowAt) > shedFor:
+	case s.worst <= leastDelay+mate.delay, mate.lag > matesLateAfter, time.Since(s.slowAt) > shedFor:
 		s.worst = 0
 	}
 }
