@@ -14,7 +14,6 @@ import (
 const (
 	// Every replica pays for each span: a certificate, some frames and a turn of its core. So those
 	// whose primary parent is an acceptor ask a quiet log only this often, and the rest get the same spans.
-	// A fresh read at a replica may have to wait this long for its block.
 	quietPace = 40 * time.Millisecond
 
 	// Above this many bytes of entries a second, the log is busy, and spans are streamed.

@@ -195,8 +195,8 @@ func (f forwarder) ReadPage(ctx context.Context, req *api.ReadRequest) (res *api
 }
 
 func (f forwarder) Read(ctx context.Context, req *api.ReadRequest, client *connect.ServerStream[api.ReadResponse]) error {
-	if !f.gatewayOnly && !f.betterPassed(ctx, req) {
-		return f.server.Read(ctx, req, client)
+	if !f.gatewayOnly {
+		return f.readSoonest(ctx, req, client)
 	}
 	return f.use(ctx, func(ctx context.Context) error {
 		read, err := f.pinRead(ctx, req)

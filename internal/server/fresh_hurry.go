@@ -2,7 +2,11 @@ package server
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"time"
+
+	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/follow"
@@ -12,8 +16,12 @@ import (
 // A replica is always a moment behind a fresh head, so a fresh read does not wait for the relay. A read of a few entries
 // is passed to the acceptor that proved the head. For any other, and for a lookup, the replica fetches what it lacks at once.
 
-// maxPassedEntries bounds a read that a replica passes on. Their proofs cost an acceptor far less than the outlines would.
-const maxPassedEntries = 128
+const (
+	// maxPassedEntries bounds a read that a replica passes on. Their proofs cost an acceptor far less than the outlines would.
+	maxPassedEntries = 128
+	// After passFor the replica answers for itself. It is under the silence for which a client leaves a node.
+	passFor = 250 * time.Millisecond
+)
 
 // A Hurrier is a replica's way past the relay. No method blocks.
 type Hurrier interface {
@@ -72,6 +80,32 @@ func (s *server) outrunsRelay(req *api.ReadRequest) bool {
 
 // betterPassed reports whether such a read is small, and one of which the client checks everything.
 func (s *server) betterPassed(ctx context.Context, req *api.ReadRequest) bool {
-	plain := req.Spans && req.Last == 0 && req.SinceUnixMs == 0 && req.AfterBlock == "" && req.Origin == "" && req.Key == ""
+	plain := req.Spans && req.Selections && !req.Fresh && req.Last == 0 && req.SinceUnixMs == 0 && req.AfterBlock == "" && req.Origin == "" && req.Key == ""
 	return plain && req.Limit <= maxPassedEntries && s.outrunsRelay(req) && !s.credentials.Scoped && !caller(ctx).Scoped
+}
+
+// readSoonest is Read at a node that holds the log. It answers for itself whenever the upstream does not.
+func (s *server) readSoonest(ctx context.Context, req *api.ReadRequest, client *connect.ServerStream[api.ReadResponse]) error {
+	if s.betterPassed(ctx, req) {
+		passing, cancel := context.WithTimeout(ctx, passFor)
+		page, err := forwardCall(passing, s, upstreamTimeout, s.checkedPage, req)
+		cancel()
+		if err == nil && page.Next == req.From+req.Limit {
+			return inPieces(client.Send)(page)
+		}
+	}
+	return s.Read(ctx, req, client)
+}
+
+// checkedPage is provedPage, and checks the entries too, so that no acceptor can make a client blame its own node.
+func (s *server) checkedPage(from api.LogClient, ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) { //nolint:revive // as in a method expression
+	page, err := s.provedPage(from, ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := choice{from: ledger.Position(page.From), stop: ledger.Position(page.Next)}.proved(nil, page.Selection)
+	if err == nil && (uint64(len(entries)) != page.Next-page.From || len(page.Span) > 0) {
+		err = errors.New("it sent other entries than were asked for")
+	}
+	return page, err
 }

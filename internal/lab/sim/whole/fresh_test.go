@@ -31,6 +31,7 @@ func TestAFreshReadWaitsForNoOtherHospital(t *testing.T) {
 			rand.Read(payload)
 			_, err := w.Append(c.ctx, "patient", payload)
 			c.must(err)
+			answered := c.answeredTo(reader.Machine)
 			began, got := time.Now(), []byte(nil)
 			query := client.Query{Last: 1, Fresh: true}
 			if i%2 == 1 { // its node may not pass this one on
@@ -41,12 +42,24 @@ func TestAFreshReadWaitsForNoOtherHospital(t *testing.T) {
 				got = e.Payload
 			}
 			took := time.Since(began)
-			t.Log(took)
+			if i == 0 && c.answeredTo(reader.Machine) < answered+len(payload) {
+				t.Error("the read was not passed to an acceptor")
+			}
 			if !bytes.Equal(got, payload) || took > stall/2 { // a read may have to make connections
 				t.Errorf("read %d took %v, and gave %d bytes", i, took, len(got))
 			}
 		}
 	})
+}
+
+// answeredTo returns the bytes that other machines' client ports have sent to one.
+func (c *cluster) answeredTo(m *Machine) (sum int) {
+	for flow, bytes := range c.network.Carried() {
+		if flow == (Flow{flow.From, m, clientPort}) && flow.From != m {
+			sum += bytes
+		}
+	}
+	return sum
 }
 
 // hospitalBelowAnother returns the last hospital to be admitted. Each acceptor feeds one of the earlier ones.
