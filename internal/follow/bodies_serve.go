@@ -16,7 +16,7 @@ import (
 const (
 	// holdFor is how long a ref waits here, for its body to come or for room to send it.
 	holdFor = 150 * time.Millisecond
-	// While its link has a longer queue than busyQueue, a node sends askers who have a choice to other holders.
+	// While its link has a longer queue than busyQueue, or it is pressed, a node sends askers who have a choice to other holders.
 	busyQueue = 20 * time.Millisecond
 
 	maxQueuedRefs = 4 * windowBytes / leastPackBytes // of one node and class
@@ -222,7 +222,7 @@ func (s *bodyServer) lookUp(q *queue, jobs []job) (answers []bodyAnswer) {
 	}
 	var held []job
 	done, bytes := 0, 0
-	busy := q.class == live && s.config.Link.Out.Queue() > busyQueue
+	busy := q.class == live && s.config.Link.Out.Queue() > busyQueue || q.class != urgent && s.config.Health.Pressed()
 	for ; done < len(bodies) && bytes < replyBytes; done++ {
 		j := jobs[done]
 		body := bodies[done]
@@ -265,6 +265,9 @@ func (s *bodyServer) putBack(q *queue, rest, held []job) {
 
 // hasRoom reports whether the queue may send a reply now.
 func (s *bodyServer) hasRoom(q *queue) bool {
+	if q.class == live && s.config.Health.Pressed() && s.config.Link.Out.Queue() > busyQueue {
+		return false // its own packs come first, even before an asker that has no choice
+	}
 	share := 0.0
 	if plan := s.currentPlan(s.config.View()); q.class == live || q.class == urgent && slices.Contains(plan.holders, q.node) {
 		share = plan.shares[q.node]

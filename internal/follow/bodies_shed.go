@@ -39,7 +39,9 @@ const (
 	shedOneIn = 4
 
 	// A replica also sheds while its own copies take over one part in this many of its link, if it writes over twice the mean.
+	// It then reports heavyNeed, which puts it before any slow mate: the rota gives it little anyway, and a group cannot spare three.
 	heavyOneIn = 4
+	heavyNeed  = time.Hour
 )
 
 // A shedder knows which replicas shed their forwarding, and decides whether this one does.
@@ -48,7 +50,8 @@ type shedder struct {
 	shed      atomic.Pointer[[]ledger.Key] // in this node's group and the one above
 	blockTime atomic.Uint64                // of the last committed block
 	ownBytes  atomic.Uint64                // of the committed packs that this node signed
-	handicap  atomic.Int64                 // tests add this to each delay, since a virtual clock is never late
+	busy      atomic.Bool
+	handicap  atomic.Int64 // tests add this to each delay, since a virtual clock is never late
 
 	mu    sync.Mutex
 	loads map[ledger.Key]load // this node's too
@@ -72,6 +75,9 @@ func newShedder(g *BodyFetcher) *shedder {
 // shedding lists the replicas that come last in every rota. The list must not be changed.
 func (s *shedder) shedding() []ledger.Key { return *s.shed.Load() }
 
+// Busy reports whether the log has lately grown by megabytes a second. It is cheap.
+func (g *BodyFetcher) Busy() bool { return g.shedder.busy.Load() }
+
 func (s *shedder) commit(b *ledger.Block) {
 	s.blockTime.Store(b.Time)
 	for i := range b.Packs {
@@ -89,22 +95,26 @@ func (s *shedder) run(ctx context.Context) {
 		began, bytes, ownBytes := time.Now(), s.walker.committedBytes.Load(), s.ownBytes.Load()
 		view := s.config.View()
 		plan := s.currentPlan(view)
-		if plan.replica() && logRate > busyBytesPerSecond && reportsLoad(view.Membership.Protocol) {
+		if plan.replica() && s.Busy() && reportsLoad(view.Membership.Protocol) {
 			delay := s.timerDelay(ctx)
 			typical, known := s.typicalMate(plan)
 			probe.Trace("load", plan.self, delay, typical.delay, typical.ahead, typical.lag)
-			mayShed := known && s.restCanCarry(plan, logRate)
-			own.update(delay, typical, mayShed)
-			if mayShed && s.writesMuch(view, ownRate, logRate) {
+			own.update(delay, typical, known && s.restCanCarry(plan, logRate))
+			if s.writesMuch(view, ownRate, logRate) {
 				heavyAt = time.Now()
 			}
-			s.report(plan, load{at: time.Now(), delay: cmp.Or(own.worst, delay), sheds: own.worst > 0 || time.Since(heavyAt) < shedFor})
+			need := own.worst
+			if time.Since(heavyAt) < shedFor {
+				need = heavyNeed
+			}
+			s.report(plan, load{at: time.Now(), delay: cmp.Or(need, delay), sheds: need > 0})
 		} else {
 			await.Sleep(ctx, IdleRest)
 		}
 		s.review(plan)
 		took := max(time.Since(began), loadReportEvery).Seconds()
 		logRate = float64(s.walker.committedBytes.Load()-bytes) / took
+		s.busy.Store(logRate > busyBytesPerSecond)
 		ownRate = float64(s.ownBytes.Load()-ownBytes) / took
 	}
 }
@@ -244,7 +254,7 @@ func (s *shedder) review(plan *groupPlan) {
 	switch sheds := slices.Contains(shed, plan.self); {
 	case slices.Contains(before, plan.self) == sheds:
 	case sheds:
-		s.config.Logger.Info("not passing the log on: this node is much slower than the other replicas, or writes much more", "late_by", s.loads[plan.self].delay)
+		s.config.Logger.Info("not passing the log on: this node is much slower than the other replicas, or writes much more", "writes_much", s.loads[plan.self].delay == heavyNeed)
 	default:
 		s.config.Logger.Info("passing the log on again")
 	}

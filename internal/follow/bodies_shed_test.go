@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -80,6 +82,25 @@ func TestAReplicaShedsIfItWritesFarMoreThanTheRest(t *testing.T) {
 		w.makes = append(slices.Repeat(w.replicas[:1], 3), w.replicas...)
 		w.passArchived(2 * time.Second)
 		w.wantShedding(w.replicas[0])
+	})
+}
+
+func TestAHeavyWriterStandsInForNoOneAndServesNoHistory(t *testing.T) {
+	play(t, setting{replicas: 8, archived: true, link: roomy.link}, func(w *world) {
+		heavy, wiped := w.replicas[0], w.replicas[7]
+		w.makes = append(slices.Repeat(w.replicas[:1], 3), w.replicas...)
+		starve(w.replicas[5:7]...)
+		w.pass(3 * time.Second)
+		w.wantShedding(heavy, w.replicas[6])
+		w.reset()
+		ask := &bodyAsk{history, []ref{{Key: packstore.KeyOf(&w.blocks[0].Packs[0].PackHeader), Height: 1}}}
+		w.acceptors[0].send(heavy.key, peer.Asks, encodeBodyFrame(ask)) // an acceptor is not told who sheds
+		w.wipe(wiped)
+		w.pass(5 * time.Second)
+		if sent, _, _ := w.times([]*member{heavy}); sent > 0 {
+			t.Error("it sent bodies")
+		}
+		w.wantAll([]*member{wiped}, time.Minute)
 	})
 }
 

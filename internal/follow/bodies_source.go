@@ -195,6 +195,7 @@ const (
 	sourceUnnamed
 	sourceLacked
 	sourceBusy
+	sourceSheds
 	sourceFailed
 )
 
@@ -204,7 +205,9 @@ func (f *scheduler) rank(s *source, w *want) uint64 {
 	switch {
 	case s.inBackoff():
 		return sourceFailed
-	case slices.Contains(w.busy, s), slices.Contains(f.shed, s.node):
+	case slices.Contains(f.shed, s.node):
+		return sourceSheds
+	case slices.Contains(w.busy, s):
 		return sourceBusy
 	case !named && f.now < s.lackedAt[signerBucket(w)]+lacksFor:
 		return sourceLacked

@@ -65,7 +65,7 @@ type ping struct {
 
 // A loadReport is a replica's word on how well it keeps up.
 type loadReport struct {
-	Delay   uint64 // microseconds by which its timers run late; while it sheds, the most that it has been late or behind
+	Delay   uint64 // microseconds by which its timers run late; while it sheds, how much it needs to
 	Reached uint64 // the time of the first block whose bodies it lacks
 	Sheds   bool   // it asks to forward nothing
 }
