@@ -15,6 +15,7 @@ import (
 	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/priority"
 	"example.com/kestrel/ledger"
 )
 
@@ -22,6 +23,8 @@ const (
 	followEvery  = 200 * time.Millisecond // unless a lookup waits
 	flushEvery   = 10 * time.Second       // bounds what a power loss undoes
 	abandonAfter = time.Minute            // for a table that does not close
+
+	leisureBlocks = 64 // about half a second of the peak
 
 	spanBytes         = 2 << 20 // of outlines, read at once
 	backfillPositions = 1 << 19 // in one write, which is one run
@@ -202,7 +205,11 @@ func (f *feeder) write(more additions, change func(*coverage)) error {
 
 func (f *feeder) follow(ctx context.Context) {
 	var flushed coverage
-	for marked, flushedAt := false, time.Now(); ctx.Err() == nil && f.needed(); {
+	marked, flushedAt := false, time.Now()
+	priority.Live.Loop(f.atLeisure, func() bool {
+		if ctx.Err() != nil || !f.needed() {
+			return false
+		}
 		if !marked && f.asked.Load() {
 			file, err := f.config.fs.Create(f.config.Dir+askedFile, vfs.WriteCategoryUnspecified)
 			marked = err == nil && file.Close() == nil
@@ -216,10 +223,10 @@ func (f *feeder) follow(ctx context.Context) {
 		switch head, moved := f.config.Head(); {
 		case head.Round.Generation.Era() > c.Era: // a recovery may have given the same positions to other entries
 			f.table.fail(errOtherLog)
-			return
+			return false
 		case head.Height == c.Height && head.Hash() != c.Tip:
 			f.table.fail(errOtherLog)
-			return
+			return false
 		case head.Height <= c.Height:
 			select {
 			case <-moved:
@@ -229,7 +236,17 @@ func (f *feeder) follow(ctx context.Context) {
 		case f.note(ctx, f.extend(ctx, c)) && f.progress.Load().Height >= head.Height:
 			f.rest(ctx, followEvery)
 		}
+		return true
+	})
+}
+
+// atLeisure reports whether the index may wait for a processor: no lookup waits for it, and the next would find it close behind.
+func (f *feeder) atLeisure() bool {
+	if !f.config.Bulk.Lowered() || f.waiting.Load() > 0 {
+		return false
 	}
+	head, _ := f.config.Head()
+	return head.Height < f.progress.Load().Height+leisureBlocks
 }
 
 // note records how a step went, and waits after a failure.

@@ -47,6 +47,9 @@ func (n *node) openReplicator() error {
 		return err
 	}
 	n.replicator = &replicator{relay, bodyFetcher, history.New(historyConfig)}
+	if !n.machine.Simulated { // a quiet log is not worth a thread for each connection
+		n.copying.LowerWhile(func() bool { return bodyFetcher.Busy() && n.Status().Relayed })
+	}
 	return nil
 }
 

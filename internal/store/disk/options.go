@@ -3,12 +3,15 @@ package disk
 import (
 	"log/slog"
 
+	"example.com/kestrel/internal/priority"
 	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 
 // Options says how to open a store. Only Log is required.
 type Options struct {
+	Bulk *priority.Bulk // says when bodies are written at a low priority; may be nil
+
 	Log          ledger.Hash
 	Logger       *slog.Logger
 	SegmentBytes int    // the size past which a journal moves on to a new file

@@ -23,6 +23,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"example.com/kestrel/internal/priority"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
@@ -41,6 +42,7 @@ type Store struct {
 	folder  disk.Folder
 	pool    *disk.Pool
 	logger  *slog.Logger
+	bulk    *priority.Bulk
 	writers [disk.Journals]*writer
 
 	readOnly bool
@@ -77,7 +79,7 @@ func Open(dataDir string, o Options) (*Store, error) {
 	o = o.WithDefaults()
 	f := disk.Folder{FS: o.FS, Dir: filepath.Join(dataDir, Dir), Log: o.Log}
 	s := &Store{
-		folder: f, pool: disk.NewPool(f, o.SegmentBytes), logger: o.Logger, readOnly: o.ReadOnly,
+		folder: f, pool: disk.NewPool(f, o.SegmentBytes), logger: o.Logger, bulk: o.Bulk, readOnly: o.ReadOnly,
 		buckets: map[bucket][]*segment{}, pending: map[ledger.Hash]*put{},
 		failure: disk.NewFailure(f.Dir), closing: make(chan struct{}),
 	}
