@@ -13,10 +13,11 @@ import (
 // A Class is work that comes after a node's own appends. Its value is its threads' niceness.
 type Class int
 
-// Beside a busy thread of the usual priority, each thread of these gets a tenth and a thirtieth of a core.
+// Beside a busy thread of the usual priority, each thread of these gets a quarter and a tenth of a core.
+// Lower is worse: a thread that waits for a core keeps one of Go's processors, and the collector stops all others until it runs.
 const (
-	Live       Class = 10 // following the end of the log
-	Background Class = 15 // all else
+	Live       Class = 5  // following the end of the log
+	Background Class = 10 // all else
 )
 
 // A Bulk says whether a node's bulk work is lowered now. Its zero value is off, and so is nil. It is safe for concurrent use.
