@@ -89,7 +89,7 @@ func describeHealth(s *admin.Status) string {
 	}
 	text += describeRelayed(s, "replicas are following", func(m admin.Member) bool { return m.Replica })
 	text += describeRelayed(s, "gateways are up", func(m admin.Member) bool { return m.GatewayOnly })
-	return text + describeProtocol(s) + describeArchive(s.Archive) + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
+	return text + describeProtocol(s) + describeScope(s) + describeArchive(s.Archive) + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
 		cmp.Or(s.Leader, "unknown"), s.Round, s.NextPosition, s.Node)
 }
 
@@ -175,7 +175,8 @@ func describeRoles(s *admin.Status, m admin.Member) string {
 	add("acceptor", slices.Contains(s.Acceptors, m.Name))
 	add("matchmaker", slices.Contains(s.Matchmakers, m.Name))
 	add("BARRED", m.Barred)
-	add("replica", m.Replica)
+	add("replica", m.Replica && !m.Scoped)
+	add("scoped", m.Scoped)
 	add("gateway only", m.GatewayOnly)
 	add("spare", slices.Contains(s.Spares, m.Name))
 	add(strings.TrimSuffix(m.Standing+" for "+m.Successor, " for "), m.Standing != "serving")

@@ -4,7 +4,7 @@
 //	profile.toml, genesis.json   and the credentials that the profile names
 //	n1/, n2/, ...                each node's configuration, credentials and data/
 //	run/                         each node's log and process id
-//	hospitals/                   the profiles that ProfileFor made
+//	hospitals/                   the scoped hospitals' profiles, and those that ProfileFor made
 //	consortium/                  the root key
 //	dev.json                     the settings that added nodes get
 //
@@ -40,13 +40,15 @@ type Options struct {
 	// node's configuration before it is written, and Prepare the command that starts a node.
 	Configure func(name string, f *config.File) error
 	Prepare   func(name string, cmd *exec.Cmd)
+	Launched  func(Node) // is told of each process that Up starts
 
 	// Created, if set, may change a new cluster's disks before any node has run.
 	Created func(*Cluster) error
 
 	// These count only when Dir holds no cluster yet. Nodes are named n1, n2, ...:
-	// acceptors first, then spares, then replicas.
+	// acceptors first, then spares, then replicas, then scoped nodes.
 	Acceptors, Spares, Replicas int
+	Scoped                      int   // each of a hospital of its own
 	Retain                      int64 // bytes on each node; without Archive, the rest is discarded
 	Archive                     string
 	ReplaceAfter                time.Duration // 0 turns self-healing off
@@ -99,10 +101,7 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	started, err := c.start(ctx, names...)
-	if err == nil {
-		err = c.waitAdmitted(ctx, names...)
-	}
+	started, err := c.startInWaves(ctx, names, o.Launched)
 	if err == nil {
 		err = c.WaitHealthy(ctx)
 	}

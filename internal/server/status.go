@@ -124,6 +124,9 @@ func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 		Protocol:    uint32(membership.Protocol), UpgradeAskedBy: membership.UpgradeAskedBy,
 		Notes: anchorNotes(s.lineage.SinceAnchor(status.Committed.Charter)),
 	}
+	if scopes := &membership.Scopes; membership.Protocol >= ledger.Protocol7 {
+		res.ScopeDays, res.ScopeAskedBy, res.ScopeAskedDays = uint32(scopes.Days()), scopes.AskedBy, uint32(scopes.AskedDays)
+	}
 	if s.archive != nil {
 		res.Archive = s.archive(status)
 	}
@@ -221,7 +224,7 @@ func (s *server) member(status *paxos.Status, m *state.Member) *api.Member {
 	member := &api.Member{
 		Name: m.Name(), Hospital: m.Enrolment.Hospital, Site: m.Site, Key: m.Enrolment.Key[:], ClientAddress: m.ClientAddress,
 		Acceptor: m.Acceptor, Matchmaker: m.Matchmaker, Replica: m.Replica, Standing: standings[m.Standing],
-		GatewayOnly: m.GatewayOnly, Barred: s.forkDetector.Barred(m.Key()), Voting: voting,
+		GatewayOnly: m.GatewayOnly, Scoped: m.Scoped, Barred: s.forkDetector.Barred(m.Key()), Voting: voting,
 		Version: m.Version, Protocol: uint32(max(m.Protocol, ledger.FirstProtocol)),
 	}
 	if m.Successor != (ledger.Key{}) {

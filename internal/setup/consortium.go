@@ -29,6 +29,7 @@ const (
 type Consortium struct {
 	dir       string
 	authority *enrol.Authority
+	cache     issuedCache
 }
 
 // Found makes a consortium's root key and recovery key.
@@ -48,11 +49,12 @@ func Found(dir, name string) (*Consortium, error) {
 		file{RecoveryKeyFile, enrol.EncodeKey(recoveryKey), secret},
 		jsonFile(recoveryPublicFile, ledger.KeyOf(recoveryKey)),
 		file{rootFile, enrol.EncodeCertificate(authority.Root), public},
+		file{scopedFile, []byte(scopedText), public},
 		file{rootKeyFile, enrol.EncodeKey(authority.PrivateKey), secret})
 	if err != nil {
 		return nil, err
 	}
-	return &Consortium{dir, authority}, nil
+	return &Consortium{dir: dir, authority: authority}, nil
 }
 
 // Open reads a consortium's folder.
@@ -75,7 +77,7 @@ func open(dir string, key ed25519.PrivateKey) (*Consortium, error) {
 	if err != nil {
 		return nil, inputf("%w: give the folder that `kestrel consortium found` made", err)
 	}
-	return &Consortium{dir, &enrol.Authority{PrivateKey: key, Root: root}}, nil
+	return &Consortium{dir: dir, authority: &enrol.Authority{PrivateKey: key, Root: root}}, nil
 }
 
 // Authority returns the holder of the root key. What it issues is not recorded in the folder.
@@ -95,7 +97,7 @@ func (c *Consortium) Enrol(request *enrol.Request, hospital string, rights []str
 	}
 	switch {
 	case request.Node != nil && !id.Node:
-		return inputf("the request of %s is a node's: its rights must be node, or node,seat", id.Name)
+		return inputf("the request of %s is a node's: its rights must be node, or node,seat, or node,scoped", id.Name)
 	case request.Node == nil && id.Node:
 		return inputf("the request of %s is a client's: choose its rights from writer, reader, operator and monitor", id.Name)
 	}
@@ -193,12 +195,12 @@ func (c *Consortium) checkKeyIsNew(id enrol.Identity) error {
 		if !entry.IsDir() || entry.Name() == id.Name {
 			continue
 		}
-		certificate, err := enrol.ReadCertificate(filepath.Join(c.Issued(entry.Name()), certificateFile))
+		key, err := c.issuedKey(entry.Name())
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:
 			return err
-		case ed25519.PublicKey(id.Key[:]).Equal(certificate.PublicKey):
+		case ed25519.PublicKey(id.Key[:]).Equal(key):
 			return inputf("the key of %s is enrolled as %s: make a new key", id.Name, entry.Name())
 		}
 	}
@@ -235,7 +237,7 @@ func (c *Consortium) holders() ([]holder, error) {
 		if !entry.IsDir() {
 			continue
 		}
-		switch h, err := c.holder(entry.Name()); {
+		switch h, err := c.issuedHolder(entry.Name()); {
 		case err == nil:
 			holders = append(holders, h)
 		case !errors.Is(err, fs.ErrNotExist): // an enrolment that is cut short has no request
@@ -281,7 +283,7 @@ func (c *Consortium) profile(id enrol.Identity) ([]byte, error) {
 		case !h.Node:
 		case h.Hospital == id.Hospital:
 			near = append(near, h.request.Node.ClientAddress)
-		default:
+		case !h.Scoped: // a scoped node serves only its own hospital
 			far = append(far, h.request.Node.ClientAddress)
 		}
 	}

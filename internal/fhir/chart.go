@@ -1,0 +1,273 @@
+package fhir
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/ledger"
+)
+
+const (
+	maxChartBytes = 256 << 20
+	// A lookup ends once it has this much, and the next goes on from there. So a request that runs out of time has not read in vain.
+	lookupStepBytes = 4 << 20
+	// maxLongReads bounds the requests that are past their first lookup, and so the memory that they hold.
+	maxLongReads = 4
+	cacheBytes   = 256 << 20
+	// entryBytes is about what a looked-up entry takes besides its payload, and chartBytes a cached chart besides its entries.
+	entryBytes, chartBytes = 1 << 10, 200
+)
+
+// A chart is a patient's entries from completeFrom up to asOf. It never changes.
+type chart struct {
+	entries      []*entry
+	completeFrom ledger.Position
+	asOf         ledger.Mark
+	bytes        int
+}
+
+// A reader is who reads a chart, and why.
+type reader struct{ user, purpose string }
+
+// A chartName says whose chart it is, and what it is for.
+type chartName struct {
+	key string
+	// toJudge is for writes. Such a chart has no texts, so that many fit in the cache.
+	// It takes the word of this hospital's node alone, which could anyway pass a write's condition.
+	toJudge bool
+	// hasUser keeps what was given to a named user from a reader with none, whom a node might refuse.
+	hasUser bool
+}
+
+// lookUp returns a chart that has every append which was acknowledged before the call.
+func (s *server) lookUp(ctx context.Context, name chartName, by reader) (*chart, error) {
+	c := cmp.Or(s.charts.get(name), new(chart))
+	if err := s.recordOutOfScope(ctx, name, by, c); err != nil {
+		return nil, err
+	}
+	c, more, err := s.readOn(ctx, name, by, c, c.reread())
+	if !more {
+		return c, err
+	}
+	if err := s.longReads.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.longReads.Release(1)
+	for more {
+		if cached := s.charts.get(name); cached != nil && cached.asOf.Position > c.asOf.Position { // another request has got further
+			c = cached
+		}
+		c, more, err = s.readOn(ctx, name, by, c, c.asOf.Position)
+	}
+	return c, err
+}
+
+// recordOutOfScope looks up a cached chart's first entry again, if that is from before the hospital's scope.
+// Its last entry may be in scope, and a node would then not record that this reader is given more.
+func (s *server) recordOutOfScope(ctx context.Context, name chartName, by reader, c *chart) error {
+	if !s.log.Scoped() || len(c.entries) < 2 || c.entries[0].hospital == s.log.Hospital() {
+		return nil
+	}
+	_, err := s.ask(ctx, name, by, c.entries[0].position, func(client.Entry) bool { return true })
+	return err
+}
+
+// readOn extends a chart by one lookup.
+func (s *server) readOn(ctx context.Context, name chartName, by reader, c *chart, from ledger.Position) (_ *chart, more bool, _ error) {
+	bytes := 0
+	found, err := s.ask(ctx, name, by, from, func(e client.Entry) bool {
+		bytes += entryBytes + len(e.Payload)
+		return bytes >= lookupStepBytes
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	if found.CompleteFrom > c.asOf.Position {
+		c = &chart{completeFrom: found.CompleteFrom}
+	}
+	c = c.extended(found, name.toJudge)
+	if c.bytes > maxChartBytes {
+		return nil, false, problemf(http.StatusInternalServerError, "too-costly", "the patient has over %d MiB of entries", maxChartBytes>>20)
+	}
+	s.charts.put(name, c)
+	return c, bytes >= lookupStepBytes, nil
+}
+
+// withText reads an entry of a chart again, whole.
+func (s *server) withText(ctx context.Context, name chartName, by reader, e *entry) (*entry, error) {
+	found, err := s.ask(ctx, name, by, e.position, func(client.Entry) bool { return true })
+	if err != nil {
+		return nil, err
+	} else if len(found.Entries) == 0 || found.Entries[0].Position != e.position {
+		return nil, problemf(http.StatusServiceUnavailable, codeIncomplete, "the log no longer shows the resource at position %d", e.position)
+	}
+	return readEntry(&found.Entries[0]), nil
+}
+
+// ask makes one lookup for a reader. Nothing else in the bridge reads the log.
+func (s *server) ask(ctx context.Context, name chartName, by reader, from ledger.Position, until func(client.Entry) bool) (*client.History, error) {
+	options := by.lookupOptions()
+	options.From = from
+	options.Until = until
+	options.OwnWord = name.toJudge
+	return s.log.Lookup(ctx, name.key, options)
+}
+
+// lookupOptions returns the options that all of a reader's lookups have.
+func (by reader) lookupOptions() client.LookupOptions {
+	return client.LookupOptions{Fresh: true, User: by.user, Purpose: by.purpose}
+}
+
+// reread returns where the next request's lookup begins. It takes in the last entry again, so that
+// a node is asked for this patient's data on behalf of each reader, though the chart has not changed.
+func (c *chart) reread() ledger.Position {
+	if len(c.entries) == 0 {
+		return c.asOf.Position
+	}
+	return c.entries[len(c.entries)-1].position
+}
+
+// extended returns the chart with those of a lookup's entries that are new to it.
+func (c *chart) extended(found *client.History, toJudge bool) *chart {
+	var added []*entry
+	for i := range found.Entries {
+		if found.Entries[i].Position < c.asOf.Position {
+			continue
+		}
+		e := readEntry(&found.Entries[i])
+		if toJudge {
+			e = e.withoutText()
+		}
+		added = append(added, e)
+	}
+	if len(added) > 0 {
+		c.dropStale(added)
+	}
+	return c.with(found.AsOf, added...)
+}
+
+// dropStale takes an entry for no version unless its number is the highest yet. An old payload that
+// someone appends again would otherwise undo a cancellation.
+func (c *chart) dropStale(added []*entry) {
+	highest := map[string]uint64{}
+	for _, e := range added {
+		if e.version != nil {
+			highest[e.id] = 0
+		}
+	}
+	for _, e := range c.entries {
+		if e.version == nil {
+			continue
+		}
+		if _, wanted := highest[e.id]; wanted {
+			highest[e.id] = e.versionID.number
+		}
+	}
+	for _, e := range added {
+		if e.version != nil && e.versionID.number > highest[e.id] {
+			highest[e.id] = e.versionID.number
+		} else {
+			e.version = nil
+		}
+	}
+}
+
+func (c *chart) with(asOf ledger.Mark, added ...*entry) *chart {
+	next := &chart{entries: append(slices.Clip(c.entries), added...), completeFrom: c.completeFrom, asOf: asOf, bytes: c.bytes}
+	for _, e := range added {
+		next.bytes += e.size()
+	}
+	return next
+}
+
+// versions returns the entries that are versions of resources of one type, and are wanted.
+func (c *chart) versions(kind string, wanted func(*entry) bool) (found []*entry) {
+	for _, e := range c.entries {
+		if e.version != nil && e.kind == kind && wanted(e) {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
+// versionsOf returns at least one version, oldest first.
+func (c *chart) versionsOf(kind, id string) ([]*entry, error) {
+	found := c.versions(kind, func(e *entry) bool { return e.id == id })
+	if len(found) == 0 {
+		return nil, c.lacks("no " + kind + " has that id")
+	}
+	return found, nil
+}
+
+// latest keeps the last of each resource's versions, in order.
+func latest(versions []*entry) []*entry {
+	last := make(map[string]*entry, len(versions))
+	for _, e := range versions {
+		last[e.id] = e
+	}
+	return slices.DeleteFunc(versions, func(e *entry) bool { return last[e.id] != e })
+}
+
+// lacks answers that something is not found, if the chart can show that.
+func (c *chart) lacks(text string) error {
+	if c.completeFrom > 0 {
+		return c.incomplete("from there on " + text)
+	}
+	return problemf(http.StatusNotFound, "not-found", "%s", text)
+}
+
+const codeIncomplete = "incomplete"
+
+func (c *chart) incomplete(so string) error {
+	return problemf(http.StatusServiceUnavailable, codeIncomplete, "the log shows the patient's entries only from position %d: %s", c.completeFrom, so)
+}
+
+// A chartCache spares a request the reading of a long history. No answer rests on it alone: a read brings its chart
+// up to date, and an append is conditional on its chart's mark. When it is full, it forgets charts at random.
+type chartCache struct {
+	mu     sync.Mutex
+	charts map[chartName]*chart
+	bytes  int
+}
+
+func (cache *chartCache) get(name chartName) *chart {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	return cache.charts[name]
+}
+
+func (cache *chartCache) put(name chartName, c *chart) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	cache.remove(name)
+	cache.bytes += chartBytes + c.bytes
+	for other := range cache.charts {
+		if cache.bytes <= cacheBytes {
+			break
+		}
+		cache.remove(other)
+	}
+	cache.charts[name] = c
+}
+
+// forgetIfIncomplete lets the next request try again for a whole chart, since a new index grows backwards.
+func (cache *chartCache) forgetIfIncomplete(name chartName, err error) {
+	if p, ok := errors.AsType[*problem](err); !ok || p.code != codeIncomplete {
+		return
+	}
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	cache.remove(name)
+}
+
+func (cache *chartCache) remove(name chartName) {
+	if c := cache.charts[name]; c != nil {
+		cache.bytes -= chartBytes + c.bytes
+		delete(cache.charts, name)
+	}
+}
