@@ -47,6 +47,9 @@ func (n *node) openReplicator() error {
 		return err
 	}
 	n.replicator = &replicator{relay, bodyFetcher, history.New(historyConfig)}
+	if !n.machine.Simulated { // a quiet log is not worth a thread for each connection
+		n.copying.LowerWhile(func() bool { return bodyFetcher.Busy() && n.Status().Relayed })
+	}
 	return nil
 }
 
@@ -68,6 +71,9 @@ func (r *replicator) Run(ctx context.Context) {
 func (r *replicator) Hurry(height ledger.Height, end ledger.Position) {
 	r.Relay.Hurry(height, end, r.BodyFetcher.Nearest())
 }
+
+// Nearest lists the acceptors that have answered, the quickest first.
+func (r *replicator) Nearest() []ledger.Key { return r.BodyFetcher.Answered() }
 
 // forReplicator reports whether a topic's frames are for the replicator.
 func forReplicator(topic peer.Topic) bool {

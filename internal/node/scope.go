@@ -57,7 +57,6 @@ func (n *node) withScoping(c server.Config) server.Config {
 	c.Scopes = n.patients
 	if n.scoped() {
 		c.Held = n.entries
-		c.Fetched = nil
 	}
 	return c
 }
