@@ -8,11 +8,14 @@ import (
 // The tree is that of RFC 6962. It is written out here, in few lines, so that
 // a verifier depends on nothing but the standard library.
 
+// LeafPrefix is the byte that is hashed before an entry.
+const LeafPrefix = 0
+
 // LeafHash hashes one encoded entry.
 func LeafHash(entry []byte) Hash {
 	var leaf Hash
 	h := sha256.New()
-	h.Write([]byte{0})
+	h.Write([]byte{LeafPrefix})
 	h.Write(entry)
 	h.Sum(leaf[:0])
 	return leaf
@@ -81,8 +84,33 @@ func (t Tree) Path(index int) []Hash {
 	return path
 }
 
+// A PathMemo remembers the last two hashes that were joined at each step of a path. Neighbouring
+// leaves share all but their first steps, so their paths then take about one hash each. The zero value is ready for use.
+type PathMemo struct {
+	steps [16]struct { // by how many are left above
+		left, right, joined Hash
+		known               bool
+	}
+}
+
+// join is [join] for a memo that may be nil.
+func (m *PathMemo) join(above int, left, right Hash) Hash {
+	if m == nil || above >= len(m.steps) {
+		return join(left, right)
+	}
+	s := &m.steps[above]
+	if !s.known || s.left != left || s.right != right {
+		s.left, s.right, s.joined, s.known = left, right, join(left, right), true
+	}
+	return s.joined
+}
+
 // includes reports whether path shows leaf at index, in the tree of count leaves under root.
 func includes(root Hash, count, index uint64, leaf Hash, path []Hash) bool {
+	return (*PathMemo)(nil).includes(root, count, index, leaf, path)
+}
+
+func (m *PathMemo) includes(root Hash, count, index uint64, leaf Hash, path []Hash) bool {
 	if index >= count {
 		return false
 	}
@@ -93,10 +121,10 @@ func includes(root Hash, count, index uint64, leaf Hash, path []Hash) bool {
 		case len(path) == 0:
 			return false
 		case index%2 == 0:
-			hash = join(hash, path[0])
+			hash = m.join(len(path)-1, hash, path[0])
 			path = path[1:]
 		default:
-			hash = join(path[0], hash)
+			hash = m.join(len(path)-1, path[0], hash)
 			path = path[1:]
 		}
 	}

@@ -95,6 +95,11 @@ func (h *PackHeader) Holds(index uint64, leaf Hash, path []Hash) bool {
 	return includes(h.Root, h.Count, index, leaf, path)
 }
 
+// Holds is [PackHeader.Holds] for one of many entries. The memo may be nil.
+func (m *PathMemo) Holds(h *PackHeader, index uint64, leaf Hash, path []Hash) bool {
+	return m.includes(h.Root, h.Count, index, leaf, path)
+}
+
 func (h *PackHeader) message(log Hash) []byte {
 	return message(kindPack, func(c *Codec) {
 		log.Code(c)

@@ -34,7 +34,8 @@ func Make(log ledger.Hash, key ed25519.PrivateKey, h ledger.PackHeader, entries 
 func MakeLinked(log ledger.Hash, key ed25519.PrivateKey, h ledger.PackHeader, entries [][]byte, links []ledger.WriterLink, advance Advance) (*ledger.Pack, ledger.Tree, error) {
 	h.Count = uint64(len(entries))
 	h.Bytes = uint64(PlainBytes(entries))
-	leaves := ledger.LeafHashes(entries)
+	body := encodeBody(entries)
+	bodyHash, leaves := hashTogether(body, entries)
 	summary, err := summarize(&h, entries, leaves, links)
 	if err != nil {
 		return nil, nil, err
@@ -48,11 +49,11 @@ func MakeLinked(log ledger.Hash, key ed25519.PrivateKey, h ledger.PackHeader, en
 			}
 		}
 	}
-	p := &ledger.Pack{Summary: ledger.Marshal(summary), Body: encodeBody(entries)}
+	p := &ledger.Pack{Summary: ledger.Marshal(summary), Body: body}
 	tree := ledger.NewTree(leaves)
 	h.Root = tree.Root()
 	h.SummaryHash = sha256.Sum256(p.Summary)
-	h.BodyHash = sha256.Sum256(p.Body)
+	h.BodyHash = bodyHash
 	p.PackHeader = h.Sign(log, key)
 	if h.Count == 0 || h.Count > ledger.MaxPackEntries || h.Bytes > ledger.MaxPackBytes {
 		return nil, nil, fmt.Errorf("a pack of %d entries and %d bytes is empty or too large", h.Count, h.Bytes)
@@ -62,12 +63,19 @@ func MakeLinked(log ledger.Hash, key ed25519.PrivateKey, h ledger.PackHeader, en
 
 // Open returns a pack's encoded entries and the tree over them, checked against the header's root.
 // It does not check the header's signature.
-func Open(p *ledger.Pack) ([][]byte, ledger.Tree, error) {
+func Open(p *ledger.Pack) ([][]byte, ledger.Tree, error) { return open(p, nil) }
+
+// open also requires that body, unless it is nil, has the hash in the header.
+func open(p *ledger.Pack, body []byte) ([][]byte, ledger.Tree, error) {
 	entries, err := decodeBody(p)
 	if err != nil {
 		return nil, nil, fmt.Errorf("pack %d of %s: %w", p.Number, p.Signer.Name, err)
 	}
-	tree := ledger.NewTree(ledger.LeafHashes(entries))
+	bodyHash, leaves := hashTogether(body, entries)
+	if body != nil && bodyHash != p.BodyHash {
+		return nil, nil, fmt.Errorf("the body of pack %d of %s differs from its header", p.Number, p.Signer.Name)
+	}
+	tree := ledger.NewTree(leaves)
 	if tree.Root() != p.Root {
 		return nil, nil, fmt.Errorf("pack %d of %s: its entries differ from its header", p.Number, p.Signer.Name)
 	}
@@ -77,10 +85,11 @@ func Open(p *ledger.Pack) ([][]byte, ledger.Tree, error) {
 // Check checks a pack whole, as a node must before it says that it holds the pack.
 // The signature comes first, so that only an enrolled key can have anything unpacked.
 func Check(lineage *ledger.Lineage, p *ledger.Pack) error {
-	if err := errors.Join(lineage.CheckPack(&p.PackHeader), p.CheckHashes()); err != nil {
+	bare := ledger.Pack{PackHeader: p.PackHeader, Summary: p.Summary}
+	if err := errors.Join(lineage.CheckPack(&p.PackHeader), bare.CheckHashes()); err != nil {
 		return err
 	}
-	entries, tree, err := Open(p)
+	entries, tree, err := open(p, p.Body)
 	if err != nil {
 		return err
 	}
