@@ -63,7 +63,7 @@ func TestEveryVerdictIsThatOfTheStandardLibrary(t *testing.T) {
 				sig[63-j%64] ^= 1 << (i % 8)
 			}
 			want := ed25519.Verify(key[:], message, sig[:])
-			if table.verify(key, message, sig) != want || Verify(key, message, sig) != want {
+			if table.verify(key, message, sig) != want || shared.verify(key, message, sig) != want {
 				t.Fatalf("key %x, message %s, signature %x: want %v", key[:], message, sig[:], want)
 			}
 			verdicts[want]++
