@@ -41,7 +41,7 @@ func (l socketListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newSocket(conn), nil
+	return newSocket(probe.Raw(conn)), nil
 }
 
 // socketOf takes a connection as the web server gives it.
