@@ -11,7 +11,6 @@ import (
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/pace"
-	"example.com/kestrel/internal/probe"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
@@ -244,9 +243,6 @@ func (w *walker) followLive(ctx context.Context) {
 		case <-timer.C:
 		}
 		timer.Reset(f.step())
-		if trialWalk && f.currentPlan(f.config.View()).acceptor {
-			await.Sleep(ctx, 30*time.Millisecond)
-		}
 	}
 }
 
@@ -448,5 +444,3 @@ func (c *copier) report() {
 		p.Stuck = fmt.Errorf("the entries of block %d are missing here: %w", c.stuckAt, ErrMissing)
 	}
 }
-
-var trialWalk = probe.Trial("walk")

@@ -9,7 +9,6 @@ import (
 
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/peer/handshake"
-	"example.com/kestrel/internal/probe"
 )
 
 const (
@@ -41,7 +40,7 @@ func (l socketListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newSocket(probe.Raw(conn)), nil
+	return newSocket(conn), nil
 }
 
 // socketOf takes a connection as the web server gives it.
@@ -106,7 +105,7 @@ func (s *socket) count(body io.Reader, limit allowance, refuse func(error)) (_ i
 	b := &countedBody{body: body, socket: s, limit: limit, refuse: refuse}
 	s.change(func() { s.streams[b] = true })
 	// The buffer asks for more than a message's prefix, and so finds out when no more is waiting.
-	return bufio.NewReaderSize(b, map[bool]int{true: 512, false: 4096}[probe.Trial("h2")]), func() {
+	return bufio.NewReader(b), func() {
 		s.change(func() {
 			delete(s.streams, b)
 			b.reduceTo(0)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/pace"
-	"example.com/kestrel/internal/probe"
 	"example.com/kestrel/ledger"
 )
 
@@ -25,15 +24,8 @@ type holder struct {
 	unlisted map[ledger.Key]int        // bytes, for each signer
 	listed   recentSet
 
-	// The leader needs word of a pack in order to list it. The other acceptors need it only when that block reaches them.
-	toLeaders, toVoters news
-	awaited             bool // a pending block may be waiting for what the voters have not been told
-}
-
-// A news is the synced packs that some nodes have not been told of.
-type news struct {
 	unsaid []ledger.Hash
-	says   pace.Bucket // keeps the messages apart
+	says   pace.Bucket // keeps its messages sayEvery apart
 }
 
 // A peer is what another acceptor has said that it holds.
@@ -96,37 +88,19 @@ func (m *Mempool) Synced(header *ledger.PackHeader) {
 
 func (m *Mempool) say(h *heldPack) {
 	h.saidAt = m.now
-	m.toLeaders.unsaid = append(m.toLeaders.unsaid, h.id)
-	m.toVoters.unsaid = append(m.toVoters.unsaid, h.id)
+	m.unsaid = append(m.unsaid, h.id)
 }
 
 func (m *Mempool) sayHeld() {
-	if len(m.toLeaders.unsaid) > 0 && m.toLeaders.says.Debt(m.now) == 0 {
-		m.toLeaders.says.Charge(m.now, sayEvery, sayBurst*sayEvery)
-		m.tell(&m.toLeaders, m.listeners(true))
+	if len(m.unsaid) == 0 || m.says.Debt(m.now) > 0 {
+		return
 	}
-	if len(m.toVoters.unsaid) > 0 && (m.awaited && trialHeld || m.toVoters.says.Debt(m.now) == 0) {
-		m.toVoters.says.Charge(m.now, tellVotersEvery, sayBurst*sayEvery)
-		m.toVoters.says.Forgive(m.now, tellVotersEvery)
-		m.tell(&m.toVoters, m.listeners(false))
+	m.says.Charge(m.now, sayEvery, sayBurst*sayEvery)
+	for ids := range slices.Chunk(m.unsaid, maxHeldIDs) {
+		m.send(&Held{Incarnation: m.seat.Incarnation, Packs: ids}, m.view.Listeners...)
 	}
-	m.awaited = false
+	m.unsaid = nil
 }
-
-// listeners returns those that lead or are about to, or else the others.
-func (m *Mempool) listeners(leading bool) []ledger.Key {
-	return slices.DeleteFunc(slices.Clone(m.view.Listeners), func(node ledger.Key) bool { return slices.Contains(m.view.Leaders, node) != leading })
-}
-
-func (m *Mempool) tell(n *news, to []ledger.Key) {
-	for ids := range slices.Chunk(n.unsaid, maxHeldIDs) {
-		m.send(&Held{Incarnation: m.seat.Incarnation, Packs: ids}, to...)
-	}
-	n.unsaid = nil
-}
-
-var trialHeld = probe.Trial("held")
-var tellVotersEvery = map[bool]time.Duration{true: 10 * time.Millisecond, false: sayEvery}[trialHeld]
 
 // OnHeld takes a seated node's word on what it holds.
 func (m *Mempool) OnHeld(from ledger.Key, held *Held) {

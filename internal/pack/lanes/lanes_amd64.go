@@ -3,9 +3,8 @@
 package lanes
 
 import "github.com/klauspost/cpuid/v2"
-import "example.com/kestrel/internal/probe"
 
-var available = cpuid.CPU.Supports(cpuid.SHA, cpuid.SSSE3) && probe.Trial("lanes")
+var available = cpuid.CPU.Supports(cpuid.SHA, cpuid.SSSE3)
 
 // The assembly reads these: the round constants of FIPS 180-4, and the shuffle that makes words big-endian.
 var (

@@ -43,8 +43,7 @@ type Store struct {
 	logger  *slog.Logger
 	writers [disk.Journals]*writer
 
-	readOnly  bool
-	AfterSync atomic.Pointer[func()]
+	readOnly bool
 
 	// mu is never held across I/O, so that Put and Listed never block.
 	mu       sync.Mutex

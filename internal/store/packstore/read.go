@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/probe"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
@@ -16,6 +15,7 @@ const (
 
 	// The newest bodies are kept in memory: minRecentBytes of them, and up to maxRecentBytes of those under recentAge.
 	minRecentBytes = 16 << 20
+	maxRecentBytes = 192 << 20
 	recentAge      = 2 * time.Second // by then the nodes that follow the log have fetched a body
 )
 
@@ -193,5 +193,3 @@ func (r *recent) trim(now time.Time) {
 		r.order = r.order[1:]
 	}
 }
-
-var maxRecentBytes = map[bool]int{true: 32 << 20, false: 192 << 20}[probe.Trial("recent")]
