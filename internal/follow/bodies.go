@@ -74,7 +74,9 @@ type BodyFetcher struct {
 	server    *bodyServer
 	watcher   *watcher
 	walker    *walker
+	shedder   *shedder
 	writers   writers
+	survey    survey
 }
 
 // NewBodyFetcher returns a BodyFetcher that takes the blocks committed so far for history.
@@ -84,13 +86,14 @@ func NewBodyFetcher(config FetchConfig) *BodyFetcher {
 	g.server = newBodyServer(g)
 	g.watcher = newWatcher(g)
 	g.walker = newWalker(g)
+	g.shedder = newShedder(g)
 	return g
 }
 
 // Run fetches what this node must hold, until ctx ends.
 func (g *BodyFetcher) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
-	for _, task := range []func(context.Context){g.walker.followLive, g.walker.copyHistory, g.scheduler.run, g.watcher.run} {
+	for _, task := range []func(context.Context){g.walker.followLive, g.walker.copyHistory, g.scheduler.run, g.watcher.run, g.shedder.run} {
 		tasks.Go(func() { task(ctx) })
 	}
 	tasks.Wait()
@@ -101,6 +104,7 @@ func (g *BodyFetcher) Run(ctx context.Context) {
 // Commit tells of a newly committed block, which View and Outline must already show. It never blocks.
 func (g *BodyFetcher) Commit(b *ledger.Block) {
 	g.writers.commit(b)
+	g.shedder.blockTime.Store(b.Time)
 	g.walker.commit(b)
 }
 
@@ -194,6 +198,9 @@ func (g *BodyFetcher) await(ctx context.Context, requests []bodyRequest) error {
 		return ctx.Err()
 	}
 	g.scheduler.add(requests)
+	if isHurried(ctx) {
+		g.scheduler.hurry(requests)
+	}
 	for range requests {
 		select {
 		case o := <-outcomes:
@@ -242,10 +249,14 @@ func (g *BodyFetcher) Receive(from ledger.Key, frame []byte) error {
 		if unasked := g.scheduler.onReply(from, m); unasked > 0 {
 			g.server.holdBack(from, frameCost+unasked/unaskedBytesPerCost)
 		}
+	case *loadReport:
+		g.server.holdBack(from, loadReportCost)
+		g.shedder.onReport(from, m)
 	case *ping:
 		g.server.holdBack(from, frameCost)
 		if m.Echo {
 			g.watcher.onEcho(from, m)
+			g.survey.onEcho(from)
 			g.scheduler.heard(from)
 		} else {
 			g.config.Send(from, peer.Asks, encodeBodyFrame(&ping{Echo: true, Stamp: m.Stamp}))
