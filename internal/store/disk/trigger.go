@@ -39,10 +39,13 @@ func (t Trigger) Queued(awaited bool, bytes int) {
 	}
 }
 
+// Done says that the present write and sync are over.
+func (t Trigger) Done() { t.busySince.Store(nil) }
+
 // Await returns when a sync is due, and reports whether that is because the store is closing.
 // linger gives the longest that a write may wait, as of when it is queued.
 func (t Trigger) Await(linger func() time.Duration, closing <-chan struct{}) (closed bool) {
-	t.busySince.Store(nil)
+	t.Done()
 	defer func() { t.busySince.Store(new(time.Now())) }()
 	var lingered <-chan time.Time
 	for queued := t.queued; ; {
