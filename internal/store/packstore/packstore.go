@@ -43,7 +43,8 @@ type Store struct {
 	logger  *slog.Logger
 	writers [disk.Journals]*writer
 
-	readOnly bool
+	readOnly  bool
+	afterSync atomic.Pointer[func()]
 
 	// mu is never held across I/O, so that Put and Listed never block.
 	mu       sync.Mutex
