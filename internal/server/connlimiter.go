@@ -27,6 +27,7 @@ type connLimiter struct {
 	barred     func(enrol.Identity) bool
 	noisy      *budget.Noisy
 	handshakes *handshake.Pending
+	duplexes   sync.WaitGroup // append streams that the web server would not wait for when it stops
 
 	mu     sync.Mutex
 	inside map[net.Conn]entrant
@@ -56,7 +57,7 @@ func (d *connLimiter) onState(conn net.Conn, state http.ConnState) {
 		delete(d.inside, conn)
 		e.leave()
 	case e.place == nil:
-	case state == http.StateHijacked: // it is now a pack stream, which has a place of its own
+	case state == http.StateHijacked: // it is now a stream of packs or entries, which has a place of its own
 		d.places.leave(e.place)
 	case state == http.StateIdle:
 		e.place.markIdle()

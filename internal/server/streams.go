@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+
+	"example.com/kestrel/internal/packer/packstream"
 )
 
 var errYielded = fmt.Errorf("%w: this stream was idle, and another needed its place: open a new one when there is more to send", errBusy)
@@ -24,7 +26,8 @@ func (s *server) serveStream(mux *http.ServeMux, w *timedWriter, r *http.Request
 	socket := socketOf(ctx.Value(connKey{}).(net.Conn))
 	socket.endWhenDead()
 	quota := s.newFrameQuota(ctx, place)
-	if uses == appendStreams {
+	duplex := packstream.AsksForDuplex(r)
+	if uses == appendStreams && !duplex {
 		counted, done := socket.count(r.Body, s.allowance(ctx, unreadBytes), end)
 		defer done()
 		body := r.Body
@@ -41,6 +44,9 @@ func (s *server) serveStream(mux *http.ServeMux, w *timedWriter, r *http.Request
 	}
 	if uses == packStreams {
 		return s.servePacks(w.ResponseWriter, r, quota)
+	}
+	if duplex {
+		return s.serveDuplex(mux, w.ResponseWriter, r, quota, end)
 	}
 	w.unread = nil // it reads as it answers
 	return s.handle(mux, w, r)

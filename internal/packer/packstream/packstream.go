@@ -12,6 +12,8 @@
 //	message length | body length | message | body
 //
 // The message is a PackStreamRequest without its body, or a PackStreamResponse. So a body is never copied to be encoded.
+//
+// A client's append stream can have such a connection too (duplex.go).
 package packstream
 
 import (
@@ -123,17 +125,30 @@ type Server struct {
 
 // Accept takes over a request's connection. The stream fails if a frame, in either direction, takes longer than stallTimeout.
 func Accept(w http.ResponseWriter, r *http.Request, stallTimeout time.Duration) (*Server, error) {
-	if r.ProtoMajor != 1 || r.Header.Get("Upgrade") != protocol {
+	if !asksFor(r, protocol) {
 		return nil, fmt.Errorf("%w: %s needs HTTP/1.1, with the header Upgrade: %s", ErrMalformed, Path, protocol)
 	}
-	conn, buffered, err := http.NewResponseController(w).Hijack()
+	conn, reader, err := takeOver(w, protocol)
 	if err != nil {
 		return nil, err
+	}
+	return &Server{conn: conn, reader: reader, stallTimeout: stallTimeout}, nil
+}
+
+func asksFor(r *http.Request, protocol string) bool {
+	return r.ProtoMajor == 1 && r.Header.Get("Upgrade") == protocol
+}
+
+// takeOver upgrades a request's connection. The reader begins with what the web server had read ahead.
+func takeOver(w http.ResponseWriter, protocol string) (net.Conn, io.Reader, error) {
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return nil, nil, err
 	}
 	_ = conn.SetDeadline(time.Time{}) // if the connection has failed, the first frame will show it
 	_, _ = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
 	early := io.LimitReader(buffered, int64(buffered.Reader.Buffered()))
-	return &Server{conn: conn, reader: io.MultiReader(early, conn), stallTimeout: stallTimeout}, nil
+	return conn, io.MultiReader(early, conn), nil
 }
 
 // Receive returns io.EOF once the packer has hung up.
@@ -163,9 +178,11 @@ func (s *Server) Send(response *api.PackStreamResponse) error {
 	return writeFrame(s.conn, response, nil)
 }
 
-// Close ends the stream. It skips the farewell of TLS, which could block.
-func (s *Server) Close() {
-	conn := s.conn
+// Close ends the stream.
+func (s *Server) Close() { hangUp(s.conn) }
+
+// hangUp skips the farewell of TLS, which could block.
+func hangUp(conn net.Conn) {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
