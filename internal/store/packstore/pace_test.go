@@ -1,6 +1,7 @@
 package packstore
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,6 +49,44 @@ func TestASyncTakesAllThatWaitsHoweverSmallTheRetention(t *testing.T) {
 			if took := store(retainBytes); took > 5*slowSync {
 				t.Errorf("with a retention of %d bytes, 8 MiB took %v", retainBytes, took)
 			}
+		}
+	})
+}
+
+func TestOnlyABusyStoreKeepsItsSyncsApart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := must(Open(testDir, Options{FS: vfs.NewMem()}))
+		defer s.Close()
+		var synced, reported, syncs, longest atomic.Int64
+		s.AfterSync(func() {
+			syncs.Add(1)
+			reported.Store(synced.Load())
+		})
+		put := 0
+		offer := func(puts int, apart time.Duration) {
+			syncs.Store(0)
+			for range puts {
+				put++
+				began := time.Now()
+				s.Put(packOf(put), func() {
+					synced.Add(1)
+					longest.Store(max(longest.Load(), int64(time.Since(began))))
+				})
+				time.Sleep(apart)
+			}
+			time.Sleep(time.Second)
+			if reported.Load() != int64(put) {
+				t.Fatalf("the last call after a sync came after %d of %d callbacks", reported.Load(), put)
+			}
+		}
+		offer(20, 2*syncEvery)
+		offer(syncBurst, time.Microsecond)
+		if wait := time.Duration(longest.Load()); wait > 0 {
+			t.Errorf("a put to a quiet store waited %v", wait)
+		}
+		offer(300, syncEvery/10)
+		if wait := time.Duration(longest.Load()); syncs.Load() > 30+syncBurst+1 || wait > syncEvery {
+			t.Errorf("300 puts took %d syncs, and waited up to %v", syncs.Load(), wait)
 		}
 	})
 }
