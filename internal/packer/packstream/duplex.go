@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
 )
 
 // All of a hospital's entries reach its node by AppendStream. HTTP/2 passes each frame through four goroutines, and answers it
@@ -105,9 +106,10 @@ func AsksForDuplex(r *http.Request) bool {
 type Duplex struct {
 	Request *http.Request
 
-	conn   net.Conn
-	writer *bufio.Writer
-	header http.Header
+	conn    net.Conn
+	reading await.Mutex // the handler may leave a goroutine in a read
+	writer  *bufio.Writer
+	header  http.Header
 }
 
 // AcceptDuplex takes over a request's connection. End must cancel the request's context. It is called when the client hangs up.
@@ -119,18 +121,22 @@ func AcceptDuplex(w http.ResponseWriter, r *http.Request, end context.CancelCaus
 	request := r.Clone(r.Context())
 	request.ProtoMajor = 2 // see RoundTrip
 	request.ContentLength = -1
-	request.Body = io.NopCloser(callReader{r.Context(), end, reader})
-	return &Duplex{Request: request, conn: conn, writer: bufio.NewWriterSize(conn, recordBytes), header: http.Header{}}, nil
+	d := &Duplex{Request: request, conn: conn, writer: bufio.NewWriterSize(conn, recordBytes), header: http.Header{}}
+	request.Body = io.NopCloser(callReader{r.Context(), end, reader, &d.reading})
+	return d, nil
 }
 
 // A callReader ends a call with its connection, and gives nothing once the call has ended.
 type callReader struct {
-	ctx    context.Context
-	end    context.CancelCauseFunc
-	reader io.Reader
+	ctx     context.Context
+	end     context.CancelCauseFunc
+	reader  io.Reader
+	reading *await.Mutex
 }
 
 func (r callReader) Read(p []byte) (int, error) {
+	r.reading.Lock()
+	defer r.reading.Unlock()
 	n, err := r.reader.Read(p)
 	if err != nil {
 		r.end(nil)
