@@ -8,14 +8,11 @@ import (
 // The tree is that of RFC 6962. It is written out here, in few lines, so that
 // a verifier depends on nothing but the standard library.
 
-// LeafPrefix is the byte that is hashed before an entry.
-const LeafPrefix = 0
-
 // LeafHash hashes one encoded entry.
 func LeafHash(entry []byte) Hash {
 	var leaf Hash
 	h := sha256.New()
-	h.Write([]byte{LeafPrefix})
+	h.Write([]byte{0})
 	h.Write(entry)
 	h.Sum(leaf[:0])
 	return leaf

@@ -34,8 +34,7 @@ func Make(log ledger.Hash, key ed25519.PrivateKey, h ledger.PackHeader, entries 
 func MakeLinked(log ledger.Hash, key ed25519.PrivateKey, h ledger.PackHeader, entries [][]byte, links []ledger.WriterLink, advance Advance) (*ledger.Pack, ledger.Tree, error) {
 	h.Count = uint64(len(entries))
 	h.Bytes = uint64(PlainBytes(entries))
-	body := encodeBody(entries)
-	bodyHash, leaves := hashTogether(body, entries)
+	leaves := ledger.LeafHashes(entries)
 	summary, err := summarize(&h, entries, leaves, links)
 	if err != nil {
 		return nil, nil, err
@@ -49,11 +48,11 @@ func MakeLinked(log ledger.Hash, key ed25519.PrivateKey, h ledger.PackHeader, en
 			}
 		}
 	}
-	p := &ledger.Pack{Summary: ledger.Marshal(summary), Body: body}
+	p := &ledger.Pack{Summary: ledger.Marshal(summary), Body: encodeBody(entries)}
 	tree := ledger.NewTree(leaves)
 	h.Root = tree.Root()
 	h.SummaryHash = sha256.Sum256(p.Summary)
-	h.BodyHash = bodyHash
+	h.BodyHash = sha256.Sum256(p.Body)
 	p.PackHeader = h.Sign(log, key)
 	if h.Count == 0 || h.Count > ledger.MaxPackEntries || h.Bytes > ledger.MaxPackBytes {
 		return nil, nil, fmt.Errorf("a pack of %d entries and %d bytes is empty or too large", h.Count, h.Bytes)
@@ -63,19 +62,12 @@ func MakeLinked(log ledger.Hash, key ed25519.PrivateKey, h ledger.PackHeader, en
 
 // Open returns a pack's encoded entries and the tree over them, checked against the header's root.
 // It does not check the header's signature.
-func Open(p *ledger.Pack) ([][]byte, ledger.Tree, error) { return open(p, nil) }
-
-// open also requires that body, unless it is nil, has the hash in the header.
-func open(p *ledger.Pack, body []byte) ([][]byte, ledger.Tree, error) {
+func Open(p *ledger.Pack) ([][]byte, ledger.Tree, error) {
 	entries, err := decodeBody(p)
 	if err != nil {
 		return nil, nil, fmt.Errorf("pack %d of %s: %w", p.Number, p.Signer.Name, err)
 	}
-	bodyHash, leaves := hashTogether(body, entries)
-	if body != nil && bodyHash != p.BodyHash {
-		return nil, nil, fmt.Errorf("the body of pack %d of %s differs from its header", p.Number, p.Signer.Name)
-	}
-	tree := ledger.NewTree(leaves)
+	tree := ledger.NewTree(ledger.LeafHashes(entries))
 	if tree.Root() != p.Root {
 		return nil, nil, fmt.Errorf("pack %d of %s: its entries differ from its header", p.Number, p.Signer.Name)
 	}
@@ -85,11 +77,10 @@ func open(p *ledger.Pack, body []byte) ([][]byte, ledger.Tree, error) {
 // Check checks a pack whole, as a node must before it says that it holds the pack.
 // The signature comes first, so that only an enrolled key can have anything unpacked.
 func Check(lineage *ledger.Lineage, p *ledger.Pack) error {
-	bare := ledger.Pack{PackHeader: p.PackHeader, Summary: p.Summary}
-	if err := errors.Join(lineage.CheckPack(&p.PackHeader), bare.CheckHashes()); err != nil {
+	if err := errors.Join(lineage.CheckPack(&p.PackHeader), p.CheckHashes()); err != nil {
 		return err
 	}
-	entries, tree, err := open(p, p.Body)
+	entries, tree, err := Open(p)
 	if err != nil {
 		return err
 	}
