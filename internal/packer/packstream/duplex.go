@@ -165,6 +165,8 @@ func (d *Duplex) Finish() {
 	if secure, ok := d.conn.(*tls.Conn); ok {
 		_ = secure.CloseWrite()
 	}
+	d.reading.Lock()
+	defer d.reading.Unlock()
 	_, _ = io.Copy(io.Discard, d.conn)
 }
 
