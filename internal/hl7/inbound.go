@@ -47,6 +47,7 @@ type Inbound struct {
 type server struct {
 	Inbound
 	index    keyIndex
+	scoped   bool // the client's key is
 	appendIf func(context.Context, order, ledger.Mark) (ledger.Position, error)
 	entryAt  func(context.Context, ledger.Position) (*ledger.Entry, error) // verified
 
@@ -64,6 +65,7 @@ func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 	serving, stop := context.WithCancelCause(ctx)
 	s := &server{Inbound: in, stop: stop, appender: bridge.NewAppender(in.Client, maxConnections*batchPatientsAtOnce), seed: maphash.MakeSeed()}
 	s.index = in.Client
+	s.scoped = in.Client != nil && in.Client.Scoped()
 	s.appendIf = s.appendByWriter
 	s.entryAt = s.readEntry
 	for i := range s.slots {
