@@ -92,19 +92,12 @@ func sign(private ed25519.PrivateKey, msg []byte) Signature {
 	return sig
 }
 
-// verifier is nil in a program that only audits.
-var verifier atomic.Pointer[func(Key, []byte, Signature) bool]
-
-// SetVerifier has the process verify signatures with a quicker function, which must give the answers of [ed25519.Verify].
-// What it refuses is tried again with that, so it cannot refuse too much.
-func SetVerifier(verify func(key Key, message []byte, sig Signature) bool) { verifier.Store(&verify) }
-
 func verify(key Key, msg []byte, sig Signature) error {
 	slot, h := fingerprint(key, msg, sig)
 	if seen := slot.Load(); seen != nil && *seen == h {
 		return nil
 	}
-	if quick := verifier.Load(); (quick == nil || !(*quick)(key, msg, sig)) && !ed25519.Verify(key[:], msg, sig[:]) {
+	if !ed25519.Verify(key[:], msg, sig[:]) {
 		return fmt.Errorf("%w of key %v", ErrSignature, key)
 	}
 	slot.Store(&h)
