@@ -45,7 +45,8 @@ type Store struct {
 	bulk    *priority.Bulk
 	writers [disk.Journals]*writer
 
-	readOnly bool
+	readOnly  bool
+	afterSync atomic.Pointer[func()]
 
 	// mu is never held across I/O, so that Put and Listed never block.
 	mu       sync.Mutex
