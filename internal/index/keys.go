@@ -30,7 +30,7 @@ func (x *Index) readKeys(ctx context.Context, from ledger.Height, into *addition
 		b := &state.Block{Block: outline, Summaries: make([]*pack.Summary, len(outline.Packs))} // state.Open would hash it again
 		err := ledger.Unmarshal(b.Records, &b.Controls)
 		for i := 0; i < len(b.Packs) && err == nil; i++ {
-			b.Summaries[i], err = pack.ParseSummary(&b.Packs[i].Pack)
+			b.Summaries[i], err = pack.SharedSummary(&b.Packs[i].Pack)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("block %d: %w", b.Height, err)

@@ -46,6 +46,10 @@ func Places(b *ledger.Block, positions []ledger.Position) ([]Place, error) {
 // Prove returns the entries at some ascending positions, from a block that has their packs' bodies.
 // Each shares memory with the rest of its pack.
 func Prove(b *ledger.Block, positions []ledger.Position) ([]Proved, error) {
+	return prove(b, positions, Open)
+}
+
+func prove(b *ledger.Block, positions []ledger.Position, open func(*ledger.Pack) ([][]byte, ledger.Tree, error)) ([]Proved, error) {
 	places, err := Places(b, positions)
 	if err != nil {
 		return nil, err
@@ -55,7 +59,7 @@ func Prove(b *ledger.Block, positions []ledger.Position) ([]Proved, error) {
 	var tree ledger.Tree
 	for i, at := range places {
 		if i == 0 || at.Listing != places[i-1].Listing {
-			if entries, tree, err = Open(&b.Packs[at.Listing].Pack); err != nil {
+			if entries, tree, err = open(&b.Packs[at.Listing].Pack); err != nil {
 				return nil, fmt.Errorf("block %d: %w", b.Height, err)
 			}
 		}

@@ -25,9 +25,10 @@ type Entries struct {
 	excerpts *packstore.Store
 	outlines func() disk.Ranges // the heights that this disk has
 	fetcher  fetcher
+	prover   pack.Prover
 
 	walkedFrom atomic.Uint64                 // the live walk has yet to finish with the blocks from this height
-	stored     atomic.Pointer[chan struct{}] // closed and replaced when that moves, or excerpts are stored
+	stored     atomic.Pointer[chan struct{}] // closed and replaced when that moves, or a batch of excerpts is stored
 	stuck      atomic.Pointer[error]
 }
 
@@ -113,28 +114,30 @@ func (e *Entries) awaitLocal(ctx context.Context, wants []*want) []*want {
 	for {
 		stored := *e.stored.Load()
 		walkedFrom := ledger.Height(e.walkedFrom.Load())
-		wants = slices.DeleteFunc(wants, e.readLocal)
-		if len(wants) == 0 || walkedFrom == 0 || wants[0].block.Height < walkedFrom || follow.IsHurried(ctx) {
-			return wants
-		} else if late == nil {
-			late = time.After(walkWithin)
+		for len(wants) > 0 && e.readLocal(wants[0]) {
+			wants = wants[1:]
 		}
-		select {
-		case <-stored:
-		case <-late:
-			return wants
-		case <-ctx.Done():
-			return wants
+		if len(wants) > 0 && walkedFrom != 0 && wants[0].block.Height >= walkedFrom && !follow.IsHurried(ctx) {
+			if late == nil {
+				late = time.After(walkWithin)
+			}
+			select {
+			case <-stored:
+				continue
+			case <-late:
+			case <-ctx.Done():
+			}
 		}
+		return slices.DeleteFunc(wants, e.readLocal)
 	}
 }
 
 // readLocal reports whether this disk has met a want. A store reports its own failures, and other nodes have the entries.
 func (e *Entries) readLocal(w *want) bool {
 	if e.signed(w.listing) {
-		if body, err := e.own.Body(&w.listing.PackHeader); err == nil {
-			w.got, _ = pack.Prove(withBody(w.block, w.listing, body), w.positions)
-			return w.met()
+		if got, err := e.prover.ProveFrom(w.block, w.positions, e.own.Body); err == nil {
+			w.got = got
+			return true
 		}
 	}
 	var x excerpt
@@ -153,17 +156,6 @@ func (e *Entries) readLocal(w *want) bool {
 }
 
 func (e *Entries) signed(l *ledger.Listing) bool { return l.Signer.Key == e.config.Self.Key }
-
-// withBody returns a copy of an outline in which one of its listings has its body.
-func withBody(outline *ledger.Block, l *ledger.Listing, body []byte) *ledger.Block {
-	b := outline.Outline()
-	for i := range outline.Packs {
-		if &outline.Packs[i] == l {
-			b.Packs[i].Body = body
-		}
-	}
-	return b
-}
 
 func (e *Entries) announce() { close(*e.stored.Swap(new(make(chan struct{})))) }
 

@@ -130,11 +130,11 @@ func (e *Entries) fetch(ctx context.Context, b *batch, within time.Duration) err
 	defer cancel()
 	wants := b.wants
 	b.wants = nil
+	defer e.announce()
 	return e.fetcher.fetch(ctx, wants, func(met []*want) {
 		for _, w := range met {
 			e.excerpts.Put(&ledger.Pack{PackHeader: w.listing.PackHeader, Body: ledger.Marshal(&excerpt{formatVersion, w.got})}, nil)
 		}
-		e.announce()
 	})
 }
 

@@ -39,7 +39,7 @@ func (r *recentKeys) of(b *ledger.Block) ([]entryKey, error) {
 	}
 	keys := make([]entryKey, 0, b.Count)
 	for i := range b.Packs {
-		summary, err := pack.ParseSummary(&b.Packs[i].Pack)
+		summary, err := pack.SharedSummary(&b.Packs[i].Pack)
 		if err != nil {
 			return nil, fmt.Errorf("block %d: %w", b.Height, err)
 		}
@@ -63,13 +63,27 @@ func appendKeys(keys []entryKey, more []pack.Key) []entryKey {
 	return keys
 }
 
+// owned says of each of a block's entries whether it is a hospital's own.
+func owned(b *ledger.Block, hospital string) []bool {
+	own := make([]bool, 0, b.Count)
+	for i := range b.Packs {
+		signed := b.Packs[i].Signer.Hospital == hospital
+		for range b.Packs[i].Taken() {
+			own = append(own, signed)
+		}
+	}
+	return own
+}
+
 // at returns the key at each of a block's ascending positions, and whether the entry there is the given hospital's own.
 func (r *recentKeys) at(b *ledger.Block, positions []ledger.Position, hospital string) (keys []entryKey, own []bool, _ error) {
-	places, err := pack.Places(b, positions)
+	all, err := r.of(b)
 	if err != nil {
 		return nil, nil, err
+	} else if isAll(b, positions) {
+		return all, owned(b, hospital), nil
 	}
-	all, err := r.of(b)
+	places, err := pack.Places(b, positions)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -53,9 +53,10 @@ type Config struct {
 // Patients knows each hospital's patients, for as long as the log has run. It is safe for concurrent use.
 // It costs nothing until the log has a scoped member, or it is asked something.
 type Patients struct {
-	config Config
-	gains  gains
-	keys   recentKeys
+	config   Config
+	gains    gains
+	keys     recentKeys
+	verdicts [recentBlocks]atomic.Pointer[verdict]
 
 	asked   atomic.Bool
 	waiting atomic.Int64 // questions
@@ -72,7 +73,14 @@ type view struct {
 	era     uint64
 	high    ledger.Height // the last block that has been added
 	origins *origins
+	known   *knownVisits // of this era
 	moved   chan struct{}
+}
+
+// A verdict is all that this node's own hospital is owed of a block. The node's walk and each of its readers ask for it.
+type verdict struct {
+	block ledger.Header
+	owed  []ledger.Position
 }
 
 // NewPatients does no I/O.
@@ -99,7 +107,22 @@ func (p *Patients) change(edit func(*view)) {
 
 // Owed returns those of a committed block's positions, given in order, whose entries a hospital is owed.
 // Sets that are not whole can show that an entry is owed, but not that it is not. Owed then waits a little, and returns [ErrIncomplete].
-func (p *Patients) Owed(ctx context.Context, hospital string, b *ledger.Block, among []ledger.Position) (owed []ledger.Position, _ error) {
+func (p *Patients) Owed(ctx context.Context, hospital string, b *ledger.Block, among []ledger.Position) ([]ledger.Position, error) {
+	if hospital != p.config.Self.Hospital || b.Count > maxRecentEntries || !isAll(b, among) {
+		return p.owed(ctx, hospital, b, among)
+	}
+	slot := &p.verdicts[b.Height%recentBlocks]
+	if known := slot.Load(); known != nil && known.block == b.Header {
+		return slices.Clone(known.owed), nil
+	}
+	owed, err := p.owed(ctx, hospital, b, among)
+	if err == nil {
+		slot.Store(&verdict{b.Header, slices.Clone(owed)})
+	}
+	return owed, err
+}
+
+func (p *Patients) owed(ctx context.Context, hospital string, b *ledger.Block, among []ledger.Position) (owed []ledger.Position, _ error) {
 	keys, own, err := p.keys.at(b, among, hospital)
 	if err != nil {
 		return nil, err
@@ -262,12 +285,13 @@ type judge struct {
 	hospital string
 	block    *ledger.Header
 	scopes   *state.Scopes
+	known    *knownVisits
 	runs     []run // those that may have a visit which grants an entry, newest first
 	doubt    error // set if a hole may have such a visit too
 }
 
 func (p *Patients) judge(v *view, hospital string, b *ledger.Header) *judge {
-	j := &judge{hospital: hospital, block: b, scopes: &p.config.Membership().Scopes}
+	j := &judge{hospital: hospital, block: b, scopes: &p.config.Membership().Scopes, known: v.known}
 	since := horizon(j.block, j.scopes)
 	for _, r := range slices.Backward(v.runs) {
 		if e := r.extent(); e.Low <= b.Height && e.Until >= since {
@@ -299,6 +323,19 @@ func (j *judge) find(key *entryKey, position ledger.Position) (_ visit, found bo
 	return visit{}, false, nil
 }
 
+// granted reports whether any visit grants another hospital's entry.
+func (j *judge) granted(key *entryKey, position ledger.Position) (bool, error) {
+	p := patient{j.hospital, key.hash}
+	if v, ok := j.known.get(p); ok && key.present && v.grants(position, j.block, j.scopes) {
+		return true, nil
+	}
+	v, found, err := j.find(key, position)
+	if found {
+		j.known.put(p, v)
+	}
+	return found, err
+}
+
 // owed returns those of some positions that are owed, given each entry's key and whether the entry is the hospital's own.
 func (j *judge) owed(among []ledger.Position, keys []entryKey, own []bool) (owed []ledger.Position, _ error) {
 	sifts := len(among) >= siftEntries && j.doubt == nil
@@ -312,7 +349,7 @@ func (j *judge) owed(among []ledger.Position, keys []entryKey, own []bool) (owed
 		found := own[i]
 		if !found && (maybe[i] || !sifts) {
 			var err error
-			if _, found, err = j.find(&keys[i], position); err != nil {
+			if found, err = j.granted(&keys[i], position); err != nil {
 				return nil, err
 			}
 		}

@@ -147,6 +147,7 @@ func (p *Patients) open(ctx context.Context) error {
 	}
 	p.change(func(v *view) {
 		v.runs, v.era, v.origins = runs, era, known
+		v.known = new(knownVisits)
 		if len(runs) > 0 {
 			v.high = runs[len(runs)-1].extent().Tip.Height
 		}

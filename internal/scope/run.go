@@ -88,14 +88,14 @@ type rowReader func() ([]row, error)
 type memoryRun struct {
 	mu      sync.RWMutex
 	covered extent // zero until it has a block
-	sets    map[string]map[pack.KeyHash]visit
+	sets    map[string]*visitTable
 	size    int
 }
 
 // maxMemoryRows bounds a run in memory to some 25 MB.
 const maxMemoryRows = 1 << 18
 
-func newMemoryRun() *memoryRun { return &memoryRun{sets: map[string]map[pack.KeyHash]visit{}} }
+func newMemoryRun() *memoryRun { return &memoryRun{sets: map[string]*visitTable{}} }
 
 // takes reports whether a block may go in next.
 func (m *memoryRun) takes(b *ledger.Header) bool {
@@ -121,21 +121,10 @@ func (m *memoryRun) add(b *ledger.Block, keys []entryKey) {
 func (m *memoryRun) addPack(origin string, keys []entryKey, first ledger.Position, time uint64) {
 	set := m.sets[origin]
 	if set == nil {
-		set = map[pack.KeyHash]visit{}
+		set = new(visitTable)
 		m.sets[origin] = set
 	}
-	for i, key := range keys {
-		if !key.present {
-			continue
-		}
-		v, known := set[key.hash]
-		if !known {
-			v = visit{first: first + ledger.Position(i), began: time}
-			m.size++
-		}
-		v.last = time
-		set[key.hash] = v
-	}
+	m.size += set.add(keys, first, time)
 }
 
 func (m *memoryRun) extent() extent {
@@ -153,8 +142,8 @@ func (m *memoryRun) hospitals() []string {
 func (m *memoryRun) visits(hospital string, key pack.KeyHash) ([]visit, error) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if v, ok := m.sets[hospital][key]; ok {
-		return []visit{v}, nil
+	if v := m.sets[hospital].find(&key); v != nil {
+		return []visit{*v}, nil
 	}
 	return nil, nil
 }
@@ -164,22 +153,19 @@ func (m *memoryRun) sift(hospital string, keys []entryKey, maybe []bool) error {
 	defer m.mu.RUnlock()
 	set := m.sets[hospital]
 	for i := range keys {
-		if _, ok := set[keys[i].hash]; ok {
-			maybe[i] = true
-		}
+		maybe[i] = maybe[i] || set.find(&keys[i].hash) != nil
 	}
 	return nil
 }
 
 func (m *memoryRun) rows(hospital string, from pack.KeyHash) rowReader {
 	m.mu.RLock()
-	rows := make([]row, 0, len(m.sets[hospital]))
-	for key, v := range m.sets[hospital] {
-		if compareKeys(key, from) >= 0 {
-			rows = append(rows, row{key, v})
-		}
+	var rows []row
+	if set := m.sets[hospital]; set != nil {
+		rows = slices.Clone(set.rows)
 	}
 	m.mu.RUnlock()
+	rows = slices.DeleteFunc(rows, func(r row) bool { return compareKeys(r.key, from) < 0 })
 	slices.SortFunc(rows, compareRows)
 	return func() (all []row, _ error) {
 		all, rows = rows, nil

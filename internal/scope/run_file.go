@@ -63,7 +63,7 @@ type section struct {
 
 	// The first bytes of its keys are kept in memory once a whole block has been judged for this hospital.
 	loading  await.Mutex
-	prefixes atomic.Pointer[map[uint32]struct{}]
+	prefixes atomic.Pointer[prefixSet]
 }
 
 func (f *footer) Code(c *ledger.Codec) {
@@ -231,10 +231,8 @@ func (r *fileRun) visits(hospital string, key pack.KeyHash) (visits []visit, _ e
 	if s == nil {
 		return nil, nil
 	}
-	if prefixes := s.prefixes.Load(); prefixes != nil {
-		if _, ok := (*prefixes)[prefixOf(&key)]; !ok {
-			return nil, nil
-		}
+	if prefixes := s.prefixes.Load(); prefixes != nil && !prefixes.mayHave(&key) {
+		return nil, nil
 	}
 	from := s.pageOf(key)
 	until := from
@@ -250,8 +248,6 @@ func (r *fileRun) visits(hospital string, key pack.KeyHash) (visits []visit, _ e
 	return visits, err
 }
 
-func prefixOf(key *pack.KeyHash) uint32 { return binary.BigEndian.Uint32(key[:]) }
-
 func (r *fileRun) sift(hospital string, keys []entryKey, maybe []bool) error {
 	s := r.byName[hospital]
 	if s == nil {
@@ -261,11 +257,9 @@ func (r *fileRun) sift(hospital string, keys []entryKey, maybe []bool) error {
 			return err
 		}
 	}
-	prefixes := *s.prefixes.Load()
+	prefixes := s.prefixes.Load()
 	for i := range keys {
-		if _, ok := prefixes[prefixOf(&keys[i].hash)]; ok {
-			maybe[i] = true
-		}
+		maybe[i] = maybe[i] || prefixes.mayHave(&keys[i].hash)
 	}
 	return nil
 }
@@ -276,17 +270,17 @@ func (r *fileRun) loadPrefixes(s *section) error {
 	if s.prefixes.Load() != nil {
 		return nil
 	}
-	prefixes := make(map[uint32]struct{}, s.count)
+	prefixes := newPrefixSet(s.count)
 	for from := 0; from < len(s.firstKeys); from += readPages {
 		rows, err := r.read(s, from, from+readPages)
 		if err != nil {
 			return err
 		}
 		for i := range rows {
-			prefixes[prefixOf(&rows[i].key)] = struct{}{}
+			prefixes.add(&rows[i].key)
 		}
 	}
-	s.prefixes.Store(&prefixes)
+	s.prefixes.Store(prefixes)
 	return nil
 }
 

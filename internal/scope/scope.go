@@ -10,6 +10,7 @@
 //	  _follow    adds each new block to the sets; _fill adds the old ones, and _copy takes those from other nodes
 //	keys.go      the keys of a block's entries
 //	run.go       the sets as they are stored; run_file.go is the format, and run_merge.go joins runs
+//	tables.go    what is kept of them in memory
 //	gains.go     a source's limit on how fast a hospital gains other hospitals' patients
 //	entries.go   Entries is a scoped node's store of what it is owed
 //	  _walk      keeps the store whole; _fetch asks the sources, and checks what they give
@@ -45,6 +46,16 @@ func (v visit) grants(position ledger.Position, block *ledger.Header, scopes *st
 // horizon returns the time of the oldest entry that can grant one of a block's.
 func horizon(block *ledger.Header, scopes *state.Scopes) uint64 {
 	return block.Time - min(block.Time, scopes.DaysAt(block.Height)*dayMillis)
+}
+
+// isAll reports whether some positions are all of a block's.
+func isAll(b *ledger.Block, positions []ledger.Position) bool {
+	for i, position := range positions {
+		if position != b.First+ledger.Position(i) {
+			return false
+		}
+	}
+	return uint64(len(positions)) == b.Count
 }
 
 func positionsOf(b *ledger.Block) []ledger.Position {

@@ -89,7 +89,7 @@ func (s *server) entriesOf(ctx context.Context, wanted *api.BlockPositions) ([]p
 	n, refusal := s.grant(ctx, b, positions)
 	var proved []pack.Proved
 	if s.held == nil {
-		proved, err = pack.Prove(b, positions[:n])
+		proved, err = s.prover.Prove(b, positions[:n])
 	} else if n > 0 {
 		proved, err = s.held.Read(ctx, span.Blocks[:1], positions[:n])
 	}

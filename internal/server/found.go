@@ -16,6 +16,7 @@ type found struct {
 	want choice
 	// If proved is not nil, it is all the entries that may be given. Otherwise they are in the span's bodies.
 	proved []pack.Proved
+	prover *pack.Prover // opens those bodies
 }
 
 // readBlock returns a span that begins with a block, and has the bodies that are needed unless this node is scoped.
@@ -29,10 +30,10 @@ func (s *server) readBlock(ctx context.Context, height ledger.Height, needed arc
 // withHeld adds what readBlock leaves out at a scoped node. The positions are those that the choice picks, and have been granted.
 func (s *server) withHeld(ctx context.Context, span *ledger.Span, want choice, positions []ledger.Position) (found, error) {
 	if s.held == nil {
-		return found{span: span, want: want}, nil
+		return found{span: span, want: want, prover: &s.prover}, nil
 	}
 	proved, err := s.held.Read(ctx, span.Blocks[:1], positions)
-	return found{span, want, proved}, err
+	return found{span: span, want: want, proved: proved}, err
 }
 
 // A chosen entry is one that a choice picks, and where it is in its span. It is good until the next is visited.
@@ -100,7 +101,7 @@ func (f found) eachInBodies(offer func(*chosen) error) (err error) {
 			if !f.want.needs(l, first) {
 				continue
 			}
-			if entries, e.tree, err = pack.Open(&l.Pack); err != nil {
+			if entries, e.tree, err = f.prover.Open(&l.Pack); err != nil {
 				return fmt.Errorf("block %d: %w", b.Height, err)
 			}
 			for e.position = max(first, f.want.from); e.position < min(end, f.want.stop); e.position++ {
@@ -191,7 +192,7 @@ func (f found) outlined() (outlines []byte, _ *api.ProvedEntries, _ error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		proved, err := pack.Prove(f.span.Blocks[i], positions)
+		proved, err := f.prover.Prove(f.span.Blocks[i], positions)
 		if err != nil {
 			return nil, nil, err
 		}

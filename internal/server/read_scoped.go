@@ -91,7 +91,7 @@ func (l fullLog) Read(ctx context.Context, blocks []*ledger.Block, positions []l
 		err = l.inTurn(ctx, func() error {
 			for _, b := range span.Blocks[:wholeBlocks(span, holding(rest))] {
 				end, _ := slices.BinarySearch(positions, b.End())
-				more, err := pack.Prove(b, positions[len(proved):end])
+				more, err := l.prover.Prove(b, positions[len(proved):end])
 				if err != nil {
 					return err
 				}

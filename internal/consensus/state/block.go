@@ -112,7 +112,7 @@ func Open(b *ledger.Block) (*Block, error) {
 	opened := &Block{Block: b, Summaries: make([]*pack.Summary, len(b.Packs))}
 	err := ledger.Unmarshal(b.Records, &opened.Controls)
 	for i := 0; i < len(b.Packs) && err == nil; i++ {
-		opened.Summaries[i], err = pack.ParseSummary(&b.Packs[i].Pack)
+		opened.Summaries[i], err = pack.SharedSummary(&b.Packs[i].Pack)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("block %d: %w", b.Height, err)
