@@ -63,9 +63,11 @@ func newRowIndex(recent []row) rowIndex {
 	return index
 }
 
+func (x rowIndex) home(id rowID) uint64 { return maphash.Comparable(rowSeed, id) & uint64(len(x)-1) }
+
 // slot returns the slot that has the ID's row, or else the empty one that would.
 func (x rowIndex) slot(recent []row, id rowID) *uint16 {
-	for at := maphash.Comparable(rowSeed, id); ; at++ {
+	for at := x.home(id); ; at++ {
 		slot := &x[at&uint64(len(x)-1)]
 		if *slot == 0 || recent[*slot-1].rowID == id {
 			return slot

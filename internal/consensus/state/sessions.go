@@ -115,6 +115,36 @@ func (h *hospital) locate(system string, w pack.WriterID) spot {
 	return spot{id, cohort, h.rows.findRecent(id)}
 }
 
+// warmRuns is how many runs' rows are brought into the cache together.
+const warmRuns = 32
+
+// warm loads the recent rows that some runs are likely to have, and changes nothing. Between blocks the table leaves the cache,
+// and locate would wait for two misses in turn for each run. Here each loop's misses overlap.
+func (h *hospital) warm(systems []string, runs []pack.Run) {
+	t := &h.rows
+	if len(t.recent) == 0 {
+		return
+	}
+	var at [warmRuns]uint64
+	for i := range runs {
+		w := runs[i].Writer
+		at[i] = t.index.home(rowID{w, h.numbers[cohortID{systems[runs[i].System], w.Date > 0}]})
+	}
+	for i := range runs {
+		at[i] = uint64(max(t.index[at[i]], 1) - 1)
+	}
+	var sum uint64
+	for _, i := range at[:len(runs)] {
+		sum += uint64(t.recent[i].Hash[0]) + uint64(t.recent[i].Link) // a row may span two lines
+	}
+	use(sum)
+}
+
+// use keeps loads from being compiled away.
+//
+//go:noinline
+func use(uint64) {}
+
 // Lookup returns the writer's session, which for a new writer starts at 1.
 func (s *Sessions) Lookup(w Writer) (Session, error) {
 	h := s.hospitalOrNew(w.Origin)
