@@ -59,7 +59,7 @@ func (p *Plan) Gather(dir string) (*Report, error) {
 	if err != nil || len(shares) == 0 {
 		return nil, errors.Join(err, fmt.Errorf("no hospital's results could be read below %s", dir))
 	}
-	r := &Report{Sum: bench.Add(shares), Replacements: desk.Replacements, Usage: byRole(usages), Archive: joinArchives(archives)}
+	r := &Report{Sum: bench.Add(shares, len(p.Hospitals)), Replacements: desk.Replacements, Usage: byRole(usages), Archive: joinArchives(archives)}
 	if len(shares) != len(p.Hospitals) || desk.Last == nil {
 		r.missing = fmt.Errorf("there are results from %d of %d hospitals, and from the desk: %v", len(shares), len(p.Hospitals), desk.Last != nil)
 	} else {

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"math"
+	"strings"
 	"testing"
 
 	"example.com/kestrel/client"
@@ -56,5 +57,20 @@ func TestAccountsShowAnOmissionAndALeak(t *testing.T) {
 		if verdict.Wrong != c.wrong {
 			t.Errorf("%s: the verdict is %+v", name, verdict)
 		}
+	}
+}
+
+func TestDeliveriesAreNotJudgedWithoutEveryHospitalsAccount(t *testing.T) {
+	l := &Load{checker: newChecker(0)}
+	north := &Account{Hospital: "north", Keys: map[string]*keyTale{}}
+	for position, origin := range []string{"north", "south"} {
+		l.seeScoped(north, &client.Entry{Position: ledger.Position(position), Entry: ledger.Entry{Origin: origin, Key: sharedPrefix + "1"}})
+	}
+	shares := []*Result{{Tally: &Tally{Account: north}}}
+	if sum := Add(shares, 2); sum.Wrong > 0 || sum.Err() == nil || !strings.Contains(sum.Err().Error(), "cannot judge the scoped deliveries") {
+		t.Errorf("without south's account, %d are wrong: %v", sum.Wrong, sum.Err())
+	}
+	if sum := Add(shares, 1); sum.Wrong != 1 {
+		t.Errorf("with an entry that no hospital wrote, %d are wrong", sum.Wrong)
 	}
 }
