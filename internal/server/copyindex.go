@@ -48,11 +48,11 @@ func copyPage[Req any, Res proto.Message](ctx context.Context, s *server, read f
 	return res, err
 }
 
-// ClientOf returns a client by which this node calls another in its own name. Its connection closes once it is idle.
+// ClientOf returns a client by which this node calls another in its own name. Its connections close once they are idle.
 // It needs only the Credentials, Dial, Node, ForkDetector and Roster.
 func (c *Config) ClientOf(node ledger.Key, address string) api.LogClient {
 	client := &http.Client{
-		Transport:     newTransport(c, node),
+		Transport:     newFetchTransport(c, node),
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	return api.NewLogClient(client, "https://"+address,

@@ -3,6 +3,8 @@ package server
 import (
 	"cmp"
 	"context"
+	"net/http"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -10,6 +12,33 @@ import (
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
+
+const (
+	// lastBlockWithin is about how far a source that is low in the relay lags an asker that is high. To answer sooner would cost a second call.
+	lastBlockWithin = 60 * time.Millisecond
+	// A node has at most so many calls of Entries under way at one source, and keeps a few of their connections.
+	maxFetchConns, idleFetchConns = 32, 8
+)
+
+// A fetchTransport sends Entries by HTTP/1.1, which takes a fifth less processor time. A scoped node makes and answers some 600 a second.
+// It needs no pings, since the caller turns to another source when one is silent. Other calls go by HTTP/2.
+type fetchTransport struct{ entries, others *http.Transport }
+
+func newFetchTransport(config *Config, to ledger.Key) fetchTransport {
+	entries := newTransport(config, to)
+	entries.Protocols.SetHTTP2(false)
+	entries.Protocols.SetHTTP1(true)
+	entries.MaxConnsPerHost, entries.MaxIdleConnsPerHost = maxFetchConns, idleFetchConns
+	entries.DisableCompression = true
+	return fetchTransport{entries, newTransport(config, to)}
+}
+
+func (t fetchTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == api.LogEntriesProcedure {
+		return t.entries.RoundTrip(r)
+	}
+	return t.others.RoundTrip(r)
+}
 
 // Entries is how scoped nodes fetch what they are owed.
 func (f forwarder) Entries(ctx context.Context, req *api.EntriesRequest) (res *api.ProvedEntries, err error) {
@@ -45,10 +74,15 @@ func checkWanted(blocks []*api.BlockPositions) error {
 	return nil
 }
 
-// entries waits only for the first block, and fails only if it has no entry to give.
+// entries waits for the first block, and a moment for the last. It fails only if it has no entry to give.
 func (s *server) entries(ctx context.Context, wanted []*api.BlockPositions) (*api.ProvedEntries, error) {
 	if _, err := s.awaitHeight(ctx, ledger.Height(wanted[0].Height)); err != nil {
 		return nil, err
+	}
+	if last := ledger.Height(wanted[len(wanted)-1].Height); last > s.holder.Head().Height {
+		moment, cancel := context.WithTimeout(ctx, lastBlockWithin)
+		_, _ = s.awaitHeight(moment, last) // the caller asks again for what the answer lacks
+		cancel()
 	}
 	res := new(api.ProvedEntries)
 	size := 0
