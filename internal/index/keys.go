@@ -25,7 +25,8 @@ func (x *Index) readKeys(ctx context.Context, from ledger.Height, into *addition
 	if err != nil {
 		return nil, err
 	}
-	into.rows = slices.Grow(into.rows, int(span.Blocks[len(span.Blocks)-1].End()-span.Blocks[0].First))
+	entries := int(span.Blocks[len(span.Blocks)-1].End() - span.Blocks[0].First)
+	into.rows = slices.Grow(into.rows, entries+2*entries/milestoneEvery)
 	for _, outline := range span.Blocks {
 		b := &state.Block{Block: outline, Summaries: make([]*pack.Summary, len(outline.Packs))} // state.Open would hash it again
 		err := ledger.Unmarshal(b.Records, &b.Controls)

@@ -83,7 +83,10 @@ func SharedSummary(p *ledger.Pack) (*Summary, error) {
 
 // A Prover keeps the packs that it has lately opened, so that a pack is hashed once however many ask for its entries.
 // Its zero value is ready, and it is safe for concurrent use. What it returns must not be changed.
-type Prover struct{ recent fifo[opened] }
+type Prover struct {
+	recent  fifo[opened]
+	hashing [256]sync.Mutex // by a root's first byte; a new block wakes all its askers at once
+}
 
 type opened struct {
 	entries [][]byte
@@ -103,6 +106,11 @@ func (pr *Prover) open(h *ledger.PackHeader, read func(*ledger.PackHeader) ([]by
 	body, err := read(h)
 	if err != nil {
 		return nil, nil, err
+	}
+	pr.hashing[h.Root[0]].Lock()
+	defer pr.hashing[h.Root[0]].Unlock()
+	if o, ok := pr.recent.get(id); ok {
+		return o.entries, o.tree, nil
 	} else if len(body) > 0 && body[0] == plain { // the entries point into it, and it may be part of a far larger buffer
 		body = bytes.Clone(body)
 	}

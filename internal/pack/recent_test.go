@@ -62,3 +62,20 @@ func TestACacheKeepsTheNewestThatFit(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkANewPackAskedForAgain(b *testing.B) {
+	p := peakPack(b, 3)
+	var prover Prover
+	for name, ask := range map[string]func(){
+		"open":   func() { _, _, _ = Open(p) },
+		"kept":   func() { _, _, _ = prover.Open(p) },
+		"parse":  func() { _, _ = ParseSummary(p) },
+		"shared": func() { _, _ = SharedSummary(p) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				ask()
+			}
+		})
+	}
+}
