@@ -91,10 +91,21 @@ func (s *server) readSoonest(ctx context.Context, req *api.ReadRequest, client *
 		page, err := forwardCall(passing, s, upstreamTimeout, s.checkedPage, req)
 		cancel()
 		if err == nil && page.Next == req.From+req.Limit {
-			return inPieces(client.Send)(page)
+			return client.Send(s.asOwnPage(ctx, page))
 		}
 	}
 	return s.Read(ctx, req, client)
+}
+
+// asOwnPage returns an acceptor's proved entries in a page of this node's. The client would take
+// anything else that the acceptor says, such as that it is leaving, for the word of its own node.
+func (s *server) asOwnPage(ctx context.Context, passed *api.ReadResponse) *api.ReadResponse {
+	page := s.emptyPage(ctx, ledger.Position(passed.From), passed.LastBlock)
+	page.Next = passed.Next
+	page.End = max(page.End, passed.Next)
+	page.Era = max(page.Era, s.keptEra())
+	page.Selection = passed.Selection
+	return page
 }
 
 // checkedPage is provedPage, and checks the entries too, so that no acceptor can make a client blame its own node.
