@@ -34,6 +34,7 @@ type Identity struct {
 	Reader   bool // may read
 	Operator bool // may change the members, revoke keys and vouch for disks
 	Monitor  bool // may see the status and the metrics, as the others may, and nothing of any patient
+	Auditor  bool // may do what a monitor may, fetch evidence and report proofs, and see nothing of any patient
 	Scoped   bool // a node or a reader that is given only its hospital's patients' entries, and others by a recorded lookup
 }
 
@@ -57,7 +58,7 @@ func IdentityOf(certificate *x509.Certificate) (Identity, error) {
 func (id *Identity) rights() map[string]*bool {
 	return map[string]*bool{
 		"node": &id.Node, "seat": &id.Seat, "scoped": &id.Scoped,
-		"writer": &id.Writer, "reader": &id.Reader, "operator": &id.Operator, "monitor": &id.Monitor,
+		"writer": &id.Writer, "reader": &id.Reader, "operator": &id.Operator, "monitor": &id.Monitor, "auditor": &id.Auditor,
 	}
 }
 
@@ -79,7 +80,7 @@ func (id *Identity) SetRights(names []string) error {
 	for _, name := range names {
 		held, ok := rights[name]
 		if !ok {
-			return fmt.Errorf("%q is no right: choose from node, seat, scoped, writer, reader, operator and monitor", name)
+			return fmt.Errorf("%q is no right: choose from node, seat, scoped, writer, reader, operator, monitor and auditor", name)
 		}
 		*held = true
 	}
@@ -87,13 +88,13 @@ func (id *Identity) SetRights(names []string) error {
 }
 
 func (id Identity) check() error {
-	switch client := id.Writer || id.Reader || id.Operator || id.Monitor; {
+	switch client := id.Writer || id.Reader || id.Operator || id.Monitor || id.Auditor; {
 	case id.Seat && !id.Node:
 		return errors.New("only a node can have the right to a seat: give node,seat")
 	case id.Scoped && (id.Seat || !id.Node && !id.Reader):
 		return errors.New("only a reader, or a node with no right to a seat, can be scoped")
 	case !id.Node && !client:
-		return errors.New("no rights are given: choose from node, seat, scoped, writer, reader, operator and monitor")
+		return errors.New("no rights are given: choose from node, seat, scoped, writer, reader, operator, monitor and auditor")
 	case id.Node && client:
 		return errors.New("a node's key may have no other right than seat or scoped: give its hospital's systems keys of their own")
 	}

@@ -52,10 +52,10 @@ func rule(procedure string, c *call) (uses resource, right string, has bool) {
 	case api.LogCopyIndexProcedure, api.LogCopyPatientsProcedure, api.LogEntriesProcedure:
 		return readCalls, "a node, on its own connection", id.Node && !c.passedOn()
 	case api.LogReportProcedure, api.LogEvidenceProcedure:
-		return otherCalls, "a writer, a reader or an operator", id.Writer || id.Reader || id.Operator || id.Node
+		return otherCalls, "an auditor, a writer, a reader or an operator", id.Auditor || id.Writer || id.Reader || id.Operator || id.Node
 	case api.LogHeadProcedure, api.LogLineageProcedure, api.LogMembersProcedure, api.LogStatusProcedure,
 		"/metrics", "/healthz", "/readyz", healthProcedure, reflectionProcedure, alphaReflectionProcedure:
-		return otherCalls, "a member", id.Writer || id.Reader || id.Operator || id.Node || id.Monitor
+		return otherCalls, "a member", id.Writer || id.Reader || id.Operator || id.Node || id.Monitor || id.Auditor
 	default:
 		return otherCalls, operatorRight, id.Operator && !c.passedOn()
 	}

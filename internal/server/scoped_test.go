@@ -273,7 +273,7 @@ func (c *caller) rawAnswer(call string, message proto.Message) string {
 
 func TestNoCallGivesAnotherPatientsPayloadToAKeyWithoutTheRight(t *testing.T) {
 	atEachKindOfNode(t, func(w *wards, url string) {
-		for _, rights := range []string{"reader,scoped", "reader,scoped,writer,operator,monitor", "node,scoped", "writer", "operator", "monitor"} {
+		for _, rights := range []string{"reader,scoped", "reader,scoped,writer,operator,monitor,auditor", "node,scoped", "writer", "operator", "monitor", "auditor"} {
 			for _, leak := range w.leaks(w.keyAt(url, "north", rights)) {
 				w.Errorf("%s got a secret from %s", rights, leak)
 			}
