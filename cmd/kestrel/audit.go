@@ -20,7 +20,8 @@ import (
 )
 
 func auditCommand() *cobra.Command {
-	var genesisPath, out string
+	var genesisPath, out, pagePath string
+	var follow followFlags
 	var flags clientFlags
 	var blocks ranges.Range
 	var nodeTimeout time.Duration
@@ -32,10 +33,13 @@ func auditCommand() *cobra.Command {
 			"The exit code is 3 if there is a fork or a proven lie. It is 1 if the evidence leaves that open, and the audit\n" +
 			"then says what to add. With a profile, it first asks the cluster for the charters and headers that it lacks.\n\n" +
 			"Receipts and other commits are checked first, against only the headers that they need. If that shows a fork\n" +
-			"and a liar, the audit ends. Otherwise it reads every source whole.\n\n" + sourcesHelp,
+			"and a liar, the audit ends. Otherwise it reads every source whole.\n\n" +
+			"With --follow it watches every node of the profile's cluster, keeps its own copy of the evidence, and exits with 3 at a fork.\n\n" + sourcesHelp,
 		Example: "  kestrel audit --genesis genesis.json --out proof.json north/17.json south/17.json\n" +
-			"  kestrel audit --genesis genesis.json --out proof.json ward.evidence /var/lib/kestrel node:n3",
-		Args: cobra.MinimumNArgs(1),
+			"  kestrel audit --genesis genesis.json --out proof.json ward.evidence /var/lib/kestrel node:n3\n" +
+			"  kestrel audit --genesis genesis.json --report report.html north/data south/data\n" +
+			"  kestrel audit --genesis genesis.json --profile auditor/profile.toml --follow --keep evidence",
+		Args: follow.checkArgs,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if quick && blocks != (ranges.Range{}) {
 				return cli.Usagef("--quick joins the given commits to each source's last block, and a range could leave out either: drop --from-block and --to-block")
@@ -44,9 +48,18 @@ func auditCommand() *cobra.Command {
 			if err != nil {
 				return cli.Exit(cli.ExitUsage, err)
 			}
-			auditor := audit.New(ledger.NewLineage(genesis))
+			lineage := ledger.NewLineage(genesis)
+			auditor := audit.New(lineage)
 			heights := ranges.Range{Low: blocks.Low, High: cmp.Or(blocks.High, blockstore.EveryHeight.High)}.Overlap(blockstore.EveryHeight)
 			from := sources{cmd: cmd, flags: &flags, log: genesis.ID(), proofs: auditor.AddProofs, stores: &stores{genesis: genesis, nodeTimeout: nodeTimeout}}
+			if follow.on {
+				return follow.run(&from, args)
+			} else if cmd.Flags().Changed("report") {
+				if err := checkPagePath(pagePath); err != nil {
+					return err
+				}
+				from.orders = new(orderSources)
+			}
 			from.each = auditor.AddRecord
 			if blocks != (ranges.Range{}) {
 				from.each = func(r audit.Record) { auditor.AddRecord(longaudit.Cut(r, ranges.Ranges{heights})) }
@@ -67,11 +80,18 @@ func auditCommand() *cobra.Command {
 			for _, store := range run.Stores {
 				from.note(store.Name, store.Err)
 			}
-			return conclude(cmd, from.complete(report, run.Report), readWhole, out, cmp.Or(from.failed, from.damaged, err))
+			report = from.complete(report, run.Report)
+			unread := cmp.Or(from.failed, from.damaged, err)
+			err = conclude(cmd, report, readWhole, out, unread)
+			if from.orders != nil {
+				err = errors.Join(err, from.writePage(pagePath, args, auditor, lineage, report, readWhole, unread))
+			}
+			return err
 		},
 	}
 	cmd.Flags().StringVar(&genesisPath, "genesis", "", "the log's genesis `FILE`")
 	cmd.Flags().StringVar(&out, "out", "", "write the proof, if there is one, to the file `PROOF`")
+	cmd.Flags().StringVar(&pagePath, "report", "", "write the findings, with any orders that differ, as a web page to `FILE.html`")
 	cmd.Flags().Uint64Var((*uint64)(&blocks.Low), "from-block", 0, "leave out blocks below this `HEIGHT`")
 	cmd.Flags().Uint64Var((*uint64)(&blocks.High), "to-block", 0, "leave out blocks above this `HEIGHT`; 0 is no limit")
 	cmd.Flags().DurationVar(&nodeTimeout, "source-timeout", 10*time.Minute, "how long one live node may take over all its evidence; 0 is no limit")
@@ -79,6 +99,7 @@ func auditCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&whole, "whole", false, "read every source whole, even once a fork is proved")
 	cmd.MarkFlagsMutuallyExclusive("quick", "whole")
 	flags.add(cmd)
+	follow.add(cmd)
 	cli.Require(cmd, "genesis")
 	return cmd
 }
@@ -96,7 +117,7 @@ func announceWhole(cmd *cobra.Command, r *audit.Report) {
 // source that could not be read, but with such a source the audit is never clean.
 func conclude(cmd *cobra.Command, r *audit.Report, whole bool, out string, unread error) error {
 	named := audit.Findings(r.Verdict)
-	decided := r.Fork != nil || r.Decided() && unread == nil && r.Committed > 0
+	decided := isDecided(r, unread)
 	result := map[string]any{
 		"fork": nil, "whole": whole && unread == nil, "unjudged": len(r.Unjudged), "breaks": len(r.Breaks), "named": named, "recoveries": len(r.Recoveries),
 		"blocks": r.Committed, "next_position": r.Head.End(), "unproven": r.Unproven, "orphans": r.Orphans, "rejected": r.Rejected, "gaps": len(r.Gaps),
@@ -111,8 +132,8 @@ func conclude(cmd *cobra.Command, r *audit.Report, whole bool, out string, unrea
 		return err
 	}
 	if len(named) > 0 && out != "" {
-		proof, err := json.Marshal(r.Verdict)
-		if err = cmp.Or(err, saveFile(out, append(proof, '\n'), 0o644)); err != nil { // a proof is for all to see
+		proof, err := encodeProof(r.Verdict)
+		if err = cmp.Or(err, saveFile(out, proof, 0o644)); err != nil { // a proof is for all to see
 			return fmt.Errorf("the proof was not saved: %w", err)
 		}
 		cli.Progress(cmd, "The proof is in %s. Anyone with genesis can check it with kestrel verify.", out)
@@ -130,6 +151,15 @@ func conclude(cmd *cobra.Command, r *audit.Report, whole bool, out string, unrea
 		return errors.New("the evidence lacks headers, so it cannot show that there is no fork: add a node, its data folder or the archive")
 	}
 	return unread
+}
+
+func isDecided(r *audit.Report, unread error) bool {
+	return r.Fork != nil || r.Decided() && unread == nil && r.Committed > 0
+}
+
+func encodeProof(v ledger.Verdict) ([]byte, error) {
+	proof, err := json.Marshal(v)
+	return append(proof, '\n'), err
 }
 
 func describeReport(r *audit.Report, named []audit.Finding, decided, whole bool) string {

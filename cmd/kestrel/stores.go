@@ -11,7 +11,9 @@ import (
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/auditwatch"
 	"example.com/kestrel/internal/longaudit"
+	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
@@ -71,8 +73,16 @@ func (s *sources) bundleStore(path string) *longaudit.Store {
 	}}
 }
 
+// copyStore reads the folder of an audit that follows.
+func (s *sources) copyStore(dir string) *longaudit.Store {
+	return &longaudit.Store{Name: dir, Read: func(part *blockstore.Selection, each func(audit.Record) error) error {
+		return auditwatch.Bundles(dir, part, func(path string) error { return s.bundleStore(path).Read(nil, each) })
+	}}
+}
+
 // archiveStore needs no right to the outlines, which hold hashes of patients' keys.
 func (s *sources) archiveStore(address string) *longaudit.Store {
+	s.noteEntries(address, recovery.ArchiveEntries)
 	told := false
 	return &longaudit.Store{Name: address, Read: func(part *blockstore.Selection, each func(audit.Record) error) (err error) {
 		if part == nil {
@@ -91,6 +101,7 @@ func (s *sources) archiveStore(address string) *longaudit.Store {
 }
 
 func (s *sources) nodeStore(name, node string) *longaudit.Store {
+	s.noteNode(name, node)
 	return &longaudit.Store{Name: name, Live: true, Read: func(part *blockstore.Selection, each func(audit.Record) error) error {
 		return withExitCode(s.readNode(name, node, part, each))
 	}}

@@ -1,0 +1,208 @@
+package auditwatch
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/ranges"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/charterstore"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/disk/vfs"
+	"example.com/kestrel/ledger"
+)
+
+// A copy is a folder of evidence bundles:
+//
+//	lineage.evidence           the charters, as a [charterstore.Store]
+//	headers/N/HEIGHT.evidence  a page: the verified proposals and certificates of pageBlocks heights, in the order they came
+//	runs.evidence              the two ends of each run, saved after the pages that hold the run
+//	alarms/NAME/               what each alarm rests on
+const (
+	alarmsFolder  = "alarms"
+	headersFolder = "headers"
+	runsFile      = "runs" + audit.BundleSuffix
+
+	pageBlocks     = 1 << 12
+	pagesPerFolder = 1 << 10
+	cachedPages    = 4
+)
+
+// A page is the decoded file of the heights from first on.
+type page struct {
+	first ledger.Height
+	// blocks has the last proposal written at each height. There is an earlier one only if a recovery gave that up.
+	blocks [pageBlocks]*ledger.Proposal
+}
+
+func (p *page) add(proposals []ledger.Proposal) {
+	for i := range proposals {
+		if h := proposals[i].Height; pageOf(h) == p.first {
+			p.blocks[h-p.first] = &proposals[i]
+		}
+	}
+}
+
+func pageOf(h ledger.Height) ledger.Height { return h - h%pageBlocks }
+
+func pageFile(h ledger.Height) string {
+	return filepath.Join(headersFolder, fmt.Sprintf("%06d", h/pageBlocks/pagesPerFolder), fmt.Sprintf("%012d%s", pageOf(h), audit.BundleSuffix))
+}
+
+// pages stores headers by height. After a failure of the disk it does nothing more, and err says why.
+type pages struct {
+	folder disk.Folder
+	cached []*page // the last was used last
+	err    error
+}
+
+// records reads the page that has a height. It takes torn bytes out of the file, since they would leave an audit undecided for ever.
+func (s *pages) records(h ledger.Height) (records []audit.Record) {
+	if s.err != nil {
+		return nil
+	}
+	var skipped int64
+	records, skipped, s.err = readBundle(s.folder.Path(pageFile(h)))
+	if s.err == nil && skipped > 0 {
+		s.err = s.folder.Replace(pageFile(h), bundleOf(records))
+	}
+	return records
+}
+
+func (s *pages) page(h ledger.Height) *page {
+	var p *page
+	if i := slices.IndexFunc(s.cached, func(p *page) bool { return p.first == pageOf(h) }); i >= 0 {
+		p = s.cached[i]
+		s.cached = slices.Delete(s.cached, i, i+1)
+	} else {
+		p = &page{first: pageOf(h)}
+		for _, r := range s.records(h) {
+			if r.Commit != nil {
+				p.add(r.Commit.Proposals)
+			}
+		}
+	}
+	if len(s.cached) == cachedPages {
+		s.cached = slices.Delete(s.cached, 0, 1)
+	}
+	s.cached = append(s.cached, p)
+	return p
+}
+
+// at returns the block at a height, or nil.
+func (s *pages) at(h ledger.Height) *ledger.Proposal { return s.page(h).blocks[h%pageBlocks] }
+
+// put makes durable some verified proposals, which are in order of height, and their verified certificates.
+func (s *pages) put(proposals []ledger.Proposal, certificates []ledger.Certificate) {
+	for len(proposals) > 0 {
+		p := s.page(proposals[0].Height)
+		count := slices.IndexFunc(proposals, func(b ledger.Proposal) bool { return pageOf(b.Height) != p.first })
+		if count < 0 {
+			count = len(proposals)
+		}
+		bundle := audit.AppendRecord(nil, audit.Record{Commit: &ledger.Commit{Proposals: proposals[:count]}})
+		for _, c := range certificates {
+			if pageOf(c.Tip.Height) == p.first {
+				bundle = audit.AppendRecord(bundle, audit.Record{Commit: &ledger.Commit{Certificate: c}})
+			}
+		}
+		if s.err == nil {
+			s.err = s.appendTo(pageFile(p.first), bundle)
+		}
+		p.add(proposals[:count])
+		proposals = proposals[count:]
+	}
+}
+
+func (s *pages) appendTo(name string, bundle []byte) error {
+	files, path := s.folder.FS, s.folder.Path(name)
+	if err := files.MkdirAll(filepath.Dir(path)); err != nil {
+		return err
+	}
+	file, err := files.Open(path, vfs.Write)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err == nil && size == 0 {
+		err = files.SyncDir(filepath.Dir(path))
+	}
+	if err == nil {
+		_, err = file.WriteAt(bundle, size)
+	}
+	return errors.Join(err, file.Sync())
+}
+
+// readBundle takes a missing file for an empty one.
+func readBundle(path string) (records []audit.Record, skipped int64, _ error) {
+	data, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, 0, err
+	}
+	skipped, err = audit.ReadBundle(bytes.NewReader(data), func(r audit.Record) { records = append(records, r) })
+	return records, skipped, err
+}
+
+func bundleOf(records []audit.Record) (bundle []byte) {
+	for _, r := range records {
+		bundle = audit.AppendRecord(bundle, r)
+	}
+	return bundle
+}
+
+// IsCopy reports whether a watcher keeps its evidence in a folder.
+func IsCopy(dir string) bool {
+	_, noRuns := os.Stat(filepath.Join(dir, runsFile))
+	_, noHeaders := os.Stat(filepath.Join(dir, headersFolder))
+	return noRuns == nil && noHeaders == nil
+}
+
+// IsOwnFile reports whether [Bundles] covers a name in a copy's folder, or the file holds no evidence.
+func IsOwnFile(name string) bool {
+	return slices.Contains([]string{headersFolder, runsFile, nodesFile, charterstore.BundleFile, charterstore.IndexFile}, name)
+}
+
+// Bundles visits the files of a copy that hold a part of its evidence, or all of it if that is nil. It leaves out the alarms.
+func Bundles(dir string, part *blockstore.Selection, visit func(path string) error) error {
+	if part == nil {
+		part = &blockstore.Selection{Heights: ranges.Ranges{blockstore.EveryHeight}, Head: true}
+	}
+	heights := part.Heights
+	var before, after []string
+	if part.Head {
+		runs, err := readRuns(dir)
+		if err != nil {
+			return err
+		}
+		for _, r := range runs {
+			heights = heights.With(ranges.Range{Low: r.high.Height, High: r.high.Height})
+		}
+		// A running watcher writes charters, then pages, then runs. So the charters are read again, for any new pages.
+		before = []string{filepath.Join(dir, charterstore.BundleFile), filepath.Join(dir, runsFile)}
+		after = before[:1]
+	}
+	var chosen []string
+	err := filepath.WalkDir(filepath.Join(dir, headersFolder)+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != audit.BundleSuffix {
+			return err
+		}
+		var first ledger.Height
+		if _, err := fmt.Sscanf(entry.Name(), "%d", &first); err != nil || heights.Overlaps(ranges.Range{Low: first, High: first + pageBlocks - 1}) {
+			chosen = append(chosen, path)
+		}
+		return nil
+	})
+	for _, path := range slices.Concat(before, chosen, after) {
+		if err := visit(path); err != nil {
+			return err
+		}
+	}
+	return err
+}
