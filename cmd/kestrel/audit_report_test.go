@@ -31,7 +31,7 @@ func wantOnPage(t *testing.T, page string, words ...string) {
 	t.Helper()
 	for _, word := range words {
 		if bare, absent := strings.CutPrefix(word, "!"); strings.Contains(page, bare) == absent {
-			t.Fatalf("want %q on this page:\n%.12000s", word, page[strings.Index(page, "<body>"):])
+			t.Fatalf("want %q on this page:\n%.16000s", word, page)
 		}
 	}
 }
