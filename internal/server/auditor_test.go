@@ -18,7 +18,7 @@ import (
 // patientData returns the calls that give a key any of a patient's payloads, the patient's key, or its hash, and the calls that it may make.
 func (w *wards) patientData(c *caller, patient string) (leaks, allowed []string) {
 	hash := pack.HashKey(patient)
-	for _, call := range everyCall() {
+	for _, call := range append(everyCall(), api.AccessDisclosuresProcedure, api.AccessKeepRecordsProcedure, api.AccessFlushRecordsProcedure) {
 		for _, request := range append([]proto.Message{new(api.HeadRequest)}, w.prying()[path.Base(call)]...) {
 			answer := c.rawAnswer(call, request)
 			for kind, forms := range map[string][]string{"payload": secrets, "key": {patient}, "hash": {string(hash[:]), hex.EncodeToString(hash[:])}} {
