@@ -132,7 +132,8 @@ func (f *followFlags) run(from *sources, archives []string) error {
 			f.sound(cmd, alarm)
 		}
 		if err == nil && ctx.Err() == nil && (!status.Forked || f.keepWatching) {
-			if show(status); status.Busy {
+			show(status)
+			if status.Busy {
 				continue
 			}
 			select {

@@ -36,7 +36,8 @@ type namedReceipt struct {
 
 // noteReceipt keeps a receipt for the page, if one is wanted. The auditor has its charters.
 func (s *sources) noteReceipt(path string, r ledger.Receipt) {
-	if r.Lineage = nil; s.orders != nil {
+	r.Lineage = nil
+	if s.orders != nil {
 		s.orders.receipts = append(s.orders.receipts, namedReceipt{path, r})
 	}
 }

@@ -97,7 +97,8 @@ type cursor struct {
 
 func (c *cursor) advance() {
 	last := c.order
-	if c.order, _ = c.next(); c.order != nil && (last == nil || c.order.Position != last.Position+1) {
+	c.order, _ = c.next()
+	if c.order != nil && (last == nil || c.order.Position != last.Position+1) {
 		c.since = c.order
 	}
 }
@@ -119,7 +120,8 @@ func Compare(sources []Source) *Comparison {
 		cursors = append(cursors, c)
 	}
 	for left := maxPositions; ; left-- {
-		if cursors = slices.DeleteFunc(cursors, func(c *cursor) bool { return c.order == nil }); len(cursors) < 2 {
+		cursors = slices.DeleteFunc(cursors, func(c *cursor) bool { return c.order == nil })
+		if len(cursors) < 2 {
 			return result
 		} else if left == 0 || len(result.Differences) == maxDifferences {
 			result.Stopped = true

@@ -115,7 +115,8 @@ func (w *Watcher) fetchBelow(ctx context.Context, r *run) bool {
 			p = got.proposals[p.Parent]
 		}
 		grew := w.extend(r, got)
-		if n.spent += time.Since(began); grew {
+		n.spent += time.Since(began)
+		if grew {
 			return true
 		} else if w.hasNews() {
 			return false
@@ -132,7 +133,8 @@ func (w *Watcher) fetch(ctx context.Context, from Source, heights ranges.Range, 
 	defer cancel()
 	got, bytes := newBatch(), 0
 	err := from(ctx, heights, func(r audit.Record) error {
-		if bytes += ledger.Size(&r); bytes > maxBatchBytes {
+		bytes += ledger.Size(&r)
+		if bytes > maxBatchBytes {
 			return errors.New("a source sent far more than was asked for")
 		}
 		if r.Commit != nil {

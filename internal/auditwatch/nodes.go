@@ -81,7 +81,8 @@ func (w *Watcher) ask(ctx context.Context) {
 	for _, n := range w.nodes {
 		n.spent -= n.spent / spentTurns
 		calls.Go(func() {
-			if n.answer, n.err = n.Head(ctx, &api.HeadRequest{}); n.err != nil && ctx.Err() == nil {
+			n.answer, n.err = n.Head(ctx, &api.HeadRequest{})
+			if n.err != nil && ctx.Err() == nil {
 				// A node that has halted on a fork gives no head. It shows the fork to a caller that names any block.
 				n.answer, n.err = n.Head(ctx, &api.HeadRequest{Seen: [][]byte{ledger.Marshal(&start.Header)}})
 			}
@@ -128,7 +129,8 @@ func (w *Watcher) verifyNew(ctx context.Context) map[*node][]*ledger.Commit {
 		if n.err != nil || id == n.checked {
 			continue
 		}
-		if shown[n], n.err = w.verify(ctx, n); n.err == nil {
+		shown[n], n.err = w.verify(ctx, n)
+		if n.err == nil {
 			n.checked, n.height, n.differs = id, 0, false
 		}
 	}

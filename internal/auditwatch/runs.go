@@ -135,7 +135,8 @@ func (w *Watcher) parent(child *ledger.Proposal, from *batch) (parent, held *led
 	if child.Height == 1 {
 		return nil, nil
 	}
-	if held = w.pages.at(child.Height - 1); held != nil && w.lineage.CheckLink(&held.Header, &child.Header) == nil {
+	held = w.pages.at(child.Height - 1)
+	if held != nil && w.lineage.CheckLink(&held.Header, &child.Header) == nil {
 		return held, held
 	}
 	return from.parent(w.lineage, child), held

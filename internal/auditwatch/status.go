@@ -88,7 +88,8 @@ type Metrics struct {
 func (m *Metrics) Note(s Status) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.status = s; s.Checked {
+	m.status = s
+	if s.Checked {
 		m.checkedAt = time.Now().Unix()
 	}
 }
