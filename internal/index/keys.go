@@ -25,12 +25,13 @@ func (x *Index) readKeys(ctx context.Context, from ledger.Height, into *addition
 	if err != nil {
 		return nil, err
 	}
-	into.rows = slices.Grow(into.rows, int(span.Blocks[len(span.Blocks)-1].End()-span.Blocks[0].First))
+	entries := int(span.Blocks[len(span.Blocks)-1].End() - span.Blocks[0].First)
+	into.rows = slices.Grow(into.rows, entries+2*entries/milestoneEvery)
 	for _, outline := range span.Blocks {
 		b := &state.Block{Block: outline, Summaries: make([]*pack.Summary, len(outline.Packs))} // state.Open would hash it again
 		err := ledger.Unmarshal(b.Records, &b.Controls)
 		for i := 0; i < len(b.Packs) && err == nil; i++ {
-			b.Summaries[i], err = pack.ParseSummary(&b.Packs[i].Pack)
+			b.Summaries[i], err = pack.SharedSummary(&b.Packs[i].Pack)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("block %d: %w", b.Height, err)
