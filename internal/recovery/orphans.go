@@ -14,7 +14,6 @@ import (
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/archive"
-	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
@@ -330,31 +329,10 @@ func (o *Orphans) addBlock(b *ledger.Block, packs *packstore.Store, fate Fate) (
 	if fate == Lost {
 		o.taken[hash] = true
 	}
-	end := b.First
-	for _, l := range b.Packs {
-		first := end
-		end += ledger.Position(l.Taken())
-		if l.Body == nil {
-			if l.Body, err = packs.Body(&l.PackHeader); errors.Is(err, packstore.ErrMissing) {
-				missing += l.Taken()
-				continue
-			} else if err != nil {
-				return 0, err
-			}
-		}
-		entries, _, err := pack.Open(&l.Pack)
-		if err != nil {
-			return 0, err
-		}
-		for offset := range l.Taken() {
-			var e ledger.Entry
-			if err := e.Decode(entries[l.Skips.Index(offset)]); err != nil {
-				return 0, err
-			}
-			o.addOf(hash, first+ledger.Position(offset), e, fate, b.Round)
-		}
-	}
-	return missing, nil
+	return visitBlock(b, packs, func(_ *ledger.Header, position ledger.Position, e *ledger.Entry) error {
+		o.addOf(hash, position, *e, fate, b.Round)
+		return nil
+	})
 }
 
 // List looks for each append in the log as it is now, and returns the orphans

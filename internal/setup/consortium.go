@@ -99,7 +99,7 @@ func (c *Consortium) Enrol(request *enrol.Request, hospital string, rights []str
 	case request.Node != nil && !id.Node:
 		return inputf("the request of %s is a node's: its rights must be node, or node,seat, or node,scoped", id.Name)
 	case request.Node == nil && id.Node:
-		return inputf("the request of %s is a client's: choose its rights from writer, reader, operator and monitor", id.Name)
+		return inputf("the request of %s is a client's: choose its rights from writer, reader, operator, monitor and auditor", id.Name)
 	}
 	if err := c.checkUnclaimed(id); err != nil {
 		return err

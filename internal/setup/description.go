@@ -129,7 +129,7 @@ func checkClientRights(rights []string) error {
 	var id enrol.Identity
 	err := id.SetRights(rights)
 	if err != nil || len(rights) == 0 || id.Node || id.Seat {
-		return errors.New("choose its rights from writer, reader, operator and monitor")
+		return errors.New("choose its rights from writer, reader, operator, monitor and auditor")
 	}
 	return nil
 }
