@@ -63,6 +63,18 @@ So the niceness is 5 and 10, with eight processors. That setting has not been me
 Only a replica with no role lowers anything, and only on a busy log. A priority cannot be raised again without privilege, so the thread ends, and its loop goes on in an ordinary goroutine.
 The pack store's writer does that too when 64 MiB wait for it, and the index when a lookup waits or it is 64 blocks behind. Acceptors have no classes.
 
+## All together
+
+The earlier program alternately with the finished one, which also sheds and has [the new fresh reads](fresh-reads.md). Each figure is the p99 of a run of 6 s, in ms.
+
+| Loops | Appends before | After | Fresh reads before | After |
+|--:|---|---|---|---|
+| 0 | 16, 20, 27 | 15, 18, 18 | 36, 39, 50 | 17, 25, 29 |
+| 1 | 24, 26, 47 | 19, 20, 28 | 47, 50, 75 | 26, 27, 50 |
+| 3 | 44, 46, 55 | 33, 35, 40 | 67, 73, 81 | 42, 51, 60 |
+
+On a free core the replica took 0.46 to 0.50 of it, against 0.43 to 0.45. A goroutine with its own thread needs a switch of threads each time it waits, which is the likely cause.
+
 ## Where a full replica's processor time goes
 
 Four profiles of two hospitals at the peak, 1.06 cores in all:
