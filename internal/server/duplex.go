@@ -2,10 +2,13 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/packer/packstream"
 )
 
@@ -23,10 +26,39 @@ func (s *server) serveDuplex(mux *http.ServeMux, w http.ResponseWriter, r *http.
 	defer call.Close()
 	context.AfterFunc(ctx, func() { time.AfterFunc(shutdownGrace, call.Close) }) // the client has that long to hear why
 
-	call.Request.Body = &framedBody{Reader: call.Request.Body, Closer: call.Request.Body, quota: quota}
+	body := &watchedBody{framedBody: framedBody{Reader: call.Request.Body, Closer: call.Request.Body, quota: quota}}
+	go body.endIfStalled(ctx, s.stallTimeout, end)
+	call.Request.Body = body
 	timed := &timedWriter{ResponseWriter: call, control: http.NewResponseController(call), timeout: s.stallTimeout}
 	_ = s.handle(mux, timed, call.Request) // a key that has just been barred is told so when it comes back
 	end(nil)
 	call.Finish()
 	return nil
+}
+
+var errStalled = errors.New("the rest of a message did not come")
+
+// A watchedBody finds a client that has frozen inside a message, and so would keep the message's
+// quota and the stream's place for good. HTTP/2 finds one by its pings.
+type watchedBody struct {
+	framedBody
+	waitingSince atomic.Pointer[time.Time] // nil unless a read waits for more of a message
+}
+
+func (b *watchedBody) Read(p []byte) (int, error) {
+	if b.left > 0 {
+		b.waitingSince.Store(new(time.Now()))
+		defer b.waitingSince.Store(nil)
+	}
+	return b.framedBody.Read(p)
+}
+
+// endIfStalled polls, because a deadline would cost a timer for each message.
+func (b *watchedBody) endIfStalled(ctx context.Context, timeout time.Duration, end context.CancelCauseFunc) {
+	const looks = 8 // in each timeout
+	for await.Sleep(ctx, timeout/looks) {
+		if since := b.waitingSince.Load(); since != nil && time.Since(*since) > timeout {
+			end(errStalled)
+		}
+	}
 }

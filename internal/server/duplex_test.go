@@ -3,8 +3,10 @@ package server_test
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,17 +95,22 @@ func TestAnUpgradedStreamIsToldWhyItEnds(t *testing.T) {
 	t.Run("another needs its place", func(t *testing.T) {
 		c := start(t, func(c *server.Config) { c.SetPlaces(16, 2, time.Nanosecond) }).curl().duplex()
 		idle := c.open()
-		c.eventually("a second stream gets in", c.opens)
+		c.eventually("a second stream gets in", c.opener())
 		c.wantReason(endOf(idle), api.Reason_REASON_BUSY)
 	})
 }
 
-func (c *caller) opens() bool {
-	stream, err := c.with(c.credentials, true).duplex().log.AppendStream(c.Context())
-	if err == nil {
-		_, err = stream.Receive()
+// opener returns a function that reports whether one more stream gets in. Its tries share one
+// connection for their refusals, or a few of them would use up the key's connections.
+func (c *caller) opener() func() bool {
+	other := c.with(c.credentials, true).duplex()
+	return func() bool {
+		stream, err := other.log.AppendStream(c.Context())
+		if err == nil {
+			_, err = stream.Receive()
+		}
+		return err == nil
 	}
-	return err == nil
 }
 
 func TestAnUpgradedStreamHoldsAPlaceUntilItsClientHangsUp(t *testing.T) {
@@ -112,11 +119,12 @@ func TestAnUpgradedStreamHoldsAPlaceUntilItsClientHangsUp(t *testing.T) {
 	c.must(err)
 	_, err = first.Receive()
 	c.must(err)
-	if c.opens() {
+	opens := c.opener()
+	if opens() {
 		t.Fatal("a stream got in beyond the key's limit")
 	}
 	_ = first.CloseResponse() // the next line shows whether it worked
-	c.eventually("a second stream gets in", c.opens)
+	c.eventually("a second stream gets in", opens)
 }
 
 func TestOnlyAWriterHasAStreamUpgraded(t *testing.T) {
@@ -126,4 +134,30 @@ func TestOnlyAWriterHasAStreamUpgraded(t *testing.T) {
 	if _, err := stream.Receive(); connect.CodeOf(err) != connect.CodePermissionDenied {
 		t.Error(err)
 	}
+}
+
+// A frozen client answers no ping of HTTP/2. Here only its silence shows it.
+func TestAnUpgradedStreamEndsOnlyIfItStallsInsideAMessage(t *testing.T) {
+	const stall = 2 * time.Second // it bounds the node's writes too
+	c := start(t, func(c *server.Config) {
+		c.SetPlaces(16, 2, time.Hour)
+		c.SetStallTimeout(stall)
+	}).curl()
+	conn, err := (&tls.Dialer{Config: c.credentials.ClientTLS()}).DialContext(t.Context(), "tcp", strings.TrimPrefix(c.url, "https://"))
+	c.must(err)
+	defer conn.Close()
+	_, err = fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: node\r\nContent-Type: application/connect+proto\r\n"+
+		"Connection: Upgrade\r\nUpgrade: kestrel-duplex/1\r\n\r\n", api.LogAppendStreamProcedure)
+	c.must(err)
+	_, err = conn.Read(make([]byte, 1))
+	c.must(err)
+
+	time.Sleep(3 * stall / 2)
+	opens := c.opener()
+	if opens() {
+		t.Fatal("a stream lost its place between messages")
+	}
+	_, err = conn.Write([]byte{0, 0, 1, 0, 0, 1}) // one byte of 64 KiB
+	c.must(err)
+	c.eventually("a second stream gets in", opens)
 }
