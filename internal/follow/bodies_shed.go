@@ -42,6 +42,9 @@ const (
 	// It then reports heavyNeed, which puts it before any slow mate: the rota gives it little anyway, and a group cannot spare three.
 	heavyOneIn = 4
 	heavyNeed  = time.Hour
+	// Copying can wait until this node or its typical mate lacks bodies of leisureLag ago, and then not for hasteFor.
+	leisureLag = 300 * time.Millisecond
+	hasteFor   = 5 * time.Second
 )
 
 // A shedder knows which replicas shed their forwarding, and decides whether this one does.
@@ -50,7 +53,7 @@ type shedder struct {
 	shed      atomic.Pointer[[]ledger.Key] // in this node's group and the one above
 	blockTime atomic.Uint64                // of the last committed block
 	ownBytes  atomic.Uint64                // of the committed packs that this node signed
-	busy      atomic.Bool
+	leisure   atomic.Bool
 	handicap  atomic.Int64 // tests add this to each delay, since a virtual clock is never late
 
 	mu    sync.Mutex
@@ -75,8 +78,8 @@ func newShedder(g *BodyFetcher) *shedder {
 // shedding lists the replicas that come last in every rota. The list must not be changed.
 func (s *shedder) shedding() []ledger.Key { return *s.shed.Load() }
 
-// Busy reports whether the log has lately grown by megabytes a second. It is cheap.
-func (g *BodyFetcher) Busy() bool { return g.shedder.busy.Load() }
+// CanWait reports whether the log is busy and this replica's group is keeping up, so that copying should yield to appends. It is cheap.
+func (g *BodyFetcher) CanWait() bool { return g.shedder.leisure.Load() }
 
 func (s *shedder) commit(b *ledger.Block) {
 	s.blockTime.Store(b.Time)
@@ -90,12 +93,12 @@ func (s *shedder) commit(b *ledger.Block) {
 func (s *shedder) run(ctx context.Context) {
 	var own slowness
 	var logRate, ownRate float64 // bytes a second
-	var heavyAt time.Time
+	var heavyAt, lateAt time.Time
 	for ctx.Err() == nil {
 		began, bytes, ownBytes := time.Now(), s.walker.committedBytes.Load(), s.ownBytes.Load()
 		view := s.config.View()
 		plan := s.currentPlan(view)
-		if plan.replica() && s.Busy() && reportsLoad(view.Membership.Protocol) {
+		if plan.replica() && logRate > busyBytesPerSecond && reportsLoad(view.Membership.Protocol) {
 			delay := s.timerDelay(ctx)
 			typical, known := s.typicalMate(plan)
 			probe.Trace("load", plan.self, delay, typical.delay, typical.ahead, typical.lag)
@@ -114,9 +117,18 @@ func (s *shedder) run(ctx context.Context) {
 		s.review(plan)
 		took := max(time.Since(began), loadReportEvery).Seconds()
 		logRate = float64(s.walker.committedBytes.Load()-bytes) / took
-		s.busy.Store(logRate > busyBytesPerSecond)
 		ownRate = float64(s.ownBytes.Load()-ownBytes) / took
+		if plan.replica() && s.groupLag(plan) > leisureLag {
+			lateAt = time.Now()
+		}
+		s.leisure.Store(logRate > busyBytesPerSecond && time.Since(lateAt) > hasteFor)
 	}
+}
+
+// groupLag returns how far this node's bodies, or its typical mate's, are behind its last block.
+func (s *shedder) groupLag(plan *groupPlan) time.Duration {
+	mate, _ := s.typicalMate(plan)
+	return max(mate.lag, between(s.reached(), s.blockTime.Load()))
 }
 
 func (s *shedder) writesMuch(view FetchView, ownRate, logRate float64) bool {

@@ -181,3 +181,18 @@ func TestAParentThatShedsIsLeftAtOnce(t *testing.T) {
 		w.wantAll(60 * time.Millisecond)
 	})
 }
+
+func TestCopyingYieldsOnlyWhileItKeepsUp(t *testing.T) {
+	play(t, roomy, func(w *world) {
+		w.warmUp(ledger.Protocol7)
+		slow, other := w.replicas[0], w.replicas[1]
+		if !slow.CanWait() {
+			t.Fatal("a replica that keeps up with a busy log does not yield")
+		}
+		w.locked(func() { slow.in.bytesPerSecond = peak * 3 / 4 })
+		w.passArchived(7*time.Second + hasteFor)
+		if slow.CanWait() || !other.CanWait() {
+			t.Errorf("the replica that is behind yields: %v; one that is not: %v", slow.CanWait(), other.CanWait())
+		}
+	})
+}

@@ -48,7 +48,7 @@ func (n *node) openReplicator() error {
 	}
 	n.replicator = &replicator{relay, bodyFetcher, history.New(historyConfig)}
 	if !n.machine.Simulated { // a quiet log is not worth a thread for each connection
-		n.copying.LowerWhile(func() bool { return bodyFetcher.Busy() && n.Status().Relayed })
+		n.copying.LowerWhile(func() bool { return bodyFetcher.CanWait() && n.Status().Relayed })
 	}
 	return nil
 }
