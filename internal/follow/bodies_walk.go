@@ -36,6 +36,9 @@ const (
 	// An acceptor is behind when this much of the log is due and not fetched: about three seconds of the peak.
 	behindBytes = 384 << 20
 
+	// No append waits for the bodies that an acceptor lacks, so it asks for several blocks' at once.
+	acceptorAsksEvery = 30 * time.Millisecond
+
 	// History is asked for in small lots, evenly, since a burst would queue.
 	askTogether = 32
 	leastWait   = 2 * time.Millisecond
@@ -243,6 +246,9 @@ func (w *walker) followLive(ctx context.Context) {
 		case <-timer.C:
 		}
 		timer.Reset(await.Aligned(f.step()))
+		if f.currentPlan(f.config.View()).acceptor && f.scheduler.missingBytes(live) > 0 {
+			await.Sleep(ctx, acceptorAsksEvery)
+		}
 	}
 }
 
