@@ -34,6 +34,9 @@ type leased struct {
 	refuse func() error
 }
 
+// NetConn returns the socket, for asking the kernel about it.
+func (c *leased) NetConn() net.Conn { return c.Conn }
+
 func (c *leased) check() error {
 	err := c.refuse()
 	// A socket that was opened after the end has yet to show a renewed certificate, or its handshake fails.

@@ -10,6 +10,9 @@ import (
 
 // leastRoundTrip returns 0 if the kernel cannot say.
 func leastRoundTrip(conn net.Conn) (trip time.Duration) {
+	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		conn = wrapper.NetConn()
+	}
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return 0
