@@ -38,10 +38,10 @@ var next = []Edit{
 	// A rule of the replicated state: acceptors are added in pairs.
 	{"internal/consensus/state/request.go", "func (r *Membership) add(names []string, at Place) Refusal {", `func (r *Membership) add(names []string, at Place) Refusal {
 		if r.Protocol >= 8 && len(names)%2 == 1 {
-			return refuse(outdated+1, "")
+			return refuse(200, "")
 		}`},
 	{"internal/consensus/state/actions.go", "var sentences = map[reason]string{", `var sentences = map[reason]string{
-		outdated + 1: "acceptors are added in pairs",`},
+		200: "acceptors are added in pairs",`},
 }
 
 // BuildNext compiles the kestrel program with one more protocol version than this tree has.
