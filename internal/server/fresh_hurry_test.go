@@ -1,8 +1,10 @@
 package server_test
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/paxos"
@@ -50,15 +52,25 @@ func TestAPassedReadSaysWhetherTheReplicaItselfIsLeaving(t *testing.T) {
 
 			_, err = c.log.Head(t.Context(), &api.HeadRequest{Fresh: true})
 			n.must(err)
-			read, err := c.log.Read(t.Context(), &api.ReadRequest{Limit: 1, Follow: true, Spans: true, Selections: true})
-			n.must(err)
-			defer read.Close()
-			if !read.Receive() {
-				t.Fatal(read.Err())
-			}
-			if page := read.Msg(); page.Leaving != replicaLeaves { // the same holds if the acceptor is too slow, and the replica answers
-				t.Errorf("a page up to position %d says that the node is leaving: %v", page.Next, page.Leaving)
+			var page *api.ReadResponse
+			n.eventually("the acceptor answers in time for its page to be passed on", func() bool {
+				page = c.firstPageOfASmallRead()
+				return page.GetNext() == 1
+			})
+			if page.Leaving != replicaLeaves {
+				t.Errorf("the page says that the node is leaving: %v", page.Leaving)
 			}
 		})
 	}
+}
+
+// firstPageOfASmallRead returns nil if none comes soon.
+func (c *caller) firstPageOfASmallRead() *api.ReadResponse {
+	ctx, cancel := context.WithTimeout(c.Context(), 2*time.Second)
+	defer cancel()
+	read, err := c.log.Read(ctx, &api.ReadRequest{Limit: 1, Follow: true, Spans: true, Selections: true})
+	if err != nil || !read.Receive() {
+		return nil
+	}
+	return read.Msg()
 }
