@@ -25,7 +25,7 @@ import (
 )
 
 // timeout bounds a whole test. It tells a hang from a slow machine, and says nothing of speed.
-const timeout = 3 * time.Minute
+const timeout = 2 * time.Minute
 
 func TestMain(m *testing.M) {
 	noderun.Divert()

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/internal/lab/slowtest"
-	"example.com/kestrel/ledger"
 )
 
 var (
@@ -99,8 +98,7 @@ func TestForks(t *testing.T) {
 		t.Errorf("only %d of %d histories forked", total["fork"], total["history"])
 	}
 	for offence := range plots {
-		rare := offence == ledger.DoubleSuccession // about one history in a hundred
-		if total[string(offence)] == 0 && (!rare || *seeds >= 1000) {
+		if total[string(offence)] == 0 {
 			t.Errorf("no fork was by %s", offence)
 		}
 	}

@@ -29,6 +29,7 @@ const (
 	forkWithin = 4 * time.Second
 
 	forgetfulEvery = 16 // one history in this many sets out to fork by lost state, which chance would not bring about
+	twoHeirsEvery  = 8  // and one in this many by a double succession, which chance brings about once in a hundred
 )
 
 // ExploreFork plays the history that the seed draws. If honest readers come to
@@ -56,6 +57,9 @@ func ExploreFork(o Options) (counts map[string]int, err error) {
 		for _, node := range liars {
 			f.worlds[1].byKey[node].restart()
 		}
+	} else if o.Seed%twoHeirsEvery == 0 {
+		f.succeedTwice()
+		f.wait(3 * time.Second)
 	}
 	if f.rng.IntN(4) == 0 {
 		f.leak = 0.1 * f.rng.Float64()

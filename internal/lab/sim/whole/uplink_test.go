@@ -42,8 +42,8 @@ func TestAFullUplinkAtTheLeaderStallsNoHospital(t *testing.T) {
 			})
 		}
 		t.Logf("the longest wait was %v", longest)
-		if longest == 0 || longest > 3*time.Second { // it varies from 0.7 to 1.7 s, and a stall lasts the whole 5
-			t.Error("want receipts, each within 3 s")
+		if longest == 0 || longest > 2*time.Second {
+			t.Error("want receipts, each within 2 s")
 		}
 	})
 }
