@@ -75,7 +75,11 @@ func auditCommand() *cobra.Command {
 	cmd.Flags().Uint64Var((*uint64)(&blocks.Low), "from-block", 0, "leave out blocks below this `HEIGHT`")
 	cmd.Flags().Uint64Var((*uint64)(&blocks.High), "to-block", 0, "leave out blocks above this `HEIGHT`; 0 is no limit")
 	cmd.Flags().DurationVar(&nodeTimeout, "source-timeout", 10*time.Minute, "how long one live node may take over all its evidence; 0 is no limit")
+	// Took 2 s in place of 96 at three million blocks. Off, since it misses a fork that lies wholly inside a source; turn it on to check
+	// given receipts against an old log. See journal/design/audit-at-any-age.md.
 	cmd.Flags().BoolVar(&quick, "quick", false, "read only what shows whether the given receipts and commits are in the log")
+	// May name more liars than the first. Off, since it reads the whole log where a proof took 0.4 s; turn it on for the inquiry after a fork.
+	// See journal/design/audit-at-any-age.md.
 	cmd.Flags().BoolVar(&whole, "whole", false, "read every source whole, even once a fork is proved")
 	cmd.MarkFlagsMutuallyExclusive("quick", "whole")
 	flags.add(cmd)
