@@ -41,7 +41,7 @@ type Damage struct {
 }
 
 // damageBelow looks for the blocks that a plan does not need, since the log had left them to its archive.
-// It gives the plan what a node will need to copy them from the folders.
+// It gives the plan what a node will need to copy them from the folders. As it lists the archive, it looks for a second branch too.
 func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.Height) (Damage, error) {
 	old := blockstore.Range{Low: 1, High: max(keepFrom, 1) - 1}
 	d := Damage{Unverified: s.unverified}
@@ -49,6 +49,9 @@ func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.He
 		d.Missing = d.Missing.With(old)
 	} else {
 		d.Doubt = errors.Join(s.archive.unknownEra, s.archive.unknownEnd)
+		if err := s.seekRival(ctx, blockstore.Range{Low: old.High + 1, High: max(s.Top.Height, s.last.Height)}); err != nil {
+			return d, fmt.Errorf("the archive: %w", err)
+		}
 	}
 	began := time.Now()
 	for s.archive != nil && old.Len() > 0 {
@@ -58,6 +61,9 @@ func (s *Survivors) damageBelow(ctx context.Context, p *Plan, keepFrom ledger.He
 		}
 		heights := old.Top(listBlocks)
 		missing, err := s.archive.reader.Gaps(ctx, archive.Bodies, heights) // they hold all that the other two objects do
+		if err == nil {
+			err = s.seekRival(ctx, heights)
+		}
 		if err != nil {
 			return d, fmt.Errorf("the archive: %w", err)
 		}

@@ -6,7 +6,9 @@ import (
 	"io/fs"
 	"os"
 
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/forkdetector"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -25,4 +27,18 @@ func (s *Survivors) showFork(ctx context.Context, base *ledger.Header) (bool, er
 		return true, nil
 	}
 	return s.apart(ctx, &s.Top)
+}
+
+// seekRival has the archive's reader judge each segment that overlaps another, and ends among the heights. A rival sets passedOver.
+func (s *Survivors) seekRival(ctx context.Context, heights blockstore.Range) error {
+	names, err := s.archive.reader.Contested(ctx, heights)
+	for _, name := range names {
+		if s.passedOver.Load() {
+			break
+		}
+		if _, err := s.archive.reader.Get(ctx, name, archive.EvidenceOnly); err != nil && !archive.Unusable(err) {
+			return err
+		}
+	}
+	return err
 }

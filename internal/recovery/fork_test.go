@@ -43,3 +43,19 @@ func TestARecoveryWithNoProofSaysThatItsSurvivorsShowAFork(t *testing.T) {
 		}
 	}
 }
+
+// A reader tries segments by where they end, and stops at the first that is sound. So it never meets this rival.
+func TestARivalSegmentShowsAForkThoughNoReadMeetsIt(t *testing.T) {
+	l, other, snapshot, _ := haunted(4)
+	other.Append("given up")
+	_, both := newArchive(t, l, l.Span(1, 4), l.Span(5, 5), l.Span(6, 10), other.Span(4, other.Head().Height))
+	_, twice := newArchive(t, l, l.Span(1, 4), l.Span(5, 5), l.Span(6, 10), l.Span(4, 6))
+	for _, folders := range [][]string{nil, {survivor{top: 10}.write(t, l, snapshot)}} {
+		if !draftFrom(t, l, both, folders...).Forked {
+			t.Errorf("with %d folders, the rival goes unnoticed", len(folders))
+		}
+		if draftFrom(t, l, twice, folders...).Forked {
+			t.Errorf("with %d folders, blocks that were stored twice pass for a fork", len(folders))
+		}
+	}
+}

@@ -76,11 +76,11 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	if s.Top.Height < base.Height && s.Top.End() <= base.End() {
 		s.Top = base.Header
 	}
-	forked, err := s.showFork(ctx, &base.Header)
+	damage, err := s.damageBelow(ctx, p, base.membership.KeepFrom)
 	if err != nil {
 		return nil, err
 	}
-	damage, err := s.damageBelow(ctx, p, base.membership.KeepFrom)
+	forked, err := s.showFork(ctx, &base.Header)
 	if err != nil {
 		return nil, err
 	}
