@@ -3,8 +3,10 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"time"
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/forkdetector"
@@ -23,22 +25,36 @@ func (s *Survivors) showFork(ctx context.Context, base *ledger.Header) (bool, er
 			return true, err
 		}
 	}
+	if s.archive != nil {
+		if err := s.seekRival(ctx); err != nil {
+			return false, fmt.Errorf("the archive: %w", err)
+		}
+	}
 	if s.Rival != nil || s.passedOver.Load() {
 		return true, nil
 	}
 	return s.apart(ctx, &s.Top)
 }
 
-// seekRival has the archive's reader judge each segment that overlaps another, and ends among the heights. A rival sets passedOver.
-func (s *Survivors) seekRival(ctx context.Context, heights blockstore.Range) error {
-	names, err := s.archive.reader.Contested(ctx, heights)
-	for _, name := range names {
-		if s.passedOver.Load() {
-			break
-		}
-		if _, err := s.archive.reader.Get(ctx, name, archive.EvidenceOnly); err != nil && !archive.Unusable(err) {
+// seekRival has the archive's reader judge each segment that overlaps another, since a read stops at the first that is sound.
+// A rival sets passedOver. Like the search for gaps, it takes the newest blocks first, and leaves out those that it has no time to list.
+func (s *Survivors) seekRival(ctx context.Context) error {
+	rest := blockstore.Range{Low: 1, High: max(s.Top.Height, s.last.Height)}
+	for began := time.Now(); rest.Len() > 0 && time.Since(began) < listFor; {
+		heights := rest.Top(listBlocks)
+		names, err := s.archive.reader.Contested(ctx, heights)
+		if err != nil {
 			return err
 		}
+		for _, name := range names {
+			_, err := s.archive.reader.Get(ctx, name, archive.EvidenceOnly)
+			if s.passedOver.Load() {
+				return nil
+			} else if err != nil && !archive.Unusable(err) {
+				return err
+			}
+		}
+		rest.High = heights.Low - 1
 	}
-	return err
+	return nil
 }
