@@ -55,6 +55,7 @@ type Signer struct {
 	yielded  ledger.Round
 	proposed ledger.Proposal
 	voted    ledger.Tip
+	votedFor ledger.Proposal // that block's
 	line     ledger.Tip // the highest block known to be the last vote's, or to descend from it
 }
 
@@ -147,6 +148,7 @@ func (s *Signer) Vote(block ledger.Tip, acceptors ledger.Group) (Pledge, error) 
 		return Pledge{}, ErrConflict
 	}
 	s.voted, s.line = block, block
+	s.votedFor = s.hard.tip
 	return s.LastVote(), nil
 }
 
@@ -168,6 +170,22 @@ func (s *Signer) Promise(seat ledger.Seat, round ledger.Round) (Pledge, error) {
 		s.Save()
 	}
 	return s.pledge(seat, ledger.Statement{Kind: ledger.KindPromise, Round: round, Tip: s.hard.tip.Tip()}), nil
+}
+
+// PromiseFrom is Promise for a node whose tip does not descend from the given committed block, so that no round can build on it.
+// It names that block or the last vote, whichever is higher, and returns it too. Only the present seat knows its last vote:
+// the disk records what was held, so an earlier seat still names the tip.
+func (s *Signer) PromiseFrom(committed *ledger.Proposal, seat ledger.Seat, round ledger.Round) (Pledge, ledger.Proposal, error) {
+	promise, err := s.Promise(seat, round)
+	if err != nil || seat != s.seat {
+		return promise, s.hard.tip, err
+	}
+	named := *committed
+	if s.voted.Above(named.Tip()) {
+		named = s.votedFor
+	}
+	promise.statement.Tip = named.Tip()
+	return promise, named, nil
 }
 
 // Commit must be called for a held block before the write of its commit is queued. A vote's only record on disk is its

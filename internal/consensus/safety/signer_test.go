@@ -200,6 +200,38 @@ func TestAPromiseNamesTheSeatThatItSpeaksFor(t *testing.T) {
 	}
 }
 
+func TestAPromiseLeavesOutOnlyAStrandedTipThatHadNoVote(t *testing.T) {
+	n := newNode(t)
+	round := n.round(0, 1)
+	committed := child(&start, round, 0)
+	number := uint64(1)
+	wantNamed := func(seat ledger.Seat, want *ledger.Proposal) {
+		t.Helper()
+		number += 2
+		pledge, named, err := n.PromiseFrom(committed, seat, n.round(0, number))
+		if err != nil || named != *want || pledge.statement.Tip != want.Tip() {
+			t.Errorf("the promise names %v and comes with %v, want %v: %v", pledge.statement.Tip, named.Tip(), want.Tip(), err)
+		}
+	}
+	rival := child(child(&start, round, 1), round, 1)
+	n.hold(rival)
+	n.commit(committed)
+	wantNamed(n.seat, committed)
+	n.want(ErrStale)(n.vote(rival))
+
+	voted := child(rival, n.round(0, 4), 1)
+	n.want(nil)(n.vote(voted))
+	held := child(voted, voted.Round, 1)
+	n.hold(held)
+	wantNamed(n.seat, voted)
+	if _, _, err := n.PromiseFrom(committed, n.seat, voted.Round); !errors.Is(err, ErrStale) {
+		t.Errorf("a promise for an earlier round got the error %v", err)
+	}
+
+	n.restart() // it no longer knows which of its blocks had a vote
+	wantNamed(n.group[0], held)
+}
+
 // wantRecalledTip restarts the node, and requires that its first seat's promise names the given block.
 func (n *node) wantRecalledTip(tip *ledger.Proposal) {
 	n.t.Helper()

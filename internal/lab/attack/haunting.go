@@ -134,18 +134,12 @@ func (h *haunting) certifyGhost(ctx context.Context) (*ledger.Span, error) {
 	return h.certify(ctx, b)
 }
 
-// votesLostAfter is twice as long as a frame waits for a connection. After a shorter cut the votes would only be late.
-const votesLostAfter = 2 * time.Second
-
 // partVoters cuts or heals the links between the voters, if they are a majority without the rogue.
 // They would otherwise hear each other's votes, and commit the ghost.
 func (h *haunting) partVoters(cut bool) error {
 	status := h.Status()
 	if len(h.voters) < status.Charter.Acceptors.Majority() {
 		return nil
-	}
-	if !cut {
-		time.Sleep(votesLostAfter)
 	}
 	return h.clocks.scene.machines.Change(func(c *machine.Conditions) {
 		for _, from := range h.voters {

@@ -23,7 +23,8 @@ var lateCommits = []lateCommit{{6, false}, {7, false}, {7, true}}
 
 // commitLate has the followers hold the leader's next two blocks, and only then commit a block at the height of the first.
 // If the leader lies, that block is a twin of the first. The leader is then gone for good.
-func (s story) commitLate(how lateCommit, lies bool) {
+// So many followers as rivals get the twin last, and so vote for the longer branch.
+func (s story) commitLate(how lateCommit, lies bool, rivals int) {
 	leader, followers := s.Leader(), s.followers()
 	s.Run(time.Second)
 	var blocks []*paxos.Propose
@@ -57,11 +58,20 @@ func (s story) commitLate(how lateCommit, lies bool) {
 			to.step(from, clone(m))
 		}
 	}
+	for _, to := range followers[:rivals] {
+		for _, b := range blocks[1:] {
+			to.step(leader, clone(b))
+		}
+	}
 	for _, b := range blocks {
 		tellAll(leader, b)
 	}
 	tip := blocks[0].Tip()
-	s.await("every follower has voted", func() bool { return len(votes[tip]) == len(followers) })
+	s.await("every follower has voted", func() bool { return len(votes[tip]) == len(followers)-rivals })
+	if rivals > 0 {
+		own := ledger.Statement{Kind: ledger.KindVote, By: tip.Round.Leader, Tip: tip}.Sign(s.lineage.ID(), leader.key)
+		votes[tip] = append(votes[tip], ledger.Vote{By: own.By, Signature: own.Signature})
+	}
 	if how.ByVotes {
 		for _, vote := range votes[tip] {
 			tellAll(s.byKey[vote.By.Node], &paxos.Vote{Tip: tip, Vote: vote})
@@ -78,20 +88,45 @@ func (s story) commitLate(how lateCommit, lies bool) {
 	s.Intercept = nil
 }
 
-// Every promise names the top of the longer branch, which no round can build on.
-func TestLimitALongerRivalBranchStopsElections(t *testing.T) {
+// wantOnlyTheLiarNamed ends the story with its usual checks, but that the audit may name the liar.
+func (s story) wantOnlyTheLiarNamed() {
+	s.t.Helper()
+	report := s.auditor.Report()
+	named := (&fork{worlds: [2]*World{s.World, s.World}}).checkNamed(report.Verdict)
+	if err := errors.Join(s.err, named, s.checkRecalled(), s.checkProofs(s.lineage)); err != nil || report.Fork != nil || len(s.proofs) == 0 {
+		s.t.Errorf("the honest nodes hold %d proofs against the liar, and the audit finds the fork %v: %v", len(s.proofs), report.Fork, err)
+	}
+	s.forked = true // which ends the checks
+}
+
+// The followers' tip is the top of the longer branch, which no round can build on.
+func TestALongerRivalBranchStopsNoElection(t *testing.T) {
+	for _, how := range lateCommits {
+		for _, acceptors := range []int{3, 5, 7} {
+			for rivals := range acceptors / 2 {
+				t.Run(fmt.Sprintf("%+v, %d of %d voted for it", how, rivals, acceptors), func(t *testing.T) {
+					s := tell(t, Options{Acceptors: acceptors, Protocol: how.Protocol, Seed: *firstSeed})
+					s.commitLate(how, true, rivals)
+					s.append()
+					s.wantOnlyTheLiarNamed()
+				})
+			}
+		}
+	}
+}
+
+// With its own vote the liar has a certificate for each branch. That is a fork, though no honest node has been shown it.
+func TestLimitACertifiableRivalBranchStopsElections(t *testing.T) {
 	for _, how := range lateCommits {
 		t.Run(fmt.Sprintf("%+v", how), func(t *testing.T) {
 			s := tell(t, Options{Acceptors: 5, Protocol: how.Protocol})
-			s.commitLate(how, true)
+			s.commitLate(how, true, 2)
 
 			var broken error
 			if !s.Append(timeout) {
 				broken = errors.New("no append is taken, with four honest acceptors of five")
 			}
-			if err := s.checkProofs(s.lineage); err != nil || len(s.proofs) == 0 {
-				t.Errorf("the honest nodes hold %d proofs against the liar: %v", len(s.proofs), err)
-			}
+			s.wantOnlyTheLiarNamed()
 			knownbug.ExpectLimit(t, broken, "no append is taken")
 		})
 	}
@@ -101,7 +136,7 @@ func TestALateCommitOfAnHonestLeaderStopsNoElection(t *testing.T) {
 	for _, how := range lateCommits {
 		t.Run(fmt.Sprintf("%+v", how), func(t *testing.T) {
 			s := tell(t, Options{Acceptors: 5, Protocol: how.Protocol})
-			s.commitLate(how, false)
+			s.commitLate(how, false, 0)
 			s.append()
 		})
 	}
