@@ -118,6 +118,13 @@ func (a *Auditor) AddCommit(c *ledger.Commit) {
 	a.AddCertificate(new(c.Certificate)) // a copy, so that it does not keep the proposals in memory
 }
 
+// AddCharters is AddCharter for many, whose signatures it verifies on every core.
+func (a *Auditor) AddCharters(charters []*ledger.Charter) {
+	for c := range a.lineage.VerifiedAhead(charters) {
+		a.AddCharter(c)
+	}
+}
+
 // AddCharter adds a charter. What was really signed in it counts even if the
 // charter as a whole is invalid.
 func (a *Auditor) AddCharter(c *ledger.Charter) {

@@ -74,8 +74,8 @@ func (a *Archive) head(ctx context.Context, lineage *ledger.Lineage) (ledger.Hei
 	} else if last == nil {
 		return 0, nil, fmt.Errorf("the archive holds no segment of log %v", a.log)
 	}
-	err = reader.LearnWholeLine(ctx, last)
-	return last.Height, lineage.Path(last.Charter, ledger.Round{}), err
+	line, err := reader.lineToAudit(ctx, last)
+	return last.Height, line, err
 }
 
 // An evidenceRead is one pass over the objects that have some heights.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"encoding/hex"
 	"os"
 	"path/filepath"
@@ -78,4 +79,20 @@ func TestAWholeLineIsLearntWithoutAListingForEachCharter(t *testing.T) {
 	if line := reader.lineage.Path(head.Charter, ledger.Round{}); len(line) != len(s.log.Charters) || requests.lists.Load() > 3 {
 		t.Errorf("it learnt %d charters of %d, with %d listings", len(line), len(s.log.Charters), requests.lists.Load())
 	}
+}
+
+func TestTheLineForAnAuditIsWholeThoughTheReaderDoesNotVerifyIt(t *testing.T) {
+	s := newSample(t, "file://"+t.TempDir())
+	for h := 41; h <= 80; h++ {
+		s.log.Open(s.log.ByYield(s.log.Seat(h%3), s.log.Group(0, 1, 2)))
+	}
+	s.store(s.log, 80, 80)
+	s.bucket.(*folder).sync = func(*os.File) error { return errors.New("an audit vouches for nothing, and so needs no sync") }
+	reader, head := s.reader(), s.log.Head()
+	line, err := reader.lineToAudit(t.Context(), &head.Header)
+	check(t, err)
+	if len(line) != len(s.log.Charters) || reader.lineage.Charter(head.Charter) != nil {
+		t.Errorf("it gave %d charters of %d, or verified them", len(line), len(s.log.Charters))
+	}
+	check(t, ledger.NewLineage(s.log.Genesis).Add(line...))
 }

@@ -135,7 +135,7 @@ func (f *folder) syncPath(root *os.Root, name string) error {
 }
 
 func (f *folder) get(ctx context.Context, name string, maxBytes uint64) ([]byte, error) {
-	return f.fetch(ctx, func(root *os.Root) ([]byte, error) { return f.read(root, name, maxBytes) })
+	return f.fetch(ctx, func(root *os.Root) ([]byte, error) { return f.read(ctx, root, name, maxBytes) })
 }
 
 func (f *folder) getPart(ctx context.Context, name string, p part) ([]byte, error) {
@@ -180,7 +180,14 @@ func openPlain(root *os.Root, name string, maxBytes uint64) (*os.File, int64, er
 	return file, info.Size(), nil
 }
 
-func (f *folder) read(root *os.Root, name string, maxBytes uint64) ([]byte, error) {
+type unvouchedKey struct{}
+
+// unvouched marks reads that are not taken to show that the archive has an object, and so need not make it durable.
+func unvouched(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unvouchedKey{}, true)
+}
+
+func (f *folder) read(ctx context.Context, root *os.Root, name string, maxBytes uint64) ([]byte, error) {
 	file, size, err := openPlain(root, name, maxBytes)
 	if err != nil {
 		return nil, err
@@ -189,6 +196,9 @@ func (f *folder) read(root *os.Root, name string, maxBytes uint64) ([]byte, erro
 	data := make([]byte, size)
 	if _, err := io.ReadFull(file, data); err != nil {
 		return nil, err
+	}
+	if ctx.Value(unvouchedKey{}) != nil {
+		return data, nil
 	}
 	// A checker vouches for what it reads, and cannot trust the uploader to have synced it.
 	err = errors.Join(f.sync(file), f.syncPath(root, name))

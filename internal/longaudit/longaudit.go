@@ -28,6 +28,8 @@ const (
 	shortLog = 1 << 13
 	// maxFetches bounds the rounds of fetching by height. Bisecting the longest log takes about 50.
 	maxFetches = 200
+	// chartersAtOnce go to the auditor together, so that it can use every core.
+	chartersAtOnce = 256
 	// maxLiveBytes bounds what the auditor holds of a live node, which could otherwise send junk for ever.
 	maxLiveBytes = 1 << 30
 )
@@ -240,6 +242,12 @@ func (a *Audit) read(s *Store, part *blockstore.Selection, heights ranges.Ranges
 		return
 	}
 	byHeight := part != nil && !part.Head
+	var charters []*ledger.Charter
+	addCharters := func() {
+		a.Auditor.AddCharters(charters)
+		charters = nil
+	}
+	defer addCharters()
 	each := func(r audit.Record) error {
 		a.noteLowest(r.Commit)
 		r = Cut(r, heights)
@@ -254,7 +262,14 @@ func (a *Audit) read(s *Store, part *blockstore.Selection, heights ranges.Ranges
 		if s.Live && s.heldBytes > maxLiveBytes {
 			return errors.New("it sends more that is not committed than one audit can hold: choose a part with --from-block and --to-block")
 		}
-		add(r)
+		if r.Charter == nil || len(charters) == chartersAtOnce {
+			addCharters()
+		}
+		if r.Charter != nil {
+			charters = append(charters, r.Charter)
+		} else {
+			add(r)
+		}
 		return nil
 	}
 	s.Err = s.Read(part, each)

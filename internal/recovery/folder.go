@@ -116,7 +116,7 @@ func teach(lineage *ledger.Lineage, folders ...*folder) error {
 // learn adds charters to the lineage, parents first, and returns those that fail. If one matters, a block fails its check.
 func learn(lineage *ledger.Lineage, charters []*ledger.Charter) (failed []*ledger.Charter) {
 	slices.SortStableFunc(charters, func(a, b *ledger.Charter) int { return a.Round.Compare(b.Round) })
-	for _, c := range charters {
+	for c := range lineage.VerifiedAhead(charters) {
 		if lineage.Has(c.Link()) {
 			continue
 		}

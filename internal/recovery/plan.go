@@ -214,8 +214,13 @@ func (p *Plan) Check(genesis *ledger.Genesis) (*ledger.Lineage, error) {
 
 // check returns the membership at the base.
 func (p *Plan) check(lineage *ledger.Lineage) (*state.Membership, error) {
-	if err := errors.Join(lineage.CheckRecovery(&p.Recovery.Signed), lineage.Add(p.Charters...)); err != nil {
+	if err := lineage.CheckRecovery(&p.Recovery.Signed); err != nil {
 		return nil, err
+	}
+	for c := range lineage.VerifiedAhead(p.Charters) {
+		if err := lineage.Add(c); err != nil {
+			return nil, err
+		}
 	}
 	replay := chain.NewReplay(lineage, p.Snapshot)
 	for i := range p.Spans {
