@@ -21,9 +21,10 @@ func rootCommand() *cobra.Command {
 		cli.Group("profile", "Set up a client", profileInitCommand()),
 		// Using the log.
 		appendCommand(), readCommand(), lookupCommand(), consumeCommand(),
-		cli.Group("bridge", "Connect systems that speak other protocols", mllpCommand()),
+		cli.Group("bridge", "Connect systems that speak other protocols", mllpCommand(), fhirCommand()),
 		// Operating.
 		statusCommand(), consoleCommand(), memberCommand(), upgradeCommand(), vouchCommand(), revokeCommand(), shutOutCommand(), actionsCommand(),
+		scopeCommand(), accessCommand(),
 		// Checking and blaming.
 		verifyCommand(), auditCommand(), archiveCommand(), orphansCommand(),
 		cli.Group("evidence", "Keep evidence for an auditor", exportCommand(), reportCommand()),

@@ -242,7 +242,7 @@ func (w *walker) followLive(ctx context.Context) {
 		case <-w.commits:
 		case <-timer.C:
 		}
-		timer.Reset(f.step())
+		timer.Reset(await.Aligned(f.step()))
 	}
 }
 
@@ -320,9 +320,13 @@ func (f *liveWalk) abandon() {
 func (f *liveWalk) release(room int) {
 	taken := 0
 	for ; taken < len(f.deferred) && room > 0; taken++ {
-		room -= weight(&f.deferred[taken].pack.PackHeader)
+		if r := f.deferred[taken]; f.config.Packs.Holds(r.key) { // a reader has fetched it meanwhile
+			r.then([]byte{})
+		} else {
+			room -= weight(&r.pack.PackHeader)
+			f.asks = append(f.asks, r)
+		}
 	}
-	f.asks = append(f.asks, f.deferred[:taken]...)
 	f.deferred = slices.Delete(f.deferred, 0, taken)
 }
 
@@ -347,7 +351,7 @@ func (w *walker) holes() disk.Ranges {
 
 func (w *walker) copyHistory(ctx context.Context) {
 	c := &copier{walker: w, walk: walk{BodyFetcher: w.BodyFetcher, class: history}}
-	for rest := time.Duration(0); await.Sleep(ctx, rest); {
+	for rest := time.Duration(0); await.Sleep(ctx, await.Aligned(rest)); {
 		began := time.Now()
 		rest = IdleRest
 		if w.currentPlan(w.config.View()).acceptor {

@@ -39,7 +39,8 @@ type hurriedKey struct{}
 // Hurried marks a read that someone waits for, and that has an end. A reader that follows the log waits for the trees.
 func Hurried(ctx context.Context) context.Context { return context.WithValue(ctx, hurriedKey{}, true) }
 
-func isHurried(ctx context.Context) bool { return ctx.Value(hurriedKey{}) != nil }
+// IsHurried reports whether a read is marked by [Hurried].
+func IsHurried(ctx context.Context) bool { return ctx.Value(hurriedKey{}) != nil }
 
 // A survey is how soon each acceptor answers a replica, queues included. It is safe for concurrent use.
 type survey struct {
@@ -84,6 +85,14 @@ func (g *BodyFetcher) Nearest() []ledger.Key {
 	}
 	slices.SortStableFunc(nodes, func(a, b ledger.Key) int { return cmp.Compare(expected[a], expected[b]) })
 	return nodes
+}
+
+// Answered is Nearest, without the acceptors that have yet to answer any ping.
+func (g *BodyFetcher) Answered() []ledger.Key {
+	nodes := g.Nearest()
+	g.survey.mu.Lock()
+	defer g.survey.mu.Unlock()
+	return slices.DeleteFunc(nodes, func(node ledger.Key) bool { return g.survey.trips[node].usual == 0 })
 }
 
 func (s *survey) onEcho(from ledger.Key) {

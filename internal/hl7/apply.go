@@ -1,6 +1,7 @@
 package hl7
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,10 +10,11 @@ import (
 	"strings"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/bridge"
 	"example.com/kestrel/ledger"
 )
 
-var inboundTypes = []string{"RDE", "RDS", "ORM", "OMP"}
+var inboundTypes = []string{"RDE", "RDS", "ORM", "OMP", "RAS", "RGV"}
 
 // errUnread names both causes, since a lookup that is not answered does not show which it is.
 var errUnread = errors.New("the patient's earlier entries could not be looked up in time, which needs a quorum, and the archive if this hospital has no node with their digests: see kestrel status")
@@ -94,6 +96,9 @@ func (s *server) check(payload []byte) (order, *answer) {
 	if err != nil {
 		return unfit(codeDataType, "%v", err)
 	}
+	if o.since != nil && o.since.scoped && !s.scoped {
+		return unfit(codeDataType, "ZKC-1 was delivered by a bridge with a scoped key, so only such a bridge can judge it")
+	}
 	o.digest = digestOf(m)
 	return o, nil
 }
@@ -109,7 +114,7 @@ func (s *server) take(ctx context.Context, o order) (answer, error) {
 	defer slot.unlock()
 	for {
 		a, err := s.attempt(ctx, o, slot)
-		if !errors.Is(err, client.ErrConditionFailed) && !errors.Is(err, client.ErrExpired) {
+		if !bridge.DecideAgain(err) {
 			return a, err
 		}
 	}
@@ -218,7 +223,7 @@ func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*history,
 	if o.since != nil {
 		// This lookup comes first. So if the winner is a copy of the order, the second lookup finds that too.
 		var err error
-		covered, err = s.resume(ctx, index, o.key, o.since.lookup())
+		covered, err = s.lookUpCondition(ctx, index, o)
 		if err != nil {
 			return nil, err
 		}
@@ -245,19 +250,8 @@ func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*history,
 	return history, nil
 }
 
-func (s *server) appendByWriter(ctx context.Context, o order, mark ledger.Mark) (_ ledger.Position, err error) {
-	var writer *client.Writer
-	select {
-	case writer = <-s.writers:
-	default:
-		if writer, err = s.Client.NewWriter(ctx); err != nil {
-			return 0, err
-		}
-	}
-	receipt, err := writer.AppendIf(ctx, o.key, mark, o.payload)
-	if err == nil || errors.Is(err, client.ErrConditionFailed) { // any other error stops the writer
-		s.writers <- writer
-	}
+func (s *server) appendByWriter(ctx context.Context, o order, mark ledger.Mark) (ledger.Position, error) {
+	receipt, err := s.appender.AppendIf(ctx, o.key, mark, o.payload)
 	if err != nil {
 		return 0, err
 	}
@@ -304,7 +298,7 @@ func (o order) judge(history *history, window ledger.Position) (_ answer, decide
 		if e.position < o.since.Position {
 			why = "was never delivered with that mark: look the patient up"
 		}
-		a := refuse(codeLocked, "the condition failed: the entry at position %d, from %s, %s", e.position, e.origin, why)
+		a := refuse(codeLocked, "the condition failed: the entry at position %d, from %s, %s", e.position, cmp.Or(e.origin, "another hospital"), why)
 		a.segment = placeSegment("ZKW", era, e.position, e.origin)
 		return a, true
 	}

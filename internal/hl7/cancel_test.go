@@ -107,3 +107,27 @@ func TestAMessageThatCancelsANumberAndPlacesItAgainBlocksNothing(t *testing.T) {
 	x.add("north", about("ORM", "2", "CA")+"\rORC|NW|7")
 	x.wants(t, about("RDE", "3", "NW"), "append since 2")
 }
+
+// A dose that was given is a fact. One that is only scheduled is an order.
+func TestACancellationKeepsOutAGiveButNoAdministration(t *testing.T) {
+	x := new(fakeIndex)
+	x.wants(t, about("RGV^O15", "2", "NW"), "append since 0")
+	x.add("north", about("RDE", "1", "CA"))
+	x.wants(t, about("RGV^O15", "2", "NW"), "AE ZKW|0|1|north")
+	x.wants(t, about("RAS^O17", "3", "NW"), "append since 1")
+}
+
+// Each dose has its order's number, so to take one back is not to cancel the order.
+func TestACancelledDoseLeavesItsOrderOpen(t *testing.T) {
+	x := new(fakeIndex)
+	x.add("north", about("RAS^O17", "1", "CA"))
+	x.wants(t, about("RGV^O15", "2", "NW"), "append since 1")
+	x.add("north", about("RGV^O15", "2", "NW"))
+	x.add("north", about("RGV^O15", "3", "NW"))
+	x.add("north", about("RGV^O15", "4", "CA"))
+	x.add("north", about("RGV^O15", "5", "CA"))
+	x.wants(t, about("RGV^O15", "6", "NW"), "append since 5")
+	x.add("north", about("RGV^O15", "7", "CA")) // it has overtaken its dose
+	x.wants(t, about("RGV^O15", "6", "NW"), "AE ZKW|5|6|north")
+	x.wants(t, about("RDE", "8", "NW"), "append since 6")
+}

@@ -24,7 +24,7 @@ func (n *node) openReplicator() error {
 	self := n.core.NodeInfo.Enrolment.Key
 	health := new(follow.Health)
 	relayConfig := follow.RelayConfig{
-		NodeInfo: n.core.NodeInfo, Lineage: n.lineage, Health: health, Logger: n.log, Read: n.store.Read,
+		NodeInfo: n.core.NodeInfo, Lineage: n.lineage, Health: health, Logger: n.log, Read: n.store.Read, Scoped: n.network.Scoped,
 		Learn: r.Locate, Wake: r.Wake, Differs: r.Differs, Changed: r.LeaderChanged, Admit: r.Admit, Take: r.Take, Collecting: r.Collecting,
 		Send: func(to ledger.Key, frame []byte) { r.Send(to, peer.Relay, frame) },
 	}
@@ -34,12 +34,12 @@ func (n *node) openReplicator() error {
 	relay := follow.NewRelay(relayConfig, n.Status())
 	bodyFetcher := follow.NewBodyFetcher(follow.FetchConfig{
 		Self: self, Archived: n.config.Archive != "", Lineage: n.lineage, Packs: n.packs, Link: n.link, Health: health, Logger: n.log,
-		Outline: n.store.ReadBlock, Send: r.Send, View: n.fetchView,
+		Outline: n.store.ReadBlock, Send: r.Send, View: n.fetchView, Scoped: n.scoped(),
 		Held: func() disk.Ranges { return n.store.Inventory().Held },
 	})
 	historyConfig := history.Config{
 		Self: self, Store: n.store, Packs: n.packs, Lineage: n.lineage, Link: n.link, Health: health, Logger: n.log,
-		Status: n.Status, Parents: relay.Parents, Fill: bodyFetcher.Fill,
+		Status: n.Status, Parents: relay.Parents, Fill: bodyFetcher.Fill, IsScoped: n.network.Scoped, Excerpts: n.excerpts,
 		RetainBytes: n.config.RetainBytes, RetainAge: n.config.RetainAge, Discard: n.config.Discard,
 		Send: func(to ledger.Key, frame []byte) { r.Send(to, peer.History, frame) },
 	}
@@ -47,6 +47,9 @@ func (n *node) openReplicator() error {
 		return err
 	}
 	n.replicator = &replicator{relay, bodyFetcher, history.New(historyConfig)}
+	if !n.machine.Simulated { // a quiet log is not worth a thread for each connection
+		n.copying.LowerWhile(func() bool { return bodyFetcher.Busy() && n.Status().Relayed })
+	}
 	return nil
 }
 
@@ -68,6 +71,9 @@ func (r *replicator) Run(ctx context.Context) {
 func (r *replicator) Hurry(height ledger.Height, end ledger.Position) {
 	r.Relay.Hurry(height, end, r.BodyFetcher.Nearest())
 }
+
+// Nearest lists the acceptors that have answered, the quickest first.
+func (r *replicator) Nearest() []ledger.Key { return r.BodyFetcher.Answered() }
 
 // forReplicator reports whether a topic's frames are for the replicator.
 func forReplicator(topic peer.Topic) bool {
