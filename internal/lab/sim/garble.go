@@ -9,6 +9,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
 
@@ -90,6 +91,9 @@ func valuesIn(m paxos.Message) (parts []reflect.Value) {
 	walk = func(v reflect.Value) {
 		if !v.CanSet() {
 			return
+		}
+		if shared, ok := reflect.TypeAssert[*pack.Summary](v); ok && shared != nil { // every node of the process has that one
+			v.Set(reflect.ValueOf(&pack.Summary{Systems: slices.Clone(shared.Systems), Runs: slices.Clone(shared.Runs), Keys: slices.Clone(shared.Keys)}))
 		}
 		parts = append(parts, v)
 		switch v.Kind() {
