@@ -5,7 +5,7 @@ An independent check of [shorter waits](../design/shorter-waits.md) and [audits 
 ## A longer rival branch
 
 A lying leader has the acceptors vote for a block, and hold a longer branch beside it. They then commit the block, and every promise names a tip that no round can build on.
-Four honest acceptors of five take no append, though the liar is gone. They do hold a proof. **This is not fixed**: `TestLimitALongerRivalBranchStopsElections` keeps it.
+Four honest acceptors of five take no append, though the liar is gone. They do hold a proof. It has [since been fixed](../bugs/consensus/bug-longer-rival-branch.md).
 
 A late certificate does it in versions 6 and 7, and in the source of `0161e2d`. Late votes do it in version 7.
 The same schedule with an honest leader stops nothing. By reading, a tip that outranks a commit and does not descend from it needs a double proposal, or a quorum that gave a false account.

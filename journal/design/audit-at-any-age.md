@@ -39,6 +39,21 @@ One run each, with a folder archive in memory, on three cores that builds and te
 With 16,000 charters and seven acceptors, the fork took 0.4 s and 78 MiB (before: 70 s and 437 MiB), `--quick` 47 s and 413 MiB, and the whole archive 26 s and 452 MiB.
 A restore of its thirteen nodes in one process took 199 s to the first append, and 2.5 GB. So what still grows is the lineage.
 
+## A long lineage
+
+With 40,000 charters of seven acceptors, in a folder archive on a disk. One run each, on three cores of a busy machine.
+
+| `--quick` | Seconds |
+|---|--:|
+| as it was: the archive's reader verified the line, and then the auditor did, each on one core | 126 |
+| only the auditor verifies it, and the signatures of 32 charters at a time on every core | 60, 67 |
+| and a bulk read of charters syncs nothing | 34, and 883 MiB |
+
+The first two changes were not timed apart. We had guessed that signatures were all of it. But a folder archive syncs each object that it reads, and each folder above it, for the sake of those who vouch for it.
+The checks themselves are still made in turn: the cores only fill the cache of good signatures just ahead of them, so no rule is written twice. Nodes do not use this, since a peer's charters must not take every core.
+
+A restore of seven nodes in one process, from that archive alone, took 204 s to the first append and 2.6 GB, while tests shared the cores. A minute of it is the search for rot. It was not run at this size before.
+
 ## Restores
 
 Most of those times is the search for rot among old blocks, which stops after a minute. Three things had no bound. They were found by reading, and their gains were not timed.

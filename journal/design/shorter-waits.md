@@ -34,7 +34,7 @@ Our first watcher passed its tests and gained nothing: the pack stream copies a 
 
 The attack `ghost-unanimous` must now lose the honest votes. Its first cut lasted under a second, so the votes were only late, and in half of the runs no election then succeeded.
 The acceptors had held the liar's longer branch without voting for it. The late votes committed the ghost, and every promise named a tip that could be no base.
-The liar was convicted and nothing forked, but the log stood still. By reading, a liar can do the same in version 6 with a late certificate. **This is not fixed.** The attack's cut now lasts until the votes are lost.
+The liar was convicted and nothing forked, but the log stood still. By reading, a liar can do the same in version 6 with a late certificate. It has [since been fixed](../bugs/consensus/bug-longer-rival-branch.md).
 
 ## Fresh reads
 
