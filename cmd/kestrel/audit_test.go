@@ -158,14 +158,9 @@ func TestAnAuditWithAProfileFetchesTheChartersAndHeadersThatItLacks(t *testing.T
 	c.run("", "member replace n2=n5").exits(cli.ExitDone)
 	kestrel(t, "", "consortium", "anchor", "--dir", filepath.Join(home, "consortium")).exits(cli.ExitDone)
 	args := "audit --json --genesis " + c.GenesisPath() + " " + dir
-	for ctx := deadline(t); ; { // a receipt starts from the anchor only once its node has heard of that
-		check(t, os.RemoveAll(dir+"/later"))
-		c.run("b\n", "append --receipts "+dir+"/later").exits(cli.ExitDone)
-		if o := kestrel(t, "", strings.Fields(args)...); strings.Contains(o.stdout, `"gaps":1`) {
-			break
-		} else if ctx.Err() != nil {
-			t.Fatalf("with no profile, it printed %s", o.stdout)
-		}
+	c.run("b\n", "append --receipts "+dir+"/later").exits(cli.ExitDone)
+	if o := kestrel(t, "", strings.Fields(args)...); !strings.Contains(o.stdout, `"gaps":1`) {
+		t.Fatalf("with no profile, it printed %s", o.stdout)
 	}
 	c.run("", args).exits(cli.ExitDone)
 }
