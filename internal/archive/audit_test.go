@@ -2,8 +2,8 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"encoding/hex"
+	"errors"
 	"os"
 	"path/filepath"
 	"sync/atomic"

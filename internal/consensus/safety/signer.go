@@ -56,7 +56,7 @@ type Signer struct {
 	proposed ledger.Proposal
 	voted    ledger.Tip
 	votedFor ledger.Proposal // that block's
-	line     ledger.Tip // the highest block known to be the last vote's, or to descend from it
+	line     ledger.Tip      // the highest block known to be the last vote's, or to descend from it
 }
 
 // A Pledge is a statement that is not yet true, and so not yet signed. A crash
