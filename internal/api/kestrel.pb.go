@@ -2625,9 +2625,13 @@ type LookupRequest struct {
 	// Check complete_from.
 	Partial bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
 	// Who asks, and why: both or neither, each at most 255 bytes. They go in the record of access.
-	// A scoped caller needs them for any entry that its hospital is not owed, and otherwise gets REASON_OUT_OF_SCOPE.
-	User          string `protobuf:"bytes,10,opt,name=user,proto3" json:"user,omitempty"`
-	Purpose       string `protobuf:"bytes,11,opt,name=purpose,proto3" json:"purpose,omitempty"`
+	// A scoped caller needs them for entries that its hospital is not owed, unless the key is now the hospital's patient.
+	// It otherwise gets REASON_OUT_OF_SCOPE.
+	User    string `protobuf:"bytes,10,opt,name=user,proto3" json:"user,omitempty"`
+	Purpose string `protobuf:"bytes,11,opt,name=purpose,proto3" json:"purpose,omitempty"`
+	// Give a scoped caller REASON_OUT_OF_SCOPE in place of any entry that its hospital is not owed, even on its own patient.
+	// Set it to learn whether a read would give all of the key's entries.
+	OwedOnly      bool `protobuf:"varint,12,opt,name=owed_only,json=owedOnly,proto3" json:"owed_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2737,6 +2741,13 @@ func (x *LookupRequest) GetPurpose() string {
 		return x.Purpose
 	}
 	return ""
+}
+
+func (x *LookupRequest) GetOwedOnly() bool {
+	if x != nil {
+		return x.OwedOnly
+	}
+	return false
 }
 
 // A Brief is the word of a node's index on an entry, which may be only in the archive. It has no proof.
@@ -5510,7 +5521,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12\x16\n" +
 	"\x06system\x18\a \x01(\tR\x06system\x12'\n" +
 	"\x0funchanged_since\x18\b \x01(\tR\x0eunchangedSince\x12\x17\n" +
-	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\xb1\x02\n" +
+	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\xce\x02\n" +
 	"\rLookupRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x12\n" +
@@ -5525,7 +5536,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\apartial\x18\t \x01(\bR\apartial\x12\x12\n" +
 	"\x04user\x18\n" +
 	" \x01(\tR\x04user\x12\x18\n" +
-	"\apurpose\x18\v \x01(\tR\apurpose\"S\n" +
+	"\apurpose\x18\v \x01(\tR\apurpose\x12\x1b\n" +
+	"\towed_only\x18\f \x01(\bR\bowedOnly\"S\n" +
 	"\x05Brief\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +

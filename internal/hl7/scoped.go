@@ -18,6 +18,7 @@ const orcEnteredBy, orcOrderingProvider = 10, 12
 // A scoped mark fails on any entry that the hospital is not owed, so the bridge need not be shown such an entry.
 func (s *server) lookUpCondition(ctx context.Context, index keyIndex, o order) (*history, error) {
 	options := o.since.lookup()
+	options.OwedOnly = o.since.scoped
 	if !o.since.scoped {
 		options.User = recordable(o.user())
 		options.Purpose = recordable("to judge the condition of HL7 message " + o.header(mshControlID))

@@ -53,6 +53,9 @@ func TestAScopeBeginsAtItsEntryAndEndsAfterThePeriod(t *testing.T) {
 			if owed, err := p.Owed(t.Context(), "north", b, positionsOf(b)); err != nil || (len(owed) == 1) != want {
 				t.Fatalf("north is owed %v (%v) of block %d", owed, err, b.Height)
 			}
+			if treats, err := p.Treats(t.Context(), "north", pack.HashKey("ann")); err != nil || treats != want {
+				t.Fatalf("at block %d, that north treats ann is %v (%v)", b.Height, treats, err)
+			}
 		}
 		wantOwed(false, 0)
 		skipped := w.listing("north", "ann")
@@ -251,6 +254,9 @@ func TestGainingPatientsIsDelayedAndNeverRefused(t *testing.T) {
 		wantAdmitted("west", positionsOf(b)[20:], 5)
 		if gains, want := n.patients.Load().Gains(), []Gain{{"north", 10, 2}, {"west", 5, 0}}; !slices.Equal(gains, want) {
 			t.Errorf("the gains are %v, want %v", gains, want)
+		}
+		if _, err := n.patients.Load().Treats(t.Context(), "north", pack.HashKey(keys[24])); !errors.Is(err, ErrTooFast) {
+			t.Errorf("a lookup beyond the limit: %v", err)
 		}
 		n.stop()
 		time.Sleep(time.Hour)

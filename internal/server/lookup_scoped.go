@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,15 +30,24 @@ var (
 )
 
 // grantLookup requires that a lookup may give some positions of a block. At a scoped node, errNotHeld says to pass it on.
+// Entries that are not owed take a user, unless the key is now the hospital's patient. Either way they are limited, and recorded first.
 func (s *server) grantLookup(ctx context.Context, req *api.LookupRequest, b *ledger.Block, positions []ledger.Position) error {
 	waiting, cancel := context.WithTimeout(ctx, lookupTime)
 	defer cancel()
 	_, err := s.grant(waiting, b, positions)
-	switch {
-	case err == nil:
-		return nil
-	case req.User == "":
+	if err == nil || req.OwedOnly {
 		return err
+	}
+	if req.User == "" {
+		if !errors.As(err, new(outOfScopeError)) {
+			return err
+		}
+		treats, unsettled := s.scopes.Treats(waiting, caller(ctx).Hospital, pack.HashKey(req.Key))
+		if !treats || unsettled != nil {
+			return cmp.Or(unsettled, err)
+		}
+	}
+	switch {
 	case s.held != nil:
 		return errNotHeld
 	case !s.outside.allow(callOf(ctx), pack.HashKey(req.Key)):

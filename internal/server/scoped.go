@@ -11,7 +11,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A scoped key is given only the entries that its hospital is owed, but for a lookup that names a user and a purpose (lookup_scoped.go).
+// A scoped key is given only the entries that its hospital is owed, but for a recorded lookup (lookup_scoped.go).
 // Every handler that gives entries asks grant or owed first. That rests on the caller's certificate, and never on a request.
 
 var (
@@ -32,6 +32,8 @@ type Scopes interface {
 	Owed(ctx context.Context, hospital string, b *ledger.Block, among []ledger.Position) ([]ledger.Position, error)
 	// Admit limits how fast a hospital gains patients. It returns how many of the owed entries may be given now, and why not the next.
 	Admit(ctx context.Context, hospital string, b *ledger.Block, owed []ledger.Position) (int, error)
+	// Treats reports whether a key is the hospital's patient now. It fails if it cannot tell, or if Admit's limit holds the patient back.
+	Treats(ctx context.Context, hospital string, key pack.KeyHash) (bool, error)
 	CopyPatients(context.Context, *api.CopyPatientsRequest) (*api.CopyPatientsResponse, error)
 }
 

@@ -45,6 +45,7 @@ type wards struct {
 	*node
 	first   ledger.Height
 	tooFast atomic.Uint64 // a position that is not admitted yet, or 0
+	treats  atomic.Bool   // ann is still north's patient
 }
 
 func startWards(t *testing.T) *wards {
@@ -99,6 +100,14 @@ func (w *wards) Admit(_ context.Context, _ string, _ *ledger.Block, owed []ledge
 		return i, errors.New("it gains patients too fast")
 	}
 	return len(owed), nil
+}
+
+func (w *wards) Treats(_ context.Context, _ string, key pack.KeyHash) (bool, error) {
+	treats := w.treats.Load() && key == pack.HashKey("ann")
+	if treats && w.tooFast.Load() > 0 {
+		return true, errors.New("it gains patients too fast")
+	}
+	return treats, nil
 }
 
 func (w *wards) CopyPatients(context.Context, *api.CopyPatientsRequest) (*api.CopyPatientsResponse, error) {
@@ -368,6 +377,23 @@ func TestAScopedLookupIsWholeOrRefused(t *testing.T) {
 				w.Errorf("%v gave %s, want %s: %v", req, got, want, err)
 			}
 		}
+	})
+}
+
+func TestAHospitalLooksUpItsOwnPatientWithNoUser(t *testing.T) {
+	atEachKindOfNode(t, func(w *wards, url string) {
+		w.treats.Store(true)
+		c := w.keyAt(url, "north", "reader,scoped")
+		res, err := patiently(c, api.LogClient.Lookup, &api.LookupRequest{Key: "ann"})
+		if w.must(err); !slices.Equal(positionsIn(res.Entries), []ledger.Position{0, 2, 4}) {
+			w.Errorf("it was given %v", positionsIn(res.Entries))
+		}
+		for _, req := range []*api.LookupRequest{{Key: "bob"}, {Key: "ann", OwedOnly: true}} {
+			_, err = patiently(c, api.LogClient.Lookup, req)
+			w.wantReason(err, api.Reason_REASON_OUT_OF_SCOPE)
+		}
+		w.tooFast.Store(4)
+		w.keyAt(w.url, "north", "reader,scoped").post("Log/Lookup", `{"key":"ann","asOf":"3"}`, 503, "too fast")
 	})
 }
 
