@@ -78,6 +78,8 @@ func enrolCommand(dir *string) *cobra.Command {
 				as = fmt.Sprintf("a node with no right to a seat, at %s and %s", node.PeerAddress, node.ClientAddress)
 				if slices.Contains(rights, "seat") {
 					as = fmt.Sprintf("a node that may be seated, at %s and %s", node.PeerAddress, node.ClientAddress)
+				} else if slices.Contains(rights, "scoped") {
+					as = fmt.Sprintf("a scoped node, at %s and %s", node.PeerAddress, node.ClientAddress)
 				}
 			}
 			if genesis == nil {
@@ -90,7 +92,8 @@ func enrolCommand(dir *string) *cobra.Command {
 	}
 	cmd.Flags().StringVar(&hospital, "hospital", "", "the hospital that answers for the key")
 	cmd.Flags().StringSliceVar(&rights, "rights", nil,
-		"node,seat for a spare, acceptor or matchmaker; node for a replica; or any of writer, reader, operator and monitor")
+		"node,seat for a spare, acceptor or matchmaker; node for a replica; or any of writer, reader, operator and monitor; "+
+			"add scoped to keep a replica or a reader to its hospital's patients, at each renewal too")
 	// Admits a name that is close to another hospital's. Off, so that a misspelling does not make a new hospital; turn it on if it really is one. No gain
 	// was measured. No journal entry names it.
 	cmd.Flags().BoolVar(&newHospital, "new-hospital", false, "the hospital is a new one, though its name is close to another's")

@@ -108,6 +108,18 @@ func TestAccessSaysWhoWasGivenAPatientEvenAfterANodeIsErased(t *testing.T) {
 	}
 }
 
+func TestAccessOwnsUpToRecordsThatARecoveryMayHaveLost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	c.run("5 mg\n", "append --key ann").exits(cli.ExitDone)
+	restore := c.backup()
+	c.run("", "lookup ann --user dr-a --purpose care").exits(cli.ExitDone)
+	restore()
+	if report := c.run("", "access --key ann").exits(cli.ExitDone).stdout; !strings.Contains(report, "before the log's last recovery") {
+		t.Errorf("every disk has lost the lookup, and the report is:\n%s", report)
+	}
+}
+
 func TestALookupOutOfScopeIsNotAnsweredUntilAnotherNodeHasItsRecord(t *testing.T) {
 	t.Parallel()
 	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Scoped: 1, DieWithParent: true})

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/disclosure"
 	"example.com/kestrel/internal/tools/cli"
 )
 
@@ -69,6 +70,9 @@ func TestAScopedNodeTakesAppendsAndGoesThroughARecoveryWithOnlyItsPatients(t *te
 		check(t, os.CopyFS(filepath.Join(dir, name, "data"), os.DirFS(filepath.Join(backups, name))))
 	}
 	restored := kestrel(t, "", "dev", "restore", "--dir", dir).exits(0)
+	if _, err := os.Stat(filepath.Join(dir, c.scoped.Node, "data", disclosure.Folder)); err != nil {
+		t.Errorf("the recovery has taken the node's records of access: %v", err)
+	}
 	up()
 	c.run(secret+"\n", "append --key bob").exits(0).prints("5\n")
 	c.run("after\n", "append --key ann").exits(0)

@@ -17,6 +17,7 @@ const (
 	overflow = "could not save all of its records"
 	dropped  = "has had its oldest records dropped, for lack of room"
 	crowded  = "has more records of this patient than one answer can list"
+	restored = "may lack any node's records from before the log's last recovery, if they were lost with the disks"
 )
 
 // maxGaps bounds those of one series. Any more are joined to the last.

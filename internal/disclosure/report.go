@@ -29,7 +29,11 @@ func (r *Recorder) Report(ctx context.Context, g *Gathering, p *Patient) ([]*api
 			gaps = append(gaps, gap{node: from.node, hospital: from.hospital, cause: crowded})
 		}
 	}
-	if self := r.config.Credentials; p.CompleteFrom > 0 {
+	self := r.config.Credentials
+	if p.Membership.Generation.Era() > 0 { // a chain shows no break if every copy of it is lost
+		gaps = append(gaps, gap{node: self.Name, hospital: self.Hospital, cause: restored})
+	}
+	if p.CompleteFrom > 0 {
 		cause := fmt.Sprintf("cannot tell which entries before position %d are this patient's, so reads and gains of those may be left out", p.CompleteFrom)
 		gaps = append(gaps, gap{node: self.Name, hospital: self.Hospital, cause: cause})
 	}

@@ -1,10 +1,12 @@
 package setup
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 
+	"example.com/kestrel/internal/disclosure"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/scope"
@@ -23,7 +25,7 @@ func RecoverNode(plan *recovery.Plan, n *config.Node, keyDir string, history ...
 	}
 	outcome, err := plan.Apply(n.Genesis, n.Credentials.Key, n.DataDir, keyDir, history...)
 	if err == nil && outcome.SetAside != "" {
-		err = scope.Inherit(outcome.SetAside, n.DataDir)
+		err = errors.Join(scope.Inherit(outcome.SetAside, n.DataDir), disclosure.Inherit(outcome.SetAside, n.DataDir))
 	}
 	return outcome, err
 }

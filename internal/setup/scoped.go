@@ -60,13 +60,13 @@ func (c *Consortium) settleScopes(d *Description) error {
 	return nil
 }
 
-// isToBeScoped lets only a member's own entry change a key that is enrolled.
+// isToBeScoped lets only a member's own entry change a node or a reader that is enrolled. Any other key has no right to the whole log to keep.
 func (c *Consortium) isToBeScoped(name string, m *Member, byDefault bool) (bool, error) {
 	if m.scoped != nil {
 		return *m.scoped, nil
 	}
 	enrolled, err := c.holder(name)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !enrolled.Node && !enrolled.Reader {
 		return byDefault, nil
 	}
 	return enrolled.Scoped, err

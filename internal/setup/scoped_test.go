@@ -56,6 +56,12 @@ func TestANewConsortiumsHospitalsAreScopedUnlessItsFileSaysOtherwise(t *testing.
 	}
 }
 
+func TestAWriterThatIsMadeAReaderIsScoped(t *testing.T) {
+	w := newWorld(t)
+	w.wantScoped(oneOfEach, "replica", "through", "ward")
+	w.wantScoped(strings.Replace(oneOfEach, `["writer"]`, `["writer", "reader"]`, 1), "replica", "through", "ward", "pump")
+}
+
 func TestAnOlderConsortiumKeepsItsRights(t *testing.T) {
 	w := newWorld(t)
 	w.must(os.Remove(filepath.Join(w.dir, scopedFile)))
