@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/peer"
+	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -13,8 +15,12 @@ var roomy = setting{replicas: 16, archived: true, link: 300e6}
 
 // warmUp runs the log in a version of the protocol, until the replicas have found it busy and told each other of their loads.
 func (w *world) warmUp(p ledger.Protocol) {
-	w.see(func(v *FetchView) { v.Membership = new(*v.Membership); v.Membership.Protocol = p })
+	w.speak(p)
 	w.passArchived(IdleRest + 3*loadReportEvery/2)
+}
+
+func (w *world) speak(p ledger.Protocol) {
+	w.see(func(v *FetchView) { v.Membership = new(*v.Membership); v.Membership.Protocol = p })
 }
 
 // starve makes replicas' timers late, each by more than the last.
@@ -27,7 +33,7 @@ func starve(replicas ...*member) {
 func (w *world) wantShedding(want ...*member) {
 	w.Helper()
 	for _, m := range w.replicas {
-		if sheds := m.config.Health.sheds.Load(); sheds != slices.Contains(want, m) {
+		if sheds := slices.Contains(m.shedder.shedding(), m.key); sheds != slices.Contains(want, m) || sheds && !m.config.Health.Pressed() {
 			w.Errorf("%s sheds: %v", m.name, sheds)
 		}
 	}
@@ -43,7 +49,7 @@ func TestSlowReplicasShedAndThenHoldNoOneUp(t *testing.T) {
 				w.warmUp(ledger.Protocol7)
 				slow, rest := w.replicas[:2], w.replicas[2:]
 				w.locked(func() { slowDown(slow[0]); slowDown(slow[1]) })
-				w.passArchived(4 * time.Second)
+				w.passArchived(7 * time.Second)
 				w.reset()
 				w.passArchived(backoffFor + time.Second)
 				w.wantShedding(slow...)
@@ -64,6 +70,37 @@ func TestOnlyTheSlowestTwoOfEightShed(t *testing.T) {
 		starve(w.replicas[:3]...)
 		w.passArchived(2 * time.Second)
 		w.wantShedding(w.replicas[1:3]...)
+	})
+}
+
+func TestAReplicaShedsIfItWritesFarMoreThanTheRest(t *testing.T) {
+	play(t, eight, func(w *world) {
+		w.makes = w.replicas // each one's copies take nearly half of its link
+		w.warmUp(ledger.Protocol7)
+		w.passArchived(time.Second)
+		w.wantShedding()
+		w.makes = append(slices.Repeat(w.replicas[:1], 3), w.replicas...)
+		w.passArchived(2 * time.Second)
+		w.wantShedding(w.replicas[0])
+	})
+}
+
+func TestAHeavyWriterStandsInForNoOneAndServesNoHistory(t *testing.T) {
+	play(t, setting{replicas: 8, archived: true, link: roomy.link}, func(w *world) {
+		heavy, wiped := w.replicas[0], w.replicas[7]
+		w.makes = append(slices.Repeat(w.replicas[:1], 3), w.replicas...)
+		starve(w.replicas[5:7]...)
+		w.pass(3 * time.Second)
+		w.wantShedding(heavy, w.replicas[6])
+		w.reset()
+		ask := &bodyAsk{history, []ref{{Key: packstore.KeyOf(&w.blocks[0].Packs[0].PackHeader), Height: 1}}}
+		w.acceptors[0].send(heavy.key, peer.Asks, encodeBodyFrame(ask)) // an acceptor is not told who sheds
+		w.wipe(wiped)
+		w.pass(5 * time.Second)
+		if sent, _, _ := w.times([]*member{heavy}); sent > 0 {
+			t.Error("it sent bodies")
+		}
+		w.wantAll([]*member{wiped}, time.Minute)
 	})
 }
 
@@ -133,7 +170,7 @@ func TestAParentThatShedsIsLeftAtOnce(t *testing.T) {
 	playRelays(t, 12, largePayload, func(w *relayWorld) {
 		slow := w.nodes[worldAcceptors]
 		w.locked(func() { slow.lag = 120 * time.Millisecond }) // too little for a hedge to show
-		slow.config.Health.sheds.Store(true)
+		slow.config.Health.pressed.Store(true)
 		w.pass(streamFor + 2*spanEvery)
 		w.locked(func() {
 			for _, m := range w.nodes {
