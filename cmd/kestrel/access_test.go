@@ -87,3 +87,17 @@ func TestTheRecordOfAccessAndAMonitor(t *testing.T) {
 		t.Errorf("the record is:\n%s", record)
 	}
 }
+
+// One search costs most of a key's burst of calls, so the next one waits. That is no reason to shut the key out.
+func TestAskingWhoWasGivenSeveralPatientsIsNotNoise(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	c.run("warfarin\n", "append --key ann").exits(cli.ExitDone)
+	for _, patient := range []string{"ann", "bob", "cy", "di"} {
+		c.run("", "access --key "+patient).exits(cli.ExitDone)
+	}
+	status := c.run("", "status")
+	if !strings.Contains(status.stdout, "Leader") || strings.Contains(status.stdout, "shut-out") {
+		t.Errorf("the status is:\n%s", status.stdout)
+	}
+}

@@ -41,7 +41,7 @@ type meter struct {
 	noisy *budget.Noisy
 }
 
-type meters struct{ appendBytes, nodeAppendBytes, readBytes, calls, packs meter }
+type meters struct{ appendBytes, nodeAppendBytes, readBytes, calls, searches, packs meter }
 
 func newMeters(r budget.Rates, noisy *budget.Noisy) meters {
 	return meters{
@@ -49,6 +49,7 @@ func newMeters(r budget.Rates, noisy *budget.Noisy) meters {
 		nodeAppendBytes: meter{budget.New(cmp.Or(r.AppendBytes, budget.PeakAppendBytes)), "bytes appended a second", noisy},
 		readBytes:       meter{budget.New(cmp.Or(r.ReadBytes, budget.DefaultRates.ReadBytes)), "bytes read a second", noisy},
 		calls:           meter{budget.New(cmp.Or(r.Calls, budget.DefaultRates.Calls)), "calls a second", noisy},
+		searches:        meter{budget.New(cmp.Or(r.Calls, budget.DefaultRates.Calls)), "searches of the records of access", noisy},
 		packs:           meter{budget.New(cmp.Or(r.Packs, budget.DefaultRates.Packs)), "packs a second", noisy},
 	}
 }

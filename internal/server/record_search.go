@@ -5,20 +5,26 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/disclosure"
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/index"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
 
-// searchCalls is how many calls a search counts as, besides one for each member that it asks.
-const searchCalls = 1000
+const (
+	// searchCalls is how many calls a search counts as, besides one for each member that it asks.
+	searchCalls = 1000
+	// A key is named as noisy once its searches are queued for this long. A few in a row merely wait.
+	noisySearches = 5 * time.Second
+)
 
 var errNotOwnPatient = connect.NewError(connect.CodePermissionDenied,
 	errors.New("that key is not among your hospital's patients: only a reader that is not scoped may ask about it"))
@@ -30,7 +36,7 @@ func (k keeper) Disclosures(ctx context.Context, req *api.DisclosuresRequest) (r
 	membership := k.node.Status().Membership
 	if self := membership.Member(k.credentials.Key); self == nil || !self.Acceptor {
 		return nil, wire(errKeepsNone)
-	} else if k.meters.calls.spend(ctx, searchCalls+len(membership.Members)) != nil {
+	} else if !k.meters.paceSearch(ctx, caller(ctx), len(membership.Members)) {
 		return nil, wire(errOverRate)
 	}
 	err = k.useChain(ctx, func(ctx context.Context) error {
@@ -38,6 +44,14 @@ func (k keeper) Disclosures(ctx context.Context, req *api.DisclosuresRequest) (r
 		return err
 	})
 	return res, err
+}
+
+// paceSearch charges a search apart from the key's other calls, and waits for its turn. It returns false if ctx ends first.
+func (m meters) paceSearch(ctx context.Context, id enrol.Identity, members int) bool {
+	if m.searches.ChargeFraction(id.Key, float64(searchCalls+members)) > noisySearches {
+		noteNoise(m.searches.noisy, id, m.searches.name)
+	}
+	return m.searches.Await(id.Key, ctx.Done())
 }
 
 func (k keeper) search(ctx context.Context, key pack.KeyHash) (*api.DisclosuresResponse, error) {
