@@ -90,7 +90,7 @@ func enrolCommand(dir *string) *cobra.Command {
 	}
 	cmd.Flags().StringVar(&hospital, "hospital", "", "the hospital that answers for the key")
 	cmd.Flags().StringSliceVar(&rights, "rights", nil,
-		"node,seat for a spare, acceptor or matchmaker; node for a replica; or any of writer, reader, operator, monitor and auditor")
+		"node,seat for a spare, acceptor or matchmaker; node for a replica; or any of writer, reader, operator, monitor and auditor. Add scoped to give a replica or a reader only its hospital's patients")
 	// Admits a name that is close to another hospital's. Off, so that a misspelling does not make a new hospital; turn it on if it really is one. No gain
 	// was measured. No journal entry names it.
 	cmd.Flags().BoolVar(&newHospital, "new-hospital", false, "the hospital is a new one, though its name is close to another's")

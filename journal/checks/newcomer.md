@@ -1,8 +1,36 @@
 # A newcomer follows the manual
 
+An independent check, by a model, followed only the documents, with real processes on loopback. The first task ran just before the auditor was merged, and the rest at `26112fd5`.
+**The manual was enough**, after two wrong tries that the errors explained. The times are of scripted commands, and leave out reading.
+
+| Task | Time | Outcome |
+|---|--:|---|
+| Build, the demo, and the README's cluster | 51 s | As written |
+| Found three acceptors, a folder archive and a scoped replica; append, verify, read, look up, `access` | 22 s | One wrong try |
+| Enrol an auditor, and follow the log | 4 s | The page's command failed. The auditor was refused reads, lookups and `access` |
+| Replace an acceptor during 600 appends | 15 s | Released in 0.5 s. Another hospital read all 600, in order |
+| Find three rules' files | not timed | `ask/tally.go` and `paxos/release.go` were right. For what a hospital is owed, the documents named only a package |
+
+| Stuck or misled | Now |
+|---|---|
+| **After a few `kestrel access` in a row, the status advised shutting the operator out.** One search took 1,000 of a burst of 1,250 calls | Searches have an account of their own, at the same rate. A key is named once 5 s of them are queued. `TestAskingWhoWasGivenSeveralPatientsIsNotNoise` failed before |
+| The guide gave no address for a folder archive, and a plain path is refused | It gives one |
+| The guide never added a hospital's node or named a patient, so its order reached no other hospital | It does both, with a lookup and `access`. Its test runs those commands |
+| The auditor's page skipped `join`, and looked for genesis in the wrong folder | Mended |
+| The runbook's `revoke OLD` takes two operators for another hospital's node | Said |
+| `consortium enrol --help` lacked the right `scoped` | Added |
+| The README, SECURITY.md, two promises and the pages on storage, consumers and FHIR gave every node or reader the whole log. The glossary lacked *scoped* and *auditor* | Mended |
+
+**Left open.** A leaver that was revoked straight after SIGTERM, without waiting for its exit, left a `MISSING` line in every later answer of `access`, even for a patient first written afterwards.
+A second leaver, stopped and not revoked, left none. The runbook now says to wait. Also, a refused `access` names a gRPC path instead of the command.
+
+Not tried: systemd, a bucket, the bridges, and a fork under the watcher.
+
+## The earlier check
+
 An independent reader, a model, followed the README and the pages that it links, at `0937f398`, on one busy machine over loopback. Every command that was tried worked.
 
-## What was tried
+### What was tried
 
 | Task | Outcome |
 |---|---|
@@ -14,7 +42,7 @@ An independent reader, a model, followed the README and the pages that it links,
 
 Not tried: systemd, the demo, the Go and Python examples, the HL7 bridge, and a cluster with nodes of 0161e2d.
 
-## Where the reader was misled, or had to guess
+### Where the reader was misled, or had to guess
 
 | What | Now |
 |---|---|
@@ -33,7 +61,7 @@ Not tried: systemd, the demo, the Go and Python examples, the HL7 bridge, and a 
 
 Left as it is: with every node up and one disk erased, the status still begins "The log waits for the nodes that are away", and its first advice is to start those that are down. Its later lines are right.
 
-## Figures that left the manual
+### Figures that left the manual
 
 These are of past runs. The HL7 rates are in [the earlier figures](../superseded/earlier-figures.md#conditions-lookups-and-hl7).
 The deployment guide had these, at the peak with sixty hospitals, from `b8b120b`, which did not read the archive back before a drop:
