@@ -230,7 +230,9 @@ func (n *historyNode) followOutlines(low, high ledger.Height, holdsBodies bool) 
 	for h := low; h <= high; h++ {
 		span := log.Span(h, h)
 		for i := 0; holdsBodies && i < len(span.Blocks[0].Packs); i++ {
-			n.packs.Put(&span.Blocks[0].Packs[i].Pack, func() {})
+			synced := make(chan struct{})
+			n.packs.Put(&span.Blocks[0].Packs[i].Pack, func() { close(synced) })
+			<-synced
 		}
 		outline := span.Blocks[0].Outline()
 		span.Blocks[0] = outline

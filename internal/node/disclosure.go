@@ -1,9 +1,12 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/kestrel/internal/disclosure"
+	"example.com/kestrel/internal/scope"
 	"example.com/kestrel/internal/server"
 )
 
@@ -33,7 +36,11 @@ func (n *node) keepers() (keepers []disclosure.Member) {
 func (n *node) collectGains(s scrape) {
 	given := describe("patients_gained_total", "Patients on which this node has given a scoped hospital other hospitals' entries.", "hospital")
 	delayed := describe("gains_delayed_total", "Calls that this node has held up, because a hospital gains patients too fast.", "hospital")
-	for _, g := range n.patients.Gains() {
+	gains, own := n.patients.Gains(), n.config.Credentials.Hospital
+	if !slices.ContainsFunc(gains, func(g scope.Gain) bool { return g.Hospital == own }) {
+		gains = append(gains, scope.Gain{Hospital: own}) // so that a dashboard finds the metrics before the first gain
+	}
+	for _, g := range gains {
 		s <- prometheus.MustNewConstMetric(given, prometheus.CounterValue, float64(g.Given), g.Hospital)
 		s <- prometheus.MustNewConstMetric(delayed, prometheus.CounterValue, float64(g.Delayed), g.Hospital)
 	}
