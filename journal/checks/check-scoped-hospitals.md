@@ -30,3 +30,4 @@ Neither worked with one corrupt hospital. All runs were of real processes, on th
 
 - `consortium enrol` by hand gives exactly the rights named, so a renewal without `scoped` drops it. The help now says so.
 - The cost of the first fix: one entry on a key opens its earlier history with no user named. The entry, the limit on gains and the record remain.
+- `TestScaleWithScopedHospitals` failed once, raced beside two other raced packages and a cluster: a node was not admitted within a minute. Its logs were not kept. Eight raced and five plain runs passed, and a raced start takes about 7 s.
