@@ -92,7 +92,7 @@ func enrolCommand(dir *string) *cobra.Command {
 	}
 	cmd.Flags().StringVar(&hospital, "hospital", "", "the hospital that answers for the key")
 	cmd.Flags().StringSliceVar(&rights, "rights", nil,
-		"node,seat for a spare, acceptor or matchmaker; node for a replica; or any of writer, reader, operator and monitor; "+
+		"node,seat for a spare, acceptor or matchmaker; node for a replica; or any of writer, reader, operator, monitor and auditor; "+
 			"add scoped to keep a replica or a reader to its hospital's patients, at each renewal too")
 	// Admits a name that is close to another hospital's. Off, so that a misspelling does not make a new hospital; turn it on if it really is one. No gain
 	// was measured. No journal entry names it.
