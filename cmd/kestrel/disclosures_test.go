@@ -108,6 +108,18 @@ func TestAccessSaysWhoWasGivenAPatientEvenAfterANodeIsErased(t *testing.T) {
 	}
 }
 
+func TestAccessOwnsUpToRecordsThatARecoveryMayHaveLost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	c.run("5 mg\n", "append --key ann").exits(cli.ExitDone)
+	restore := c.backup()
+	c.run("", "lookup ann --user dr-a --purpose care").exits(cli.ExitDone)
+	restore()
+	if report := c.run("", "access --key ann").exits(cli.ExitDone).stdout; !strings.Contains(report, "before the log's last recovery") {
+		t.Errorf("every disk has lost the lookup, and the report is:\n%s", report)
+	}
+}
+
 func TestALookupOutOfScopeIsNotAnsweredUntilAnotherNodeHasItsRecord(t *testing.T) {
 	t.Parallel()
 	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Scoped: 1, DieWithParent: true})
@@ -144,10 +156,11 @@ func TestEachFHIRUserOfAnotherHospitalsPatientIsRecorded(t *testing.T) {
 	call("", http.MethodPost, full, fhirOrder("ann", "1", ""), http.StatusCreated, "")
 	call("dr-a", http.MethodGet, search, "", http.StatusOK, `"total":1`)
 	call("dr-b", http.MethodGet, search, "", http.StatusOK, `"total":1`)
+	call("", http.MethodGet, search, "", http.StatusForbidden, "Kestrel-User")
 	call("", http.MethodPost, scoped, fhirOrder("ann", "2", ""), http.StatusCreated, "")
 	call("dr-c", http.MethodGet, search, "", http.StatusOK, `"total":2`)
 	call("dr-d", http.MethodGet, search, "", http.StatusOK, `"total":2`) // the cached chart now ends in scope
-	call("", http.MethodGet, search, "", http.StatusForbidden, "Kestrel-User")
+	call("", http.MethodGet, search, "", http.StatusOK, `"total":2`)
 	var first struct{ Key string }
 	c.run("", "read --limit 1 --json").decode(&first)
 	for _, user := range []string{"dr-a", "dr-b", "dr-c", "dr-d"} {
