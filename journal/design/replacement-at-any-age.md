@@ -33,6 +33,11 @@ With 300,000 blocks, a 4 TB retention and a gap, all seven acceptors were replac
 Skipping the check when two hospitals send the same bytes was considered, and not built: two liars could then leave newcomers with evidence that convicts nobody.
 A node with no limit copies every entry, as its operator has asked.
 
+A profile later showed that the signatures were nearly all of a newcomer's work, and that fetching and writing were under a twentieth. So neither a pipeline nor more verifiers would help on shared cores.
+Batch verification was rejected: it accepts signatures that a verifier of proofs refuses, so a leader could again leave evidence that convicts nobody.
+A table of the leader's multiples solves the same equation as the standard library. It takes 31 µs a header in place of 78, with the making of the table.
+With four newcomers on three cores, the release at 300,000 blocks took 25.5 s in place of 63.5, in one run each, the slower with a profiler on for 12 s. It still grows with the log.
+
 ## What used old headers
 
 | Who | Now |
