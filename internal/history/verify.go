@@ -45,7 +45,6 @@ func (h *History) checkEvidence(e *blockstore.Evidence, heights blockstore.Range
 		return fmt.Errorf("its block %d does not follow this node's: the log has forked", first.Height)
 	}
 	var checks []func() error
-	checkProposal := proposalChecker(lineage, e.Proposals)
 	certificates := e.Certificates
 	for i := range e.Proposals {
 		p := &e.Proposals[i]
@@ -54,7 +53,7 @@ func (h *History) checkEvidence(e *blockstore.Evidence, heights blockstore.Range
 				return err
 			}
 		}
-		checks = append(checks, func() error { return checkProposal(p) })
+		checks = append(checks, func() error { return lineage.CheckProposal(p) })
 		if len(certificates) > 0 && certificates[0].Tip.Height == p.Height {
 			certificate := &certificates[0]
 			checks = append(checks, func() error { return lineage.CheckCertificate(certificate, &p.Header) })

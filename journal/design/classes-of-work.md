@@ -58,7 +58,19 @@ Back on the bed, at 70 MB/s and with shedding, those threads did great harm besi
 | 3 and 5 | 4 | | 27 | 36 |
 
 A thread that the kernel has put aside keeps its Go processor, so four are soon all held. More processors do not cure it all. The likely rest is that the collector waits for every thread.
-So the niceness is 5 and 10, with eight processors. That setting has not been measured on separate machines, and may gain less there than 10 and 15 did.
+So the niceness is 5 and 10, with eight processors.
+
+## Only while it keeps up
+
+On hosts that took up to 2.5 of a hospital's four cores, that setting left fourteen hospitals of sixty unable to take in the log. The Latin square had judged only waits, and its runs were too short to show this.
+Each row is one run on one set of machines, where the yardstick's median was 83 ms and its delivery's p99 15 s. The last three lack two starved hospitals, whose loads were stopped before they had drained.
+
+| Low priority for | Median wait, ms | Its p99 | Delivery's median | Its p99 |
+|---|--:|--:|--:|--:|
+| all copying, 100 s | 109 | 328 | 1,589 | **38,535** |
+| nothing, 60 s | 118 | 401 | 424 | 2,032 |
+| all but receiving | 112 | 375 | 408 | 8,651 |
+| **all, until bodies are 300 ms behind** | 100 | 309 | 371 | 4,915 |
 
 Only a replica with no role lowers anything, and only on a busy log. A priority cannot be raised again without privilege, so the thread ends, and its loop goes on in an ordinary goroutine.
 The pack store's writer does that too when 64 MiB wait for it, and the index when a lookup waits or it is 64 blocks behind. Acceptors have no classes.

@@ -60,7 +60,7 @@ The packer sends its whole window again after `StallAfter`. In `lost-quorum` the
 On real processes with links of 100 MB/s, both together changed nothing: 60 and 55 thousand a second, against 53 and 58. So the fault needs thin links, and neither constant was changed.
 In these trials the story also reported receipts with too few copies. Its judge searches only the last 16 MiB that a disk has synced. With 160 MiB it found a majority for every one.
 
-It has since been mended, with both constants as they were. The leader waits 2 s for a missing pack if that has been offered, since its packer is then still placing it.
+`eecc71bc` tried a cure, with both constants as they were. The leader waits 2 s for a missing pack if that has been offered, since its packer is then still placing it.
 A node's packer adds to `StallAfter` the time that the copies of its packs take on its link. A client that signs for itself knows no rate, and adds nothing.
 
 | Bytes that acceptors take in for each committed, over the calm's | In the first 4 s | To the backlog's end | which took |
@@ -73,6 +73,7 @@ A node's packer adds to `StallAfter` the time that the copies of its packs take 
 | both, and no holder stands in behind a backlog of over a second | 1.04 to 1.58 | 0.98 to 1.20 | 4.5 to 6.4 s |
 
 With both, no pack expired in two traced runs. What is left is the stand-ins, which have their budget.
+**It was taken out again.** Over the test's own 4 s it meets the bound of 1.4 only in some runs, and a wait of 2 s at the leader has not been measured against a death at the peak, where no append may wait 1 s.
 
 **The late reader with no replica** loses its first 4 s to cold segments and to waiting for its own node. Its four chunks then end together, and the next four begin cold.
 Reads of the archive are also not counted against a node's link, and they filled the acceptors' downlinks. Appends still waited at most 0.12 s.

@@ -37,6 +37,7 @@ A profile later showed that the signatures were nearly all of a newcomer's work,
 Batch verification was rejected: it accepts signatures that a verifier of proofs refuses, so a leader could again leave evidence that convicts nobody.
 A table of the leader's multiples solves the same equation as the standard library. It takes 31 µs a header in place of 78, with the making of the table.
 With four newcomers on three cores, the release at 300,000 blocks took 25.5 s in place of 63.5, in one run each, the slower with a profiler on for 12 s. It still grows with the log.
+That is `73c67819`. It was taken out again: it is our own arithmetic for signatures, no independent check has reviewed it, and it still misses the 10 s.
 
 ## What used old headers
 

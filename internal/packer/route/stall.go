@@ -1,10 +1,6 @@
 package route
 
-import (
-	"time"
-
-	"example.com/kestrel/internal/pace"
-)
+import "time"
 
 // When no pack is listed, the fault may be the whole log's, and then more copies would only lengthen the queues.
 // So the packer first sends a probe, which an acceptor answers once it has had a new block committed.
@@ -16,8 +12,6 @@ const (
 	StallAfter = 150 * time.Millisecond
 	// retryAfter is the pause between one remedy and the next probe.
 	retryAfter = time.Second
-	// maxTransit bounds what the packs' size adds to StallAfter, since the link's rate is only a setting.
-	maxTransit = 2 * time.Second
 )
 
 // A stall is the wait for the next pack to be listed.
@@ -52,7 +46,6 @@ func (r *Router) Tick() {
 		for _, l := range r.links {
 			l.post(Request{Probe: s.probe})
 		}
-	case s.answered && r.now < s.dueAt+r.transit():
 	case s.answered:
 		s.required = s.probe
 		r.remedy()
@@ -61,19 +54,6 @@ func (r *Router) Tick() {
 		s.remedies++
 		s.dueAt = r.now + retryAfter
 	}
-}
-
-// transit returns how long the copies of all the packs on their way take on a link like this packer's, or 0 if its rate is unknown.
-// The first answer to a probe comes from the acceptor with the shortest queue, and so does not show that a backlog has arrived.
-func (r *Router) transit() time.Duration {
-	if r.uplink.LinkBytesPerSecond == 0 {
-		return 0
-	}
-	bytes := 0
-	for _, f := range r.flights {
-		bytes += len(f.pack.Body) * r.copies
-	}
-	return min(pace.TimeFor(float64(bytes), float64(r.uplink.LinkBytesPerSecond)), maxTransit)
 }
 
 // remedy first sends each pack to the holders that lack it, and has every holder sponsor it.
