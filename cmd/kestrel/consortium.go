@@ -15,7 +15,8 @@ import (
 func consortiumCommand() *cobra.Command {
 	dir := new(string)
 	cmd := cli.Group("consortium", "Hold the root key: enrol nodes and clients, and begin the log",
-		foundCommand(dir), inviteCommand(dir), enrolCommand(dir), hostsCommand(dir), genesisCommand(dir), anchorCommand(dir), signRecoveryCommand(dir))
+		foundCommand(dir), inviteCommand(dir), enrolCommand(dir), listCommand(dir), hostsCommand(dir),
+		genesisCommand(dir), anchorCommand(dir), signRecoveryCommand(dir))
 	for _, child := range cmd.Commands() {
 		child.Flags().StringVar(dir, "dir", "", "the consortium's folder")
 		cli.Require(child, "dir")
@@ -49,7 +50,7 @@ func foundCommand(dir *string) *cobra.Command {
 func enrolCommand(dir *string) *cobra.Command {
 	var hospital string
 	var rights []string
-	var newHospital bool
+	var newHospital, wholeLog bool
 	cmd := &cobra.Command{
 		Use:   "enrol --dir DIR --hospital NAME --rights RIGHTS REQUEST",
 		Short: "Grant a node's or a client's request by hand, or renew its certificate",
@@ -64,6 +65,9 @@ func enrolCommand(dir *string) *cobra.Command {
 				return setupError(err)
 			}
 			if err := c.CheckSpelling(hospital); err != nil && !newHospital {
+				return setupError(err)
+			}
+			if err := c.CheckScope(request, rights, wholeLog); err != nil {
 				return setupError(err)
 			}
 			if err := c.Enrol(request, hospital, rights); err != nil {
@@ -97,6 +101,7 @@ func enrolCommand(dir *string) *cobra.Command {
 	// Admits a name that is close to another hospital's. Off, so that a misspelling does not make a new hospital; turn it on if it really is one. No gain
 	// was measured. No journal entry names it.
 	cmd.Flags().BoolVar(&newHospital, "new-hospital", false, "the hospital is a new one, though its name is close to another's")
+	cmd.Flags().BoolVar(&wholeLog, "whole-log", false, "let a key that is now scoped have every patient's entries")
 	cli.Require(cmd, "hospital", "rights")
 	return cmd
 }

@@ -212,6 +212,7 @@ type holder struct {
 	enrol.Identity
 	request *enrol.Request
 	issued  time.Time // its certificate
+	expires time.Time
 }
 
 func (c *Consortium) holder(name string) (holder, error) {
@@ -224,7 +225,7 @@ func (c *Consortium) holder(name string) (holder, error) {
 		return holder{}, err
 	}
 	id, err := enrol.IdentityOf(certificate)
-	return holder{id, request, certificate.NotBefore}, err
+	return holder{id, request, certificate.NotBefore, certificate.NotAfter}, err
 }
 
 func (c *Consortium) holders() ([]holder, error) {

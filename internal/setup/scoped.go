@@ -6,6 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+
+	"example.com/kestrel/internal/enrol"
 )
 
 // scopedFile is in the folder of a consortium whose new replicas, gateways and readers are scoped unless its description says otherwise.
@@ -70,4 +73,28 @@ func (c *Consortium) isToBeScoped(name string, m *Member, byDefault bool) (bool,
 		return byDefault, nil
 	}
 	return enrolled.Scoped, err
+}
+
+// CheckScope refuses rights that would give a scoped key every patient's entries, unless wholeLog says that this is meant.
+func (c *Consortium) CheckScope(request *enrol.Request, rights []string, wholeLog bool) error {
+	var asked enrol.Identity
+	if err := asked.SetRights(rights); err != nil {
+		return inputError{err}
+	}
+	switch {
+	case asked.Scoped && wholeLog:
+		return inputf(`the right "scoped" and --whole-log contradict each other: choose one`)
+	case asked.Scoped, wholeLog, !asked.Reader && !asked.Node:
+		return nil
+	}
+	switch enrolled, err := c.holder(request.Name); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case enrolled.Scoped && enrolled.Key == request.Key:
+		return inputf("%s is scoped to the patients of %s, and these rights would give it every patient's entries: "+
+			"to renew it as it is, give --rights %s; to widen it, add --whole-log",
+			enrolled.Name, enrolled.Hospital, strings.Join(enrolled.Rights(), ","))
+	}
+	return nil
 }
