@@ -90,3 +90,16 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestTheHealthPort(t *testing.T) {
+	f := sample()
+	if strings.Contains(string(f.Encode()), "\n[health]") {
+		t.Error("a file with no health port has the section, which the release before it refuses")
+	}
+	for address, ok := range map[string]bool{":7403": true, "10.0.0.1:7400": false, "7403": false} {
+		f.Health.Listen = address
+		if got, err := Parse(f.Encode()); (err == nil) != ok || got.Health.Listen != address {
+			t.Errorf("%s: %v", address, err)
+		}
+	}
+}
