@@ -23,7 +23,7 @@ func rootCommand() *cobra.Command {
 		appendCommand(), readCommand(), lookupCommand(), consumeCommand(),
 		cli.Group("bridge", "Connect systems that speak other protocols", mllpCommand(), fhirCommand()),
 		// Operating.
-		statusCommand(), consoleCommand(), memberCommand(), upgradeCommand(), vouchCommand(), revokeCommand(), shutOutCommand(), actionsCommand(),
+		statusCommand(), targetsCommand(), consoleCommand(), memberCommand(), upgradeCommand(), vouchCommand(), revokeCommand(), shutOutCommand(), actionsCommand(),
 		scopeCommand(), accessCommand(),
 		// Checking and blaming.
 		verifyCommand(), auditCommand(), archiveCommand(), orphansCommand(),

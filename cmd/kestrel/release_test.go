@@ -40,8 +40,9 @@ func TestRelease(t *testing.T) {
 	shows(`cd dist; sha256sum --check SHA256SUMS`, "_windows_amd64.exe: OK", "_darwin_arm64: OK", ".deb: OK", ".image.tar: OK")
 	shows(`mkdir -p root/etc root/var/lib/dpkg/{info,updates}; touch root/var/lib/dpkg/status
 		dpkg --root="$PWD/root" --log=dpkg.log --force-not-root --force-script-chrootless --force-depends --install dist/kestrel_1.2.3_ARCH.deb
-		root/usr/bin/kestrel version; cat root/etc/passwd root/usr/lib/systemd/system/kestrel.service; ls root/usr/share/kestrel`,
-		"kestrel v1.2.3,", "Kestrel node:/var/lib/kestrel", "ExecStart=kestrel node run", "hl7-alerts.yml", "dashboard.json")
+		root/usr/bin/kestrel version; cat root/etc/passwd root/usr/lib/systemd/system/kestrel{,-client@}.service; ls -R root/usr/share/kestrel`,
+		"kestrel v1.2.3,", "Kestrel node:/var/lib/kestrel", "ExecStart=kestrel node run", "hl7-alerts.yml", "dashboard.json",
+		"Kestrel clients:/var/lib/kestrel-client", "ExecStart=kestrel $COMMAND", "fhir.env")
 	shows(`mkdir image files; tar -xf dist/kestrel_1.2.3_linux_ARCH.image.tar -C image
 		for layer in $(jq -r '.[0].Layers[]' image/manifest.json); do tar -xf "image/$layer" -C files; done
 		config=image/$(jq -r '.[0].Config' image/manifest.json)

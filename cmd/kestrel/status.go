@@ -2,16 +2,19 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/admin"
 	"example.com/kestrel/client"
+	waiting "example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/tools/cli"
 )
 
@@ -21,33 +24,94 @@ const (
 	maxNamed      = 8
 )
 
+// statusPoll is the pause between the tries of --wait. Each try commits a block.
+const statusPoll = 250 * time.Millisecond
+
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Say whether the cluster is healthy, and who its members are",
 		Long: `Say whether the cluster is healthy, what to do if not, and who its members are.
 It exits with 1 if the cluster is not healthy, with 75 if no quorum answers, and with 3 after a fork.
-Routine work exits with 0. So does any answer of a quorum with --json, whose "healthy" gives the verdict.`,
+Routine work exits with 0. So does any answer of a quorum with --json, whose "healthy" gives the verdict.
+With --wait it exits with 0 only when the cluster is healthy, and with 75 at --timeout.`,
 		Args: cobra.NoArgs,
 	}
-	return withClient(cmd, func(c *client.Client, _ []string) error {
-		status, err := c.Status(cmd.Context())
-		if err != nil {
-			return err
+	wait := cmd.Flags().Bool("wait", false, "return once the cluster is healthy, or at --timeout")
+	var last *admin.Status
+	withClient(cmd, func(c *client.Client, _ []string) error {
+		for {
+			status, err := c.Status(cmd.Context())
+			if err != nil {
+				return err
+			}
+			if !*wait {
+				return reportStatus(cmd, status)
+			}
+			settled := status.Fork || status.Fresh && status.Healthy
+			if settled || last == nil || cmd.Context().Err() == nil { // a status that was cut short blames members wrongly
+				last = status
+			}
+			if settled || !waiting.Sleep(cmd.Context(), statusPoll) {
+				return nil
+			}
 		}
-		err = cli.Print(cmd, status, "%s\n%s", describeHealth(status), describeMembers(status))
-		switch {
-		case err != nil:
-			return err
-		case status.Fork:
-			return client.ErrForked
-		case !status.Fresh:
-			return fmt.Errorf("%w: no quorum answered in time", client.ErrUnavailable)
-		case !status.Healthy && !status.Working && !cli.JSON(cmd):
-			return errors.New("the log is taking appends, but is not healthy")
-		}
-		return nil
 	})
+	connect := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if !*wait {
+			return connect(cmd, args)
+		}
+		if timeout, _ := cmd.Flags().GetDuration("timeout"); timeout > 0 {
+			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+			defer cancel()
+			cmd.SetContext(ctx)
+		}
+		err := connect(cmd, args)
+		for client.Retryable(err) && waiting.Sleep(cmd.Context(), statusPoll) {
+			err = connect(cmd, args)
+		}
+		return reportWait(cmd, last, err)
+	}
+	return cmd
+}
+
+// reportWait ends `status --wait`. It prints the last status, if there was one. err is what ended the last connection.
+func reportWait(cmd *cobra.Command, last *admin.Status, err error) error {
+	if last != nil {
+		err = errors.Join(err, printStatus(cmd, last))
+	}
+	switch {
+	case errors.Is(err, client.ErrForked):
+		return err
+	case last != nil && last.Fork:
+		return withExitCode(client.ErrForked)
+	case cmd.Context().Err() == nil: // it is healthy, or waiting cannot help
+		return err
+	case last == nil:
+		return cli.Exit(cli.ExitLater, fmt.Errorf("no node gave its status before the wait ended: %w", err))
+	case !last.Fresh || !last.Healthy:
+		return cli.Exit(cli.ExitLater, errors.New("the cluster was not healthy when the wait ended"))
+	}
+	return err
+}
+
+func reportStatus(cmd *cobra.Command, status *admin.Status) error {
+	switch err := printStatus(cmd, status); {
+	case err != nil:
+		return err
+	case status.Fork:
+		return client.ErrForked
+	case !status.Fresh:
+		return fmt.Errorf("%w: no quorum answered in time", client.ErrUnavailable)
+	case !status.Healthy && !status.Working && !cli.JSON(cmd):
+		return errors.New("the log is taking appends, but is not healthy")
+	}
+	return nil
+}
+
+func printStatus(cmd *cobra.Command, status *admin.Status) error {
+	return cli.Print(cmd, status, "%s\n%s", describeHealth(status), describeMembers(status))
 }
 
 func describeHealth(s *admin.Status) string {
