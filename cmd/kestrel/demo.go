@@ -124,14 +124,29 @@ func (d *demo) tellAndStay(ctx, interrupted context.Context) error {
 	config.Rate = demoRatePerCore
 	config.Clients = 1
 	config.Duration = stayLoadDuration
+	config.Profile = func(string) (*client.Profile, error) { return d.leadersProfile(interrupted) }
 	for interrupted.Err() == nil {
-		if load, err := d.cluster.Load(interrupted, config); err == nil {
+		if load, err := bench.Start(interrupted, config); err == nil {
 			load.Wait() // its figures mean little, since anyone may stop nodes now
 		} else {
 			time.Sleep(time.Second)
 		}
 	}
 	return nil
+}
+
+// leadersProfile is that of a hospital that still has a node. Any other's client signs for itself, so no node times its waits.
+func (d *demo) leadersProfile(ctx context.Context) (*client.Profile, error) {
+	s, err := d.cluster.Operator.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range s.Members {
+		if m.Name == s.Leader {
+			return d.cluster.Profile(m.Hospital)
+		}
+	}
+	return nil, errors.New("no node leads")
 }
 
 func (d *demo) showMembers(ctx context.Context) error {

@@ -151,6 +151,8 @@ function show(view) {
   showFigures(view);
   $("rate").replaceChildren(plot(view.samples, ["rate"], view.marks ?? []));
   $("wait").replaceChildren(plot(view.samples, ["p50", "p99"], view.marks ?? []));
+  const recent = view.samples.slice(-3); // an append and its wait can fall in neighbouring samples
+  $("untimed").hidden = recent.some((sample) => sample.p50) || !recent.at(-2)?.rate;
   showMembers(s);
   showCopies(s);
   $("lookup").hidden = !view.may_read;
