@@ -30,6 +30,8 @@ type observations struct {
 	Appended      []*item // by the command
 	Archived      []item  // whose entry the archive has at a position
 	Wholes        []wholeRead
+	Holdings      []holding
+	Disclosures   map[uint16][]disclosure // by patient
 	Exits, Leaks  []string
 	Done          map[string]int // how often each kind of event took place
 	Healed, Ended int64          // when the last fault did, and the clients
@@ -79,12 +81,13 @@ type status struct {
 // A judgement is the promises broken, by their numbers in docs/reference/promises.md, and how often each was put to the test.
 type judgement struct {
 	*history
-	found    report
-	tried    map[int]int
-	items    []item   // every append of any kind
-	owner    []uint32 // the item at each position, plus one
-	at       map[uint64]int64
-	earliest []int64 // the first acknowledgement of any position from each one on
+	found     report
+	tried     map[int]int
+	items     []item   // every append of any kind
+	owner     []uint32 // the item at each position, plus one
+	at        map[uint64]int64
+	byPatient map[uint16][]int64 // positions
+	earliest  []int64            // the first acknowledgement of any position from each one on
 }
 
 func (j *judgement) breach(promise int, format string, args ...any) {
@@ -103,6 +106,9 @@ func (h *history) judge() *judgement {
 	for _, l := range h.Letters {
 		j.items = append(j.items, l.Item)
 	}
+	for _, w := range h.FHIRWrites {
+		j.items = append(j.items, w.Item)
+	}
 	for _, it := range h.Appended {
 		j.items = append(j.items, *it)
 	}
@@ -112,6 +118,9 @@ func (h *history) judge() *judgement {
 	j.judgeResends()
 	j.judgeLetters()
 	j.judgeConsumer()
+	j.judgeFHIR()
+	j.judgeScopes()
+	j.judgeAccess()
 	j.judgeProgress()
 	j.judgeReaders()
 	j.judgeLastReads()
@@ -218,6 +227,7 @@ func (j *judgement) judgeConditions() {
 			positions[j.items[o-1].Patient] = append(positions[j.items[o-1].Patient], int64(p))
 		}
 	}
+	j.byPatient = positions
 	between := func(patient uint16, from, to int64) []int64 {
 		first, _ := slices.BinarySearch(positions[patient], from)
 		last, _ := slices.BinarySearch(positions[patient], max(from, to))

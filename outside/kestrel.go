@@ -28,7 +28,10 @@ type dialOptions struct {
 	logger    *slog.Logger
 }
 
-type conn struct{ client *client.Client }
+type conn struct {
+	client   *client.Client
+	hospital int // whose key it has, if a driver dialled
+}
 
 func dial(ctx context.Context, p profile, o dialOptions) (*conn, error) {
 	own := *p.loaded
@@ -37,7 +40,7 @@ func dial(ctx context.Context, p profile, o dialOptions) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &conn{c}, nil
+	return &conn{client: c}, nil
 }
 
 func (c *conn) close() error { return c.client.Close() }
@@ -51,6 +54,7 @@ const (
 	conflict    kind = "conflict"
 	untraceable kind = "untraceable"
 	discarded   kind = "discarded"
+	outOfScope  kind = "out of scope"
 	forked      kind = "forked"
 	closed      kind = "closed" // by the harness
 	permanent   kind = "permanent"
@@ -71,6 +75,8 @@ func kindOf(err error) kind {
 		return conflict
 	case errors.Is(err, client.ErrClosed):
 		return closed
+	case errors.Is(err, client.ErrOutOfScope):
+		return outOfScope
 	case gone:
 		return discarded
 	}
@@ -162,11 +168,17 @@ type query struct {
 	last, limit   uint64
 	fresh, follow bool
 	key           string
+	progress      func(before int64) // may be nil
 }
 
 func (c *conn) read(ctx context.Context, q query) iter.Seq2[*entry, error] {
 	return func(yield func(*entry, error) bool) {
-		for e, err := range c.client.Read(ctx, client.Query{From: ledger.Position(q.from), Last: q.last, Limit: q.limit, Fresh: q.fresh, Follow: q.follow, Key: q.key}) {
+		progress := func(l client.Landmark) {
+			if q.progress != nil {
+				q.progress(int64(l.Next))
+			}
+		}
+		for e, err := range c.client.ReadWithProgress(ctx, client.Query{From: ledger.Position(q.from), Last: q.last, Limit: q.limit, Fresh: q.fresh, Follow: q.follow, Key: q.key}, progress) {
 			own := entryOf(e.Position, &e.Entry)
 			if own.Time = e.Time; !yield(&own, err) {
 				return
@@ -182,8 +194,8 @@ func (c *conn) end(ctx context.Context) (int64, error) {
 }
 
 // lookup is a fresh one.
-func (c *conn) lookup(ctx context.Context, key string, from int64) (entries []entry, completeFrom, asOf int64, sources []string, err error) {
-	h, err := c.client.Lookup(ctx, key, client.LookupOptions{Fresh: true, From: ledger.Position(from)})
+func (c *conn) lookup(ctx context.Context, key string, from int64, user, purpose string) (entries []entry, completeFrom, asOf int64, sources []string, err error) {
+	h, err := c.client.Lookup(ctx, key, client.LookupOptions{Fresh: true, From: ledger.Position(from), User: user, Purpose: purpose})
 	if err != nil {
 		return nil, 0, 0, nil, err
 	}

@@ -178,8 +178,8 @@ func (d *driver) useHL7(hospital int) {
 	const bridge = "127.0.0.1:2575"
 	listener := get(net.Listen("tcp", "127.0.0.1:2576"))
 	defer listener.Close()
-	d.keepBridge(hospital, "--listen", bridge)
-	d.keepBridge(hospital, "--deliver", listener.Addr().String(), "--cursor", filepath.Join(d.Dir, "keys", "cursor"))
+	d.keepBridge(hospital, "mllp", "--listen", bridge)
+	d.keepBridge(hospital, "mllp", "--deliver", listener.Addr().String(), "--cursor", filepath.Join(d.Dir, "keys", "cursor"))
 	var delivered []uint64
 	var latest atomic.Uint64
 	go func() {
@@ -233,11 +233,11 @@ func (d *driver) useHL7(hospital int) {
 	d.keep(func(r *report) { r.Delivered = append(r.Delivered, delivered) })
 }
 
-func (d *driver) keepBridge(hospital int, flags ...string) {
+func (d *driver) keepBridge(hospital int, protocol string, flags ...string) {
 	random, log := d.Scenario.stream(flags[0]), appendTo(filepath.Join(d.Dir, "logs", "bridges.log"))
 	d.running.Go(func() {
 		for sleepUntil(d.ctx, now()+100e6) {
-			cmd := exec.Command(d.Binary, append([]string{"bridge", "mllp", "--profile", d.profilePath(hospital)}, flags...)...)
+			cmd := exec.Command(d.Binary, append([]string{"bridge", protocol, "--profile", d.profilePath(hospital)}, flags...)...)
 			cmd.Stdout, cmd.Stderr = log, log
 			exited := spawn(cmd, nil, nil)
 			for alive, end := true, now()+ns(4+8*random.float()); alive && (now() < end || !d.loading()); {

@@ -137,6 +137,13 @@ var promises = [...][2]string{
 	69: {"a replacement is quick at any age"},
 	70: {"no last copy is released or dropped"},
 	71: {"blame and restores work at any age"},
+	72: {"FHIR writes land once, one to an ETag", "writes"},
+	73: {"a scoped read gives all that is owed", "owed entries"},
+	74: {"and nothing else is given or held", "entries given or on a disk"},
+	75: {"a scoped lookup is whole or refused", "lookups"},
+	76: {"a lookup out of scope is on record", "lookups"},
+	77: {"the records of access are true", "commands and routine lookups"},
+	78: {"FHIR searches are whole and fresh", "searches"},
 }
 
 // conclude prints a verdict on each promise, and returns the exit code.
