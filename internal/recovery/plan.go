@@ -76,11 +76,11 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	if s.Top.Height < base.Height && s.Top.End() <= base.End() {
 		s.Top = base.Header
 	}
-	forked, err := s.showFork(ctx, &base.Header)
+	damage, err := s.damageBelow(ctx, p, base.membership.KeepFrom)
 	if err != nil {
 		return nil, err
 	}
-	damage, err := s.damageBelow(ctx, p, base.membership.KeepFrom)
+	forked, err := s.showFork(ctx, &base.Header)
 	if err != nil {
 		return nil, err
 	}
@@ -214,8 +214,13 @@ func (p *Plan) Check(genesis *ledger.Genesis) (*ledger.Lineage, error) {
 
 // check returns the membership at the base.
 func (p *Plan) check(lineage *ledger.Lineage) (*state.Membership, error) {
-	if err := errors.Join(lineage.CheckRecovery(&p.Recovery.Signed), lineage.Add(p.Charters...)); err != nil {
+	if err := lineage.CheckRecovery(&p.Recovery.Signed); err != nil {
 		return nil, err
+	}
+	for c := range lineage.VerifiedAhead(p.Charters) {
+		if err := lineage.Add(c); err != nil {
+			return nil, err
+		}
 	}
 	replay := chain.NewReplay(lineage, p.Snapshot)
 	for i := range p.Spans {
