@@ -29,7 +29,7 @@ func hospitalsSample() *history {
 		{Hospital: 1, Key: keyOf(1), FreshAt: 9e9, Positions: []int64{1, 2}},
 	}
 	h.Lookups = []lookup{
-		{Hospital: 1, Patient: 1, Began: 9e9, Ended: 10e9, OutOfScope: true},
+		{Hospital: 1, Patient: 1, Began: 1.6e9, Ended: 1.7e9, OutOfScope: true},
 		{Hospital: 1, Patient: 1, Began: 9e9, Ended: 10e9, OK: true, User: "u", AsOf: 7, Positions: []int64{0, 1, 2}, Sources: []string{"m1"}},
 		{Hospital: 1, Patient: 1, Began: 9e9, Ended: 10e9, OK: true, Asked: 1, AsOf: 7, Positions: []int64{1, 2}, Sources: []string{"r2"}},
 		{Hospital: 0, Patient: 1, Began: 9e9, Ended: 10e9, OK: true, AsOf: 7, Positions: []int64{0, 1, 2}, Sources: []string{"m1"}},
@@ -68,11 +68,16 @@ var hospitalsSpoilers = []spoiler{
 	{73, "one by key gives another key's", func(h *history) { h.ScopedReads[1].Positions = []int64{1, 2, 3} }},
 	{74, "a read gives an entry from before the scope", func(h *history) { h.ScopedReads[0].Positions = []int64{0, 1, 2, 3} }},
 	{74, "a read gives another hospital's patient", func(h *history) { h.ScopedReads[0].Positions = []int64{1, 2, 3, 4} }},
-	{74, "a lookup with no user gives what is not owed", func(h *history) { h.Lookups[1].User = "" }},
+	{74, "a lookup with no user gives a patient not yet gained", func(h *history) {
+		l := &h.Lookups[0]
+		l.OK, l.OutOfScope, l.AsOf, l.Positions = true, false, 1, []int64{0}
+	}},
+	{75, "a lookup of the hospital's own patient is refused", func(h *history) { h.Lookups[0].Began, h.Lookups[0].Ended = 3e9, 4e9 }},
 	{74, "a scoped node holds what is not owed", func(h *history) { h.Holdings[0].Items[0].Writer = 0 }},
 	{75, "a lookup within the scope is refused", func(h *history) { h.Lookups[0].Asked = 1 }},
 	{75, "a lookup with a user is refused", func(h *history) { h.Lookups[0].User = "u" }},
 	{76, "a lookup out of scope is among the missing records", func(h *history) { h.dropLine(0) }},
+	{76, "so is one of its own patient's earlier entries", func(h *history) { h.Lookups[1].User = "" }},
 	{76, "it passes for a routine one", func(h *history) { h.Disclosures[1][0].OutOfScope = false }},
 	{76, "it has another purpose", func(h *history) { h.Disclosures[1][0].Purpose = "audit" }},
 	{77, "a routine lookup has no line", func(h *history) { h.dropLine(1) }},
