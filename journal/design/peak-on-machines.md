@@ -57,7 +57,7 @@ The standard error of a median is 1.2 to 2.1 ms, and that of a machine's load 0.
 | an acceptor runs 4; 3 | +1.8; **+4.5** | −0.04; −0.19 | |
 
 **We expected the timers and the near holders to give 8 ms between them, as on the virtual bed. They gave nothing that could be told from noise.** What a shorter timer saves, the further work loses in queues.
-Only the hospital's four processors were kept. The rest of the effort went to processor time.
+The hospital's four processors were kept at first, and then given up for [low-priority threads](classes-of-work.md). The rest of the effort went to processor time.
 
 On two idle machines of that kind, an append with its sync took 1.1 to 2.1 ms, and an overwrite 0.5 to 0.9. So most of the client's 5 ms is waiting for a processor.
 Ready space would also put padding in evidence bundles, where an audit of a live folder could take a half-written record for damage. It was not built.
@@ -87,3 +87,28 @@ Its gain by itself was not measured.
 
 With scoped hospitals and five full replicas, the archive took in 164 MB/s of 270, and disks of 8 GB were full in 35 s. The archivers worked at most 96 segments ahead, which is three seconds at that rate, and one slow turn takes longer.
 With 256, and five uploads each, it took in 192. The next limit was the lab's own bucket, which hashed every object under one lock.
+With that mended it took in 231, and its lag still reached 19 s. The first release did not end, and the second and third busiest hospitals waited for seconds. One acceptor had lost 4.8 of its cores.
+The bucket's expiry of 25 s was also shorter than a paced check takes, so nodes reported lost blocks. **Twice the peak is not shown.** Another run was spoilt, because the bucket's port was still held by the run before.
+
+Acceptors then spent a third of their time on taking packs, and 13% on scoped nodes' calls for entries. Most of that was hashing packs again, for their paths. Keeping the tree from the pack's check was not tried.
+
+## All the changes together
+
+These are of `cc88fda7`, in this order, on one set of machines, for 100 s each.
+
+| Run | Median | Worst second at each replacement | Windows | Delivery's p99 | Cores taken from the busiest hospital |
+|---|--:|---|---|--:|--:|
+| Kestrel | 100 | 430, 225, **7,143**, **1,368**, 281 | 0.82 to 0.91 | 9,568 | 2.5 |
+| yardstick | 77 | **3,680**, 288, 134, 166 | 0.39 to 0.97 | 10,880 | |
+| Kestrel | 118 | 385, 367, 399, 322, 324 | 0.86 to 0.94 | 12,517 | 1.7 |
+| yardstick | 84 | 206, 178, 176, 244 | 0.89 to 0.94 | 11,520 | |
+| Kestrel | 100 | 274, 293, 224, 358, 283 | 0.85 to 0.96 | 6,652 | 2.0 |
+| yardstick | 64 | 172, 154, 264, 138 | 0.96 to 0.97 | 13,184 | |
+| scoped | 81 | 614, 162, 412, 242, 438 | 0.87 to 0.96 | 713 | 2.2 |
+| four-core acceptors, 60 s | 136 | 418, 373, 522 | 0.82 to 0.90 | 9,306 | 1.7 |
+
+The median is 1.3 to 1.6 times the yardstick's, so **it has not improved** on `0161e2d`'s 1.4. The median replacement's worst second is 1.8 times the yardstick's, where it was 4.2.
+But these hosts doubled the yardstick's own, and ours is 324 against 344, so that gain is not shown on quiet ones.
+In the seconds around the 7,143, the busiest hospital had lost 4.0 to 4.8 of its eight cores, and it needs 3.8. The third run also had a second of 2,392, away from any replacement.
+
+Earlier runs' missing hospitals were our own fault: loads were stopped 13 s after their end, and may take 20 s to drain.
