@@ -42,3 +42,9 @@ On a real cluster with 1,024 hospitals, the refusal took 62 to 361 ms, through a
 
 Asking the core when a stream opens would have put a turn of the loop in each handover. The status carries the answer instead. For that, a follower's table of sessions, which is otherwise left stale, is settled at each new hospital.
 A client of `0161e2d` that signs for itself still waits, and so does the node of a log's only acceptor.
+
+## A thousand nodes on one machine
+
+With 32 cores and one disk, three whole runs of `scale --nodes 1000 --scoped --rate 2 --duration 30s` took 120, 111 and 116 s, with the start. Those of `0161e2d`, with full replicas, took 139, 116 and 119.
+No answer was wrong or unchecked. Waits were 10 to 20 ms for the first second or few, and then about a second. The cause was not looked for; a thousand nodes sync one disk.
+No delivery between hospitals was timed in those sixty appends, and the report gives that as 0.0 ms.
