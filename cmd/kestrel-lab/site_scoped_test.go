@@ -6,7 +6,8 @@ import (
 	"example.com/kestrel/internal/lab/slowtest"
 )
 
+// Few patients are shared, so the 600 appends of swapWith may have none.
 func TestSwapWithScopedHospitals(t *testing.T) {
 	slowtest.Mark(t)
-	swapWith(t, "--scoped 2", "released_ms", "others_delivered", "delivery_p99_ms")
+	swapAt(t, 1500, "--scoped 2", "released_ms", "others_delivered", "delivery_p99_ms")
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,8 +13,13 @@ import (
 // swapWith runs a short swap that must pass, and must report the given numbers.
 func swapWith(t *testing.T, flags string, numbers ...string) map[string]any {
 	t.Helper()
-	code, last := lab(t.Context(), t, func(string) {}, "swap --rate 200 --duration 3s --payload random "+flags)
-	if code != cli.ExitDone || last["acked"] != 600.0 || last["wrong"] != 0.0 {
+	return swapAt(t, 200, flags, numbers...)
+}
+
+func swapAt(t *testing.T, rate float64, flags string, numbers ...string) map[string]any {
+	t.Helper()
+	code, last := lab(t.Context(), t, func(string) {}, fmt.Sprintf("swap --rate %v --duration 3s --payload random %s", rate, flags))
+	if code != cli.ExitDone || last["acked"] != 3*rate || last["wrong"] != 0.0 {
 		t.Fatalf("exit code %d, with %v", code, last)
 	}
 	for _, field := range numbers {
