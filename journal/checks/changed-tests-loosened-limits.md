@@ -10,3 +10,8 @@
 
 The test of an audit with a profile had a loop, which waited for a node to hear of an anchor. But `consortium anchor` returns only once it has told all five nodes.
 The failures had come from receipts that were saved after their client was closed, which has since been fixed. The loop is gone.
+
+## A second reading
+
+An independent check found the rival branch's tests stricter than before, and `TestForks` stricter on a double succession. But the steered histories, about 9%, count towards its floors on forks, which makes those slightly easier.
+In `outside/`, it found that one record satisfies promise 76 for all of a hospital's lookups of a patient that name no user, and that 74 allows such a lookup once the gaining entry is sent, and not yet committed. None of these has been mended.
