@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/kestrel/internal/archive"
@@ -156,6 +157,7 @@ func TestSegmentsOverlapOnlyWhereAnAcceptorSendsAFalseCertificate(t *testing.T) 
 				}
 				c.start()
 				c.marker()
+				synctest.Wait() // or an acceptor could tick just before the log grows, and send its certificate only as the upload ends
 				c.grow(24)
 				c.awaitArchived()
 				twice := -int(c.top())
