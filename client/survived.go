@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 
 	"example.com/kestrel/ledger"
@@ -48,21 +47,11 @@ func (c *Client) Survived(ctx context.Context, era uint64, landmarks []Landmark)
 	return began, nil
 }
 
-// mostSurvived returns how many of an era's first entries the recoveries since then say that they have kept. It is 0 after a fork that they name.
+// mostSurvived is [ledger.Lineage.MostSurvived], less what this client knows to be lost.
 func (c *Client) mostSurvived(era uint64) ledger.Position {
-	survived := ledger.Position(math.MaxUint64)
+	survived := c.verifier.lineage.MostSurvived(era)
 	if lost := c.Overridden(); lost != nil {
-		survived = lost.end
-	}
-	// A recovery need not go on from the era before it, so walk back from both to the era that they share.
-	for latest := c.verifier.lineage.Latest(); latest != era; {
-		recovery := c.verifier.lineage.Recovery(max(latest, era))
-		if recovery == nil || len(recovery.Proof) > 0 || recovery.Base.Round.Generation.Era() >= max(latest, era) {
-			return 0
-		}
-		survived = min(survived, recovery.End)
-		era = min(latest, era)
-		latest = recovery.Base.Round.Generation.Era()
+		return min(survived, lost.end)
 	}
 	return survived
 }
