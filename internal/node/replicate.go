@@ -133,6 +133,7 @@ func (n *node) holding() paxos.Holding {
 	if n.replicator.History.RestocksAtLeisure(h.ArchiveFault) {
 		h.Restocking, h.Lacking = h.Lacking, 0
 	}
+	h.Inheriting = n.inheriting()
 	outlines := h.Through
 	h.Reach = n.replicator.BodyFetcher.Reach()
 	if outlines == 0 {

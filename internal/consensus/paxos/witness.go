@@ -67,7 +67,7 @@ func (w *witness) findsTrue(deed state.Deed) bool {
 // earlier rounds. Those are the only rounds in which a leaver that may be released had a seat.
 func (w *witness) takesOver() bool {
 	last := w.chain.Charter().Base.Height
-	return w.stays(w.seat.Node) && w.holding.synced() > last && w.holding.Covers(w.membership(), last)
+	return w.stays(w.seat.Node) && !w.holding.Inheriting && w.holding.synced() > last && w.holding.Covers(w.membership(), last)
 }
 
 // holdsUp reports whether an acceptor must keep a leaver waiting. While the archive is failing, the leaver's
