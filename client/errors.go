@@ -39,8 +39,8 @@ var (
 	ErrUntraceable = errors.New("the sequence number is used")
 	// ErrConditionFailed reports a conditional append that took no position. See [ConditionError].
 	ErrConditionFailed = errors.New("the condition failed")
-	// ErrExpired reports a writer that the cluster has forgotten. Whether its
-	// unacknowledged entries were applied before that, only a read can tell.
+	// ErrExpired reports a writer that the cluster has forgotten, or whose id is dated beyond the log's end.
+	// Whether its unacknowledged entries were applied, only a read can tell.
 	ErrExpired = errors.New("the writer's session has expired")
 	// ErrDenied reports credentials that lack the right to do what was asked.
 	ErrDenied = errors.New("permission denied")

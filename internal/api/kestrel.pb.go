@@ -39,7 +39,7 @@ const (
 	// Stop. The outcome is unknown for good: the sequence number is used, but too far back
 	// to tell whether by this entry or by another. (failed_precondition, 400)
 	Reason_REASON_UNTRACEABLE Reason = 3
-	// Final. The log has forgotten this writer, so an entry that was sent before
+	// Final. The log has forgotten this writer, or ends before the date of its id. So an entry that was sent before
 	// may or may not be in it. Go on under a new id. (failed_precondition, 400)
 	Reason_REASON_EXPIRED Reason = 4
 	// Final. The position was discarded for good. (not_found, 404)
@@ -56,6 +56,9 @@ const (
 	// Final. The caller is scoped, and has asked for an entry that its hospital is not owed.
 	// Make a lookup that names a user and a purpose. (permission_denied, 403)
 	Reason_REASON_OUT_OF_SCOPE Reason = 22
+	// Send the entry again, with its link and under the same number. This call added nothing,
+	// but a copy that was sent before may still land. (failed_precondition, 400)
+	Reason_REASON_LINK_NEEDED Reason = 23
 	// Retry, with the earlier entries first. The log lacks some. (aborted, 409)
 	Reason_REASON_GAP Reason = 6
 	// Retry after a pause. The node did not take this request. (resource_exhausted, 429)
@@ -86,6 +89,7 @@ var (
 		20: "REASON_UNLINKED",
 		21: "REASON_ABANDONED",
 		22: "REASON_OUT_OF_SCOPE",
+		23: "REASON_LINK_NEEDED",
 		6:  "REASON_GAP",
 		7:  "REASON_BUSY",
 		8:  "REASON_OUTCOME_UNKNOWN",
@@ -104,6 +108,7 @@ var (
 		"REASON_UNLINKED":         20,
 		"REASON_ABANDONED":        21,
 		"REASON_OUT_OF_SCOPE":     22,
+		"REASON_LINK_NEEDED":      23,
 		"REASON_GAP":              6,
 		"REASON_BUSY":             7,
 		"REASON_OUTCOME_UNKNOWN":  8,
@@ -489,7 +494,7 @@ type AppendRequest struct {
 	WithLineage bool `protobuf:"varint,6,opt,name=with_lineage,json=withLineage,proto3" json:"with_lineage,omitempty"`
 	// The link from the answer to the writer's entry before this one, or from LastSequence. The entry is appended only behind
 	// the entries that it stands for. Leave it out for sequence 1, or if the same batch has the entry before. Any other entry
-	// with no link is never appended: it gets its first answer if it is a resend, and otherwise REASON_INVALID.
+	// with no link is never appended: it gets its first answer if it is a resend, and otherwise REASON_LINK_NEEDED.
 	Link          string `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5730,7 +5735,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\tR\acommand\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x1c\n" +
-	"\twitnesses\x18\x05 \x03(\tR\twitnesses*\xe7\x02\n" +
+	"\twitnesses\x18\x05 \x03(\tR\twitnesses*\xff\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x13\n" +
@@ -5741,7 +5746,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x17REASON_CONDITION_FAILED\x10\f\x12\x13\n" +
 	"\x0fREASON_UNLINKED\x10\x14\x12\x14\n" +
 	"\x10REASON_ABANDONED\x10\x15\x12\x17\n" +
-	"\x13REASON_OUT_OF_SCOPE\x10\x16\x12\x0e\n" +
+	"\x13REASON_OUT_OF_SCOPE\x10\x16\x12\x16\n" +
+	"\x12REASON_LINK_NEEDED\x10\x17\x12\x0e\n" +
 	"\n" +
 	"REASON_GAP\x10\x06\x12\x0f\n" +
 	"\vREASON_BUSY\x10\a\x12\x1a\n" +

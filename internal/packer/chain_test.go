@@ -118,7 +118,7 @@ func TestANewCallWithNoLinkIsRefused(t *testing.T) {
 		"alone": nil, "behind a conflict": {warfarin}, "behind a resend": {morphine}, "out of order": {warfarin, admit},
 	} {
 		err := c.call(m, append(before, c.entry("w", 3, "dispense it"))...)[len(before)].Err
-		if !errors.Is(err, ledger.ErrEntry) || !strings.Contains(err.Error(), "has no link") || c.end() != 2 {
+		if !errors.Is(err, packer.ErrNoLink) || !strings.Contains(err.Error(), "has no link") || c.end() != 2 {
 			t.Errorf("%s, it got %v, and the log has %d entries", name, err, c.end())
 		}
 	}
@@ -130,7 +130,7 @@ func TestEntriesWithNoLinkAreRefusedInOneRun(t *testing.T) {
 	m, orders := c.newPacker(), c.orders("w", 1, 100, 10)
 	c.must(c.call(m, orders[0])[0].Err)
 	for i, a := range c.call(m, orders[1:]...) {
-		if !errors.Is(a.Err, ledger.ErrEntry) || c.end() != 1 {
+		if !errors.Is(a.Err, packer.ErrNoLink) || c.end() != 1 {
 			t.Fatalf("entry %d got %v, and the log has %d entries", i+2, a.Err, c.end())
 		}
 	}

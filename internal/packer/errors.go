@@ -27,9 +27,22 @@ var ErrFull = errors.New("this node is offered more than the log can take: try a
 // ErrStopped reports that the packer has stopped. It says nothing of whether an unanswered entry is in the log.
 var ErrStopped = errors.New("the node or the client is stopping")
 
+// ErrNoLink reports a copy of an entry that was not taken, because it came with no link. Another copy may still use its sequence number.
+var ErrNoLink = errors.New("has no link")
+
 func errNoLink(sequence uint64) error {
-	return fmt.Errorf("%w: entry %d has no link: send it again with the link from the answer to entry %d. "+
-		"If that is lost, ask LastSequence for it (Python: Client.resume), or use a new writer", ledger.ErrEntry, sequence, sequence-1)
+	return fmt.Errorf("entry %d %w: send it again under the same number, with the link from the answer to entry %d. "+
+		"If that is lost, ask LastSequence for it (Python: Client.resume). A copy that was sent before may still land, so do not repeat it under another writer",
+		sequence, ErrNoLink, sequence-1)
+}
+
+// postdated is the error of a writer whose id is dated beyond the end of the log. The log may yet grow past that date, and then take another copy.
+func (m *Packer) postdated() error {
+	err := fmt.Errorf("%w, or has not begun: its id is dated beyond the end of the log", ErrExpired)
+	if era := m.era(); era != nil {
+		return fmt.Errorf("%w, which went back to position %d when era %d began", err, era.End, era.Era())
+	}
+	return err
 }
 
 // A GapError reports an entry that a block has skipped, because earlier entries of its writer are not in the log.
@@ -51,12 +64,14 @@ func (e *GapError) Error() string {
 	return text
 }
 
-func (m *Packer) gap(next uint64) *GapError {
-	e := &GapError{Next: next}
-	if m.config.Recovery != nil && m.head != nil {
-		e.Era = m.config.Recovery(m.head.Round.Generation.Era())
+func (m *Packer) gap(next uint64) *GapError { return &GapError{Next: next, Era: m.era()} }
+
+// era returns the recovery that began the present era, or nil.
+func (m *Packer) era() *ledger.Recovery {
+	if m.config.Recovery == nil || m.head == nil {
+		return nil
 	}
-	return e
+	return m.config.Recovery(m.head.Round.Generation.Era())
 }
 
 // Failure returns what the API says of an answer's error. Whatever is not known to be a refusal is an unknown outcome.
@@ -77,6 +92,8 @@ func Failure(err error) *api.Failure {
 	case errors.Is(err, ErrExpired):
 		f.Reason = api.Reason_REASON_EXPIRED
 		f.Message += ": an entry that was sent before may be in the log; go on under a new id that ends in @POSITION"
+	case errors.Is(err, ErrNoLink):
+		f.Reason = api.Reason_REASON_LINK_NEEDED
 	case errors.Is(err, ErrFull):
 		f.Reason = api.Reason_REASON_BUSY
 	case isGap:

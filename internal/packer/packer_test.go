@@ -71,9 +71,9 @@ func TestBadEntriesAreRefusedAlone(t *testing.T) {
 	otherSystem, otherHospital := c.entry("w", 1, "x"), c.entry("w", 1, "x")
 	otherSystem.System, otherHospital.Origin = "kiosk", "elsewhere"
 	answers := c.send(c.newPacker(), otherSystem, otherHospital, c.entry("w", 1<<63, "x"), c.entry("w", 1, ""), c.entry("w@99", 1, "x"), c.entry("w", 1, "x")).answers()
-	for i, a := range answers {
-		if good := i == len(answers)-1; good != (a.Err == nil) || !good && !errors.Is(a.Err, ledger.ErrEntry) {
-			t.Errorf("entry %d got %v", i, a.Err)
+	for i, want := range []error{ledger.ErrEntry, ledger.ErrEntry, ledger.ErrEntry, ledger.ErrEntry, packer.ErrExpired, nil} {
+		if !errors.Is(answers[i].Err, want) {
+			t.Errorf("entry %d got %v, want %v", i, answers[i].Err, want)
 		}
 	}
 }

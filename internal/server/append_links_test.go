@@ -25,7 +25,7 @@ func TestAPlainCallerGoesOnOnlyWithTheLinkOfItsLastAnswer(t *testing.T) {
 	}
 	first, err := c.log.Append(ctx, order(1, "", "admit"))
 	c.must(err)
-	c.curl().post("Log/Append", `{"writer": "w", "sequence": 2, "payload": "eA=="}`, http.StatusBadRequest, "REASON_INVALID", "answer to entry 1", "LastSequence")
+	c.curl().post("Log/Append", `{"writer": "w", "sequence": 2, "payload": "eA=="}`, http.StatusBadRequest, "REASON_LINK_NEEDED", "answer to entry 1", "LastSequence")
 	wantLast(1, first.Link)
 
 	batch := &api.AppendBatchRequest{Entries: []*api.AppendRequest{order(3, "", "check"), order(2, first.Link, "morphine"), order(4, "", "dispense")}}
@@ -74,7 +74,7 @@ func TestAPlainCallerGoesOnOnlyWithTheLinkOfItsLastAnswer(t *testing.T) {
 	stream, err = c.log.AppendStream(ctx)
 	c.must(err)
 	c.must(stream.Send(&api.AppendStreamRequest{Entries: [][]byte{ledger.Marshal(stranger)}}))
-	if res := answer(stream); len(res.Refusals) != 1 || res.Refusals[0].Failure.Reason != api.Reason_REASON_INVALID {
+	if res := answer(stream); len(res.Refusals) != 1 || res.Refusals[0].Failure.Reason != api.Reason_REASON_LINK_NEEDED {
 		t.Errorf("a new stream with no link got %v", res)
 	}
 	c.must(stream.CloseRequest())

@@ -34,6 +34,7 @@ func invalid(format string, args ...any) error {
 var codes = map[api.Reason]connect.Code{
 	api.Reason_REASON_INVALID:          connect.CodeInvalidArgument,
 	api.Reason_REASON_CONFLICT:         connect.CodeAlreadyExists,
+	api.Reason_REASON_LINK_NEEDED:      connect.CodeFailedPrecondition,
 	api.Reason_REASON_UNLINKED:         connect.CodeAlreadyExists,
 	api.Reason_REASON_UNTRACEABLE:      connect.CodeFailedPrecondition,
 	api.Reason_REASON_EXPIRED:          connect.CodeFailedPrecondition,

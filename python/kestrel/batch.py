@@ -21,7 +21,8 @@ JSON_BYTES_PER_ENTRY = 200  # at most, for its numbers and the names of its fiel
 
 # The failures that sending again cannot mend (docs/use/api.md, "Errors"). Inside a batch they have no HTTP status.
 FINAL_FAILURES = {
-    "REASON_INVALID", "REASON_CONFLICT", "REASON_UNLINKED", "REASON_UNTRACEABLE", "REASON_EXPIRED", "REASON_FORKED", "REASON_GAP"}
+    "REASON_INVALID", "REASON_CONFLICT", "REASON_UNLINKED", "REASON_UNTRACEABLE", "REASON_EXPIRED", "REASON_FORKED", "REASON_GAP",
+    "REASON_LINK_NEEDED"}
 
 
 class Draft(NamedTuple):
