@@ -30,6 +30,8 @@ var give = tagOf("RGV")
 // Fields of both ORC and OBR.
 const placerNumber, fillerNumber = 2, 3
 
+const orcParent = 8
+
 // An orderNumber names an order among one hospital's for one patient. Senders do not always repeat its namespace.
 type orderNumber struct{ id, namespace tag }
 
@@ -73,6 +75,29 @@ func (n orderNumber) contradicts(other orderNumber) bool {
 type control struct {
 	cancels        bool // or else it places
 	placer, filler orderNumber
+	child          bool // known only of the message in hand, since no stored digest has it
+}
+
+// namesAll reports whether c has each kind of number that the other has.
+func (c control) namesAll(other control) bool {
+	return (c.placer.id != 0 || other.placer.id == 0) && (c.filler.id != 0 || other.filler.id == 0)
+}
+
+// A placing is an entry's control that has opened an order.
+type placing struct {
+	control
+	position ledger.Position
+}
+
+// lastFound returns the index of the last placing that a cancellation finds open, or -1.
+// A parent shares a number with its child, and is not what a cancellation with the child's own number is for.
+func (c control) lastFound(open []placing, ofChild bool) int {
+	for i, p := range slices.Backward(open) {
+		if !ofChild || p.namesAll(c) {
+			return i
+		}
+	}
+	return -1
 }
 
 // sameOrder needs one number in common, and none at odds: the children of an order may share the placer's.
@@ -91,7 +116,7 @@ func (m message) controls() (controls []control) {
 			places := slices.Contains(placingCodes, code) && m.code() != "RDS" // a dispense is a fact, whatever its code
 			c = nil
 			if places || slices.Contains(cancellingCodes, code) {
-				controls = append(controls, control{cancels: !places})
+				controls = append(controls, control{cancels: !places, child: code == "CH" || strings.Trim(piece(segment, "|", orcParent), `"^& `) != ""})
 				c = &controls[len(controls)-1]
 			}
 		}
@@ -122,7 +147,7 @@ func (d *digest) overtakenBy(entries []earlier, end, reach ledger.Position) *ear
 		return nil
 	}
 	placed := slices.DeleteFunc(slices.Clone(d.controls), func(c control) bool { return c.cancels })
-	open := make([][]ledger.Position, len(placed))
+	open := make([][]placing, len(placed))
 	early := make([]*earlier, len(placed))
 	for i, e := range entries {
 		if e.digest == nil || e.digest.code == administration || e.digest.code == give && d.code != give {
@@ -132,15 +157,15 @@ func (d *digest) overtakenBy(entries []earlier, end, reach ledger.Position) *ear
 		before := slices.Clone(early)
 		for _, c := range e.digest.controls {
 			for j := range placed {
-				switch {
+				switch found := c.lastFound(open[j], placed[j].child); {
 				case !c.sameOrder(placed[j]):
 				case !c.cancels:
 					if sameType {
-						open[j] = append(open[j], e.position)
+						open[j] = append(open[j], placing{c, e.position})
 					}
 					early[j] = before[j] // it undoes only a cancellation in the same message
-				case len(open[j]) > 0 && e.position <= open[j][len(open[j])-1]+reach:
-					open[j] = open[j][:len(open[j])-1]
+				case found >= 0 && e.position <= open[j][found].position+reach:
+					open[j] = slices.Delete(open[j], found, found+1)
 					if e.digest.code != give {
 						open[j] = nil
 					}

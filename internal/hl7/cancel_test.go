@@ -131,3 +131,23 @@ func TestACancelledDoseLeavesItsOrderOpen(t *testing.T) {
 	x.wants(t, about("RGV^O15", "6", "NW"), "AE ZKW|5|6|north")
 	x.wants(t, about("RDE", "8", "NW"), "append since 6")
 }
+
+func TestAParentDoesNotSpendItsChildsCancellation(t *testing.T) {
+	for _, c := range []struct {
+		log        []string
+		sent, want string
+	}{
+		{[]string{"ORC|NW|7", "ORC|CA|7|2"}, "ORC|CH|7|2", "AE ZKW|1|2|north"},
+		{[]string{"ORC|NW||7", "ORC|CA|2|7"}, "ORC|CH|2|7", "AE ZKW|1|2|north"},
+		{[]string{"ORC|NW|7", "ORC|CA|7|2"}, "ORC|NW|7|2|||||7", "AE ZKW|1|2|north"},
+		{[]string{"ORC|NW|7", "ORC|CA|7|2"}, "ORC|CH|7|3", "append since 2"},
+		{[]string{"ORC|NW|7", "ORC|CH|7|2", "ORC|CA|7|2"}, "ORC|CH|7|2", "append since 3"},
+		{[]string{"ORC|NW|7", "ORC|CA|7", "ORC|NW|7"}, "ORC|CH|7|2", "append since 3"},
+	} {
+		x := new(fakeIndex)
+		for i, segments := range c.log {
+			x.add("north", strings.Replace(anOrder, "|17|", fmt.Sprintf("|%d|", i), 1)+segments)
+		}
+		x.wants(t, anOrder+c.sent, c.want)
+	}
+}
