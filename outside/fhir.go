@@ -158,6 +158,9 @@ func (p *prescriber) settle(w *fhirWrite, id string) {
 	} else if w.Chart != nil {
 		header.Set("If-Match", fmt.Sprintf(`W/"chart-%d"`, *w.Chart))
 	}
+	if header.Get("If-Match") != "" { // only a key tells its resend from a racer
+		header.Set("Idempotency-Key", fmt.Sprint(w.Item.Writer, "-", w.Item.Number))
+	}
 	e := w.Item.entry("", 0)
 	e.Payload = get(json.Marshal(order))
 	for w.Item.Digest = e.digest(); p.ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {

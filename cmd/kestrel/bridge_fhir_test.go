@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -54,6 +55,7 @@ func callFHIR(ctx context.Context, web *http.Client, method, url, body, ifMatch 
 	request.Header.Set("Content-Type", "application/fhir+json")
 	if ifMatch != "" {
 		request.Header.Set("If-Match", ifMatch)
+		request.Header.Set("Idempotency-Key", fmt.Sprintf("%x", sha256.Sum256([]byte(ifMatch+body))))
 	}
 	response, err := web.Do(request)
 	if err != nil {

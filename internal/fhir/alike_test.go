@@ -6,6 +6,8 @@ import (
 	"testing"
 )
 
+const keyA, keyB = "Idempotency-Key: a", "Idempotency-Key: b"
+
 func withID(id, resource string) string { return `{"id":"` + id + `",` + resource[len("{"):] }
 
 func TestOrdersThatDifferOnlyInTheSendersNameForThemAreTwo(t *testing.T) {
@@ -17,7 +19,7 @@ func TestOrdersThatDifferOnlyInTheSendersNameForThemAreTwo(t *testing.T) {
 			b.create(orderFor(ann), "If-None-Exist: identifier="+name).is(status)
 			b.do(http.MethodPut, "MedicationRequest?identifier=put-"+name, orderFor(ann)).is(status)
 		}
-		b.create(b.create(orderFor(ann)).is(status).Body.String()).is(200) // the bridge's id is not the sender's
+		b.create(b.create(orderFor(ann), keyA).is(status).Body.String(), keyA).is(200) // the bridge's id is not the sender's
 		l.has(t, 7)
 	}
 }
@@ -30,10 +32,13 @@ func TestOrdersWithIdsOfTheirOwnMayShareAnIdentifier(t *testing.T) {
 	}
 	first, second := item("a", "warfarin").is(201).id(), item("b", "heparin").is(201).id()
 	item("b", "heparin").is(200, second)
-	item("c", "warfarin").is(200, first) // a resend that was given a new id
+	third := item("c", "warfarin").is(201).id()
+	item("a", "warfarin").is(200, first)
+	item("c", "warfarin").is(200, third)
 	item("a", "aspirin").is(409, "position 0")
 	l.bridge(t, "north").create(strings.Replace(order("1"), "warfarin", "aspirin", 1)).is(409)
-	l.has(t, 2)
+	l.bridge(t, "south").get("MedicationRequest?patient=ann").is(200, `"total":3`)
+	l.has(t, 3)
 }
 
 func TestAnOrderThatIsPlacedAgainIsNotTakenForItsCancelledTwin(t *testing.T) {
@@ -41,7 +46,7 @@ func TestAnOrderThatIsPlacedAgainIsNotTakenForItsCancelledTwin(t *testing.T) {
 	b := l.bridge(t, "north")
 	created := b.create(orderFor(ann))
 	b.do(http.MethodPut, "MedicationRequest/"+created.id(), strings.Replace(created.Body.String(), "active", "cancelled", 1)).is(200)
-	b.create(orderFor(ann)).is(409, "has ended")
+	b.create(orderFor(ann)).is(409, "in the log already")
 	b.create(orderFor(ann), b.get("MedicationRequest?patient=ann").ifMatch()).is(201)
 	l.has(t, 3)
 }
@@ -50,7 +55,7 @@ func TestTwoUsersOfAHospitalDoNotBothWinAnOrder(t *testing.T) {
 	b := new(fakeLog).bridge(t, "north")
 	created := b.create(order("1"))
 	for range 2 {
-		b.update(created.id(), "completed", created.ifMatch(), userHeader+": ward-7").is(200)
+		b.update(created.id(), "completed", created.ifMatch(), userHeader+": ward-7", keyA).is(200)
 		b.update(created.id(), "completed", created.ifMatch(), userHeader+": ward-8").is(412)
 	}
 }

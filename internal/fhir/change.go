@@ -36,6 +36,9 @@ func (s *server) parseChange(r *request) (*change, error) {
 	if err := ch.checkIDs(r.id); err != nil {
 		return nil, err
 	}
+	if s.Patients.containsAnothersOrder(resource) {
+		return nil, problemf(http.StatusUnprocessableEntity, "business-rule", "a contained MedicationRequest is another patient's")
+	}
 	if err := ch.parseIfMatch(r.Header); err != nil {
 		return nil, err
 	}
@@ -43,6 +46,8 @@ func (s *server) parseChange(r *request) (*change, error) {
 	if err != nil || query == nil {
 		return ch, err
 	}
+	ch.partial = query.Get("partial") == "true"
+	query.Del("partial")
 	if ch.matching, err = s.Patients.parseCriteria(ch.kind, query); err != nil {
 		return nil, err
 	}
@@ -100,8 +105,11 @@ func (ch *change) checkIDs(inPath string) error {
 const chartTagPrefix = "chart-"
 
 func chartTag(mark ledger.Mark) string {
-	return chartTagPrefix + strings.Replace(mark.String(), ":", ".", 1)
+	return chartTagPrefix + dotted(mark)
 }
+
+// dotted spells a mark in the characters that an id may have.
+func dotted(mark ledger.Mark) string { return strings.Replace(mark.String(), ":", ".", 1) }
 
 // parseChartTag takes a bare mark too.
 func parseChartTag(text string) (ledger.Mark, error) {
@@ -169,12 +177,17 @@ func (ch *change) checkMatching() error {
 		return one.negated || one.name != "identifier" && one.name != "_id" ||
 			slices.ContainsFunc(one.alternatives, func(w wantedToken) bool { return w.code == "" })
 	}
+	missesBody := func(one criterion) bool {
+		return one.name == "identifier" && !one.matches(&entry{version: &version{content: ch.content}})
+	}
 	switch {
 	case len(c.all) == 0 || slices.ContainsFunc(c.all, isLoose):
 		return unsupported(http.StatusBadRequest, "a conditional write takes only identifier or _id, with or without the patient: "+
 			"to depend on anything else, search, and give the search's ETag in If-Match")
 	case c.key != "" && c.key != ch.key:
 		return invalid("the criteria are for another patient than the subject")
+	case !ch.isUpdate && len(ch.identifiers) > 0 && slices.ContainsFunc(c.all, missesBody):
+		return invalid("If-None-Exist names no identifier of the resource, so it would miss an earlier one: percent-encode it, in UTF-8")
 	}
 	return nil
 }

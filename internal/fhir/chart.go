@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -40,16 +41,11 @@ type chartName struct {
 	// toJudge is for writes. Such a chart has no texts, so that many fit in the cache.
 	// It takes the word of this hospital's node alone, which could anyway pass a write's condition.
 	toJudge bool
-	// hasUser keeps what was given to a named user from a reader with none, whom a node might refuse.
-	hasUser bool
 }
 
 // lookUp returns a chart that has every append which was acknowledged before the call.
 func (s *server) lookUp(ctx context.Context, name chartName, by reader) (*chart, error) {
 	c := cmp.Or(s.charts.get(name), new(chart))
-	if err := s.recordOutOfScope(ctx, name, by, c); err != nil {
-		return nil, err
-	}
 	c, more, err := s.readOn(ctx, name, by, c, c.reread())
 	if !more {
 		return c, err
@@ -65,16 +61,6 @@ func (s *server) lookUp(ctx context.Context, name chartName, by reader) (*chart,
 		c, more, err = s.readOn(ctx, name, by, c, c.asOf.Position)
 	}
 	return c, err
-}
-
-// recordOutOfScope looks up a cached chart's first entry again, if that is from before the hospital's scope.
-// Its last entry may be in scope, and a node would then not record that this reader is given more.
-func (s *server) recordOutOfScope(ctx context.Context, name chartName, by reader, c *chart) error {
-	if !s.log.Scoped() || len(c.entries) < 2 || c.entries[0].hospital == s.log.Hospital() {
-		return nil
-	}
-	_, err := s.ask(ctx, name, by, c.entries[0].position, func(client.Entry) bool { return true })
-	return err
 }
 
 // readOn extends a chart by one lookup.
@@ -94,7 +80,9 @@ func (s *server) readOn(ctx context.Context, name chartName, by reader, c *chart
 	if c.bytes > maxChartBytes {
 		return nil, false, problemf(http.StatusInternalServerError, "too-costly", "the patient has over %d MiB of entries", maxChartBytes>>20)
 	}
-	s.charts.put(name, c)
+	if name.toJudge || !s.log.Scoped() { // a node must judge and record each entry that a scoped key's reader is given
+		s.charts.put(name, c)
+	}
 	return c, bytes >= lookupStepBytes, nil
 }
 
@@ -140,6 +128,7 @@ func (c *chart) extended(found *client.History, toJudge bool) *chart {
 			continue
 		}
 		e := readEntry(&found.Entries[i])
+		e.era = found.AsOf.Era
 		if toJudge {
 			e = e.withoutText()
 		}
@@ -151,29 +140,42 @@ func (c *chart) extended(found *client.History, toJudge bool) *chart {
 	return c.with(found.AsOf, added...)
 }
 
+// maxVersionLead is how far a version's number may exceed its position. So whatever a writer appends, the next number is valid too.
+const maxVersionLead = 1 << 62
+
 // dropStale takes an entry for no version unless its number is the highest yet. An old payload that
-// someone appends again would otherwise undo a cancellation.
+// someone appends again would otherwise undo a cancellation. If the chart lacks its start, the highest is known
+// only from the first version that has a condition, as a bridge's has.
 func (c *chart) dropStale(added []*entry) {
-	highest := map[string]uint64{}
+	type name struct{ kind, id string }
+	last := map[name]*entry{}
 	for _, e := range added {
 		if e.version != nil {
-			highest[e.id] = 0
+			last[name{e.kind, e.id}] = nil
 		}
 	}
 	for _, e := range c.entries {
 		if e.version == nil {
 			continue
 		}
-		if _, wanted := highest[e.id]; wanted {
-			highest[e.id] = e.versionID.number
+		if _, wanted := last[name{e.kind, e.id}]; wanted {
+			last[name{e.kind, e.id}] = e
 		}
 	}
 	for _, e := range added {
-		if e.version != nil && e.versionID.number > highest[e.id] {
-			highest[e.id] = e.versionID.number
-		} else {
-			e.version = nil
+		if e.version == nil {
+			continue
 		}
+		highest, inDoubt := uint64(0), c.completeFrom > 0
+		if before := last[name{e.kind, e.id}]; before != nil {
+			highest, inDoubt = before.versionID.number, before.inDoubt
+		}
+		if number := e.versionID.number; number <= highest || number > uint64(e.position)+maxVersionLead {
+			e.version, e.isStale = nil, true
+			continue
+		}
+		e.inDoubt = inDoubt && !e.hasCondition
+		last[name{e.kind, e.id}] = e
 	}
 }
 
@@ -200,6 +202,8 @@ func (c *chart) versionsOf(kind, id string) ([]*entry, error) {
 	found := c.versions(kind, func(e *entry) bool { return e.id == id })
 	if len(found) == 0 {
 		return nil, c.lacks("no " + kind + " has that id")
+	} else if last := found[len(found)-1]; last.inDoubt {
+		return nil, c.incomplete(fmt.Sprintf("no bridge appended the version at position %d, so it may be a copy of an old one", last.position))
 	}
 	return found, nil
 }
@@ -219,6 +223,14 @@ func (c *chart) lacks(text string) error {
 		return c.incomplete("from there on " + text)
 	}
 	return problemf(http.StatusNotFound, "not-found", "%s", text)
+}
+
+// checkCovers fails unless the chart would have the first copy of any resend.
+func (c *chart) checkCovers(resendWindow uint64) error {
+	if c.completeFrom > 0 && uint64(c.asOf.Position-c.completeFrom) < resendWindow {
+		return c.incomplete("that is less than the bridge's --resend-window, so a resend could not be recognised")
+	}
+	return nil
 }
 
 const codeIncomplete = "incomplete"

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"example.com/kestrel/internal/fhir/r4"
 )
@@ -158,6 +159,9 @@ func (p Patients) parseCriteria(kind string, query url.Values) (*criteria, error
 				parameter, kind, strings.Join(tokenParameters[kind], ", "))
 		}
 		for _, value := range values {
+			if !utf8.ValidString(value) {
+				return nil, invalid("the parameter %s is not UTF-8, so it would match nothing: percent-encode it, in UTF-8", parameter)
+			}
 			alternatives := parseTokens(value)
 			if slices.ContainsFunc(alternatives, func(w wantedToken) bool { return w.token == token{} }) {
 				return nil, invalid("the parameter %s has an empty value", parameter)
@@ -219,13 +223,18 @@ func (p Patients) searchedKey(names []patientName) (key string, _ error) {
 	return key, nil
 }
 
-// keyInIDs returns the patient of the one resource that the criteria name, by its id or as a prescription.
+// keyInIDs returns the one patient of the resources that the criteria name, by their ids or as prescriptions.
 func (c *criteria) keyInIDs() string {
 	for _, one := range c.all {
-		if one.name != "_id" && one.name != "prescription" || one.negated || len(one.alternatives) > 1 {
+		if one.name != "_id" && one.name != "prescription" || one.negated {
 			continue
 		}
-		if key, ok := keyOfID(one.alternatives[0].code); ok {
+		key, _ := keyOfID(one.alternatives[0].code)
+		isAnothers := func(w wantedToken) bool {
+			other, ok := keyOfID(w.code)
+			return !ok || other != key
+		}
+		if !slices.ContainsFunc(one.alternatives, isAnothers) {
 			return key
 		}
 	}

@@ -3,7 +3,6 @@ package fhir
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"example.com/kestrel/ledger"
@@ -15,14 +14,14 @@ import (
 // So each entry that is not FHIR gives a new tag to every resource before it, and fails an If-Match that has the old one.
 type resourceTag struct {
 	versionID
-	followedAt ledger.Position // of the last such entry since the version, or 0
+	followedAt ledger.Mark // of the last such entry since the version, or zero; a restore can give its position to another
 }
 
 func (t resourceTag) String() string {
-	if t.followedAt == 0 {
+	if t.followedAt.Position == 0 {
 		return t.versionID.String()
 	}
-	return fmt.Sprintf("%v-%d", t.versionID, t.followedAt)
+	return fmt.Sprintf("%v-%s", t.versionID, dotted(t.followedAt))
 }
 
 // parseResourceTag reads exactly what String writes.
@@ -30,16 +29,24 @@ func parseResourceTag(text string) (_ resourceTag, ok bool) {
 	first, second, _ := strings.Cut(text, "-")
 	// A part that does not parse fails the comparison.
 	number, _ := parseVersionID(first)
-	position, _ := strconv.ParseUint(second, 10, 64)
-	t := resourceTag{number, ledger.Position(position)}
+	followedAt, _ := parseChartTag(second)
+	t := resourceTag{number, followedAt}
 	return t, t.String() == text
+}
+
+// mayCome reports whether entries from the mark on could give the tag to a resource with the given current version.
+func (t resourceTag) mayCome(current *entry, end ledger.Mark) bool {
+	if t.versionID != current.versionID {
+		return t.number > current.versionID.number && t.era == end.Era
+	}
+	return t.followedAt.Era == end.Era && t.followedAt.Position >= end.Position
 }
 
 func (e *entry) tag() resourceTag {
 	if e.followedBy == nil {
 		return resourceTag{versionID: e.versionID}
 	}
-	return resourceTag{e.versionID, e.followedBy.position}
+	return resourceTag{e.versionID, ledger.Mark{Era: e.followedBy.era, Position: e.followedBy.position}}
 }
 
 // lastNotFHIR returns the last entry before end that is no version of a resource, or nil.

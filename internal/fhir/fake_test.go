@@ -22,8 +22,9 @@ type fakeLog struct {
 	era          uint64
 	entries      []client.Entry
 	completeFrom ledger.Position
-	given        int   // entries, by all lookups
-	lookupErr    error // if set, of every lookup
+	scopedTo     string // if set, a lookup with no user is given only this hospital's entries
+	given        int    // entries, by all lookups
+	lookupErr    error  // if set, of every lookup
 	// If intercept is set, it is given the next append, whose outcome is then unknown.
 	intercept func(land func())
 }
@@ -35,7 +36,7 @@ type fakeClient struct {
 
 func (c fakeClient) Hospital() string { return c.hospital }
 
-func (fakeClient) Scoped() bool { return false }
+func (l *fakeLog) Scoped() bool { return l.scopedTo != "" }
 
 func (l *fakeLog) add(hospital, key, payload string) ledger.Position {
 	position := ledger.Position(len(l.entries))
@@ -52,6 +53,9 @@ func (l *fakeLog) Lookup(_ context.Context, key string, options client.LookupOpt
 	for _, e := range l.entries[h.CompleteFrom:] {
 		if e.Key != key {
 			continue
+		}
+		if l.Scoped() && options.User == "" && e.Origin != l.scopedTo {
+			return nil, &client.ScopeError{Position: e.Position}
 		}
 		l.given++
 		h.Entries = append(h.Entries, e)
@@ -79,7 +83,9 @@ func (c fakeClient) AppendIf(ctx context.Context, key string, since ledger.Mark,
 			return nil, client.ErrConditionFailed
 		}
 	}
-	return &ledger.Receipt{Position: c.add(c.hospital, key, string(payload)), Commit: ledger.Commit{Proposals: make([]ledger.Proposal, 1)}}, nil
+	position := c.add(c.hospital, key, string(payload))
+	c.entries[position].Condition = &since
+	return &ledger.Receipt{Position: position, Commit: ledger.Commit{Proposals: make([]ledger.Proposal, 1)}}, nil
 }
 
 func (l *fakeLog) has(t *testing.T, entries int) {

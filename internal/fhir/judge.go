@@ -12,6 +12,7 @@ import (
 //
 // A copy of it may be on its way from another bridge, or lie in a paused one. So each refusal here rests on an entry,
 // and no later entry lifts it. The other copy then either sees that entry and is refused too, or is conditional on a mark that the entry fails.
+// What rests only on the absence of an entry is left unsettled.
 type change struct {
 	kind, key string
 	*content
@@ -23,6 +24,7 @@ type change struct {
 	id       string    // of the resource to update, if the sender gave one
 	matching *criteria // of If-None-Exist, or of a conditional update
 	query    string    // the same, as text
+	partial  bool      // the sender says that no match can lie before the chart's start
 
 	ifVersion *resourceTag // If-Match: the resource's current version
 	ifChart   *ledger.Mark // If-Match: the patient has no entry from here on
@@ -56,7 +58,39 @@ func (ch *change) hash(id string) string {
 	return hashOf(parts...)
 }
 
+// made reports whether a version came of a request just like this one.
+func (ch *change) made(e *entry) bool {
+	if e.kind != ch.kind || !e.equal(ch.content) {
+		return false
+	}
+	created := ch.id == "" && e.senderID == ch.senderID && e.request == ch.hash("")
+	updated := ch.isUpdate && cmp.Or(ch.id, e.id) == e.id && e.request == ch.hash(e.id)
+	return created || updated
+}
+
+// mayBeAnothers reports whether a request just like this one could be a second act, and no resend.
+// Racers who have read the same ETag may well give the same identifier, and nothing at all names a resource that has none.
+func (ch *change) mayBeAnothers() bool {
+	if ch.idempotencyKey != "" || ch.senderID != "" {
+		return false
+	}
+	return ch.ifVersion != nil || ch.ifChart != nil || !ch.isUpdate && len(ch.identifiers) == 0 && ch.matching == nil
+}
+
+// judgeRepeat answers with an entry of the resource that a request just like this one has written.
+func (ch *change) judgeRepeat(e *entry) (verdict, error) {
+	if ch.mayBeAnothers() {
+		return verdict{}, problemf(http.StatusConflict, "duplicate",
+			"the same request is in the log already, and its resource is at position %d: nothing tells a resend from a second request, "+
+				"so read the resource and decide, and give each request an Idempotency-Key", e.position)
+	}
+	return verdict{existing: e}, nil
+}
+
 func (ch *change) judge(c *chart, resendWindow uint64) (verdict, error) {
+	if err := ch.checkIdempotencyKey(c); err != nil {
+		return verdict{}, err
+	}
 	id := ch.id
 	if ch.matching != nil {
 		// Any version may match. Were it only the current one, a later update could lift the answer.
@@ -65,7 +99,9 @@ func (ch *change) judge(c *chart, resendWindow uint64) (verdict, error) {
 		case len(matches) > 1:
 			return ch.judgeAmbiguous(c, matches)
 		case len(matches) == 0 && id == "":
-		case len(matches) == 0 || id != "" && id != matches[0].id:
+		case len(matches) == 0:
+			return verdict{}, unsettled("the resource has an id, and the criteria match no resource so far")
+		case id != "" && id != matches[0].id:
 			return verdict{}, invalid("the resource has an id, and the criteria do not match the resource with that id")
 		default:
 			id = matches[0].id
@@ -75,77 +111,126 @@ func (ch *change) judge(c *chart, resendWindow uint64) (verdict, error) {
 		return ch.judgeNew(c, resendWindow)
 	}
 	versions, err := c.versionsOf(ch.kind, id)
-	if err != nil {
+	switch {
+	case err != nil:
 		return verdict{}, err
-	} else if !ch.isUpdate {
-		return verdict{existing: versions[len(versions)-1]}, nil
+	case ch.isUpdate:
+		return ch.judgeUpdate(c, versions, resendWindow)
+	case ch.made(versions[0]):
+		return ch.judgeRepeat(versions[len(versions)-1])
 	}
-	return ch.judgeUpdate(c, versions)
+	if err := ch.checkChart(c); err != nil {
+		return verdict{}, err
+	}
+	return verdict{existing: versions[len(versions)-1]}, nil
+}
+
+// checkIdempotencyKey refuses a key under which the chart has only other requests.
+func (ch *change) checkIdempotencyKey(c *chart) error {
+	if ch.idempotencyKey == "" {
+		return nil
+	}
+	var other *entry
+	for _, e := range c.entries {
+		if e.version == nil || !e.hadIdempotencyKey(ch.idempotencyKey) {
+			continue
+		} else if ch.made(e) {
+			return nil
+		}
+		other = e
+	}
+	if other == nil {
+		return nil
+	}
+	return problemf(http.StatusConflict, "duplicate",
+		"a different request, at position %d, had the same Idempotency-Key: give this one its own", other.position)
+}
+
+func (v *version) hadIdempotencyKey(key string) bool {
+	sent := change{kind: v.kind, idempotencyKey: key}
+	if v.versionID.number == 1 {
+		return v.request == sent.hash("")
+	}
+	return v.request == sent.hash(v.id)
 }
 
 // judgeAmbiguous refuses a change whose criteria match several resources, unless a copy of it landed before they did.
 func (ch *change) judgeAmbiguous(c *chart, matches []*entry) (verdict, error) {
-	hashes := []string{ch.hash("")}
-	for _, e := range matches {
-		hashes = append(hashes, ch.hash(e.id))
-	}
-	copies := c.versions(ch.kind, func(e *entry) bool { return e.equal(ch.content) && slices.Contains(hashes, e.request) })
-	if len(copies) > 0 {
-		return verdict{existing: copies[0]}, nil
+	for _, e := range c.versions(ch.kind, ch.made) {
+		if e.versionID.number == 1 || slices.ContainsFunc(matches, func(match *entry) bool { return match.id == e.id }) {
+			return ch.judgeRepeat(e)
+		}
 	}
 	return verdict{}, problemf(http.StatusPreconditionFailed, "multiple-matches", "the criteria match %d resources", len(matches))
 }
 
 func (ch *change) judgeNew(c *chart, resendWindow uint64) (verdict, error) {
-	hash := ch.hash("")
-	id := newID(ch.key, hash)
-	identifiers := ch.identifiers
-	// With no system, an identifier means something only at its own hospital.
-	isGlobal := slices.ContainsFunc(identifiers, func(t token) bool { return t.system != "" })
-	var namesake *entry
-	siblings := map[string]bool{} // resources that share the identifiers, and that the sender gave other ids
-	for _, e := range c.versions(ch.kind, func(e *entry) bool { return e.id == id || sameIdentifiers(identifiers, e.identifiers) }) {
-		isOwn := e.hospital == ch.hospital || e.id == id
-		if (isOwn || isGlobal) && e.equal(ch.content) {
-			return ch.judgeResentCreate(c, e.id)
+	if copies := c.versions(ch.kind, ch.created); len(copies) > 0 {
+		versions, err := c.versionsOf(ch.kind, copies[0].id)
+		if err != nil {
+			return verdict{}, err
 		}
-		if ch.senderID != "" && e.senderID != "" && e.senderID != ch.senderID && e.id != id {
-			siblings[e.id] = true
-		}
-		if isOwn && namesake == nil && !siblings[e.id] {
-			namesake = e
-		}
+		return ch.judgeRepeat(versions[len(versions)-1])
 	}
-	switch {
-	case c.completeFrom > 0 && uint64(c.asOf.Position-c.completeFrom) < resendWindow:
-		return verdict{}, c.incomplete("that is less than the bridge's --resend-window, so a resend could not be recognised")
+	if err := cmp.Or(c.checkCovers(resendWindow), ch.checkChart(c)); err != nil {
+		return verdict{}, err
+	}
+	switch namesake := ch.namesake(c); {
 	case c.completeFrom > 0 && namesake != nil && namesake.versionID.number > 1:
 		return verdict{}, c.incomplete("this may be a resend of a resource that was created before that, so search for it")
 	case namesake != nil:
 		return verdict{}, problemf(http.StatusConflict, "duplicate",
-			"a different %s, at position %d, has the same identifiers or Idempotency-Key: update that one, or give this its own",
-			ch.kind, namesake.position)
+			"another request's %s, at position %d, has the same identifiers: update that one, or give this its own", ch.kind, namesake.position)
+	case c.completeFrom > 0 && ch.matching != nil && !ch.partial:
+		return verdict{}, c.incomplete("the criteria may match an earlier resource: if this one is new, POST it with none, or add partial=true to them")
 	case ch.ifVersion != nil || ch.ifExists:
-		return verdict{}, conditionFailed("If-Match needs a resource, and the criteria match none")
+		return verdict{}, unsettled("If-Match needs a resource, and the criteria match none so far")
 	}
-	next := &version{kind: ch.kind, id: id, versionID: versionID{c.asOf.Era, 1}, request: hash, senderID: ch.senderID, content: ch.content}
-	return verdict{next: next}, ch.checkChart(c)
+	return verdict{next: &version{
+		kind: ch.kind, id: ch.unusedID(c), versionID: versionID{c.asOf.Era, 1}, request: ch.hash(""), senderID: ch.senderID, content: ch.content,
+	}}, nil
 }
 
-// judgeResentCreate refuses what may as well be a cancelled order that is placed again: a 200 would lose that.
-func (ch *change) judgeResentCreate(c *chart, id string) (verdict, error) {
-	versions, err := c.versionsOf(ch.kind, id)
-	if err != nil {
-		return verdict{}, err
+// isGlobal reports whether an identifier has a system. With none, it means something only at its own hospital.
+func (ch *change) isGlobal() bool {
+	return slices.ContainsFunc(ch.identifiers, func(t token) bool { return t.system != "" })
+}
+
+// created reports whether a resource began with a request just like this one. Several hospitals may pass on
+// one resource that has a global identifier, but on a condition they are racers.
+func (ch *change) created(e *entry) bool {
+	sent := *ch
+	if ch.ifChart == nil && ch.isGlobal() {
+		sent.hospital = e.hospital
 	}
-	current := versions[len(versions)-1]
-	isNameless := len(ch.identifiers) == 0 && ch.ifChart == nil && cmp.Or(ch.senderID, ch.query, ch.idempotencyKey) == ""
-	if isNameless && current.hasEnded && !ch.hasEnded {
-		return verdict{}, problemf(http.StatusConflict, "duplicate",
-			"the same %s is in the log already, and has ended, at position %d: to make another, give it an identifier or an Idempotency-Key",
-			ch.kind, current.position)
+	return e.versionID.number == 1 && sent.made(e)
+}
+
+// namesake returns the first version with the change's identifiers that stands in a new resource's way.
+// Another hospital's does so only if it is the same resource, or that hospital could use up this one's numbers.
+func (ch *change) namesake(c *chart) *entry {
+	siblings := map[string]bool{} // resources that share the identifiers, and that the sender gave other ids
+	id := newID(ch.key, ch.hash(""))
+	for _, e := range c.versions(ch.kind, func(e *entry) bool { return e.id == id || sameIdentifiers(ch.identifiers, e.identifiers) }) {
+		isOwn := e.hospital == ch.hospital || e.id == id
+		if isOwn && ch.senderID != "" && e.senderID != "" && e.senderID != ch.senderID {
+			siblings[e.id] = true
+		}
+		if !siblings[e.id] && (isOwn || ch.isGlobal() && e.equal(ch.content)) {
+			return e
+		}
 	}
-	return verdict{existing: current}, nil
+	return nil
+}
+
+// unusedID returns an id for a new resource. If the request's hash alone is taken, or may be so before the chart's start,
+// the id has the chart's mark in it too. Only one of a patient's appends lands on each mark.
+func (ch *change) unusedID(c *chart) string {
+	id := newID(ch.key, ch.hash(""))
+	if c.completeFrom == 0 && len(c.versions(ch.kind, func(e *entry) bool { return e.id == id })) == 0 {
+		return id
+	}
+	return newID(ch.key, hashOf(ch.hash(""), c.asOf.String()))
 }
 
 func sameIdentifiers(a, b []token) bool {
@@ -155,7 +240,7 @@ func sameIdentifiers(a, b []token) bool {
 	return len(a) > 0 && within(a, b) && within(b, a)
 }
 
-func (ch *change) judgeUpdate(c *chart, versions []*entry) (verdict, error) {
+func (ch *change) judgeUpdate(c *chart, versions []*entry, resendWindow uint64) (verdict, error) {
 	current := c.current(versions)
 	hash := ch.hash(current.id)
 	creating := hash
@@ -172,13 +257,15 @@ func (ch *change) judgeUpdate(c *chart, versions []*entry) (verdict, error) {
 		return verdict{}, problemf(http.StatusConflict, "duplicate",
 			"a different update, which made version %v, had the same Idempotency-Key", versions[first].versionID)
 	case first >= 0 && !isNameless:
-		return verdict{existing: versions[first]}, nil
+		return ch.judgeRepeat(versions[first])
 	case first >= 0 && current.equal(ch.content):
 		return verdict{existing: current}, nil
 	case first >= 0: // a late resend looks just like a wish to go back
 		return verdict{}, problemf(http.StatusConflict, "duplicate",
 			"this update is in the log already, as version %v, and version %v has replaced it: to make it again, send it with If-Match",
 			versions[first].versionID, current.versionID)
+	case ch.ifVersion != nil && ch.ifVersion.mayCome(current, c.asOf):
+		return verdict{}, unsettled("If-Match has an ETag that the resource has not had so far: read it again")
 	case ch.ifVersion != nil && ch.ifVersion.versionID != current.versionID:
 		if ch.ifVersion.number+1 < versions[0].versionID.number {
 			return verdict{}, c.incomplete("If-Match is older than that, so this update cannot be judged: read the resource again")
@@ -194,6 +281,11 @@ func (ch *change) judgeUpdate(c *chart, versions []*entry) (verdict, error) {
 	case isBlind && !ch.hasEnded && slices.ContainsFunc(versions, func(e *entry) bool { return e.hasEnded }):
 		return verdict{}, problemf(http.StatusConflict, "business-rule",
 			"the %s has been cancelled or has ended, so an update that leaves it open needs If-Match", ch.kind)
+	}
+	if isBlind && versions[0].versionID.number > 1 { // its first copy may be among the versions that are out of reach
+		if err := c.checkCovers(resendWindow); err != nil {
+			return verdict{}, err
+		}
 	}
 	number := versionID{c.asOf.Era, current.versionID.number + 1}
 	next := &version{kind: ch.kind, id: current.id, versionID: number, request: hash, content: ch.content}

@@ -36,6 +36,11 @@ func conditionFailed(format string, args ...any) error {
 	return problemf(http.StatusPreconditionFailed, "conflict", format, args...)
 }
 
+// unsettled is for a write that cannot land now, though a later entry could let a copy of it land.
+func unsettled(why string) error {
+	return problemf(http.StatusServiceUnavailable, "transient", "the write is not judged, and a copy of it may yet land: %s", why)
+}
+
 func (p *problem) outcome() r4.Object {
 	i := issue("error", p.code, p.text)
 	if p.path != "" {

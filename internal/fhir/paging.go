@@ -27,13 +27,15 @@ var pagingParameters = []string{"_count", "_page", "_sort", "_summary", "_total"
 
 // A paging is one page of a search or a history. Each page shows the chart as of the first page's mark, which is in its link.
 // So any bridge serves any page, and no write makes the pages skip or repeat a resource.
+// A page begins at a position, and not at a count, since two bridges' charts may begin at different entries.
 type paging struct {
-	base, path    string
-	query         url.Values
-	asOf          *ledger.Mark // nil until the first page is pinned
-	offset, count int
-	oldestFirst   bool
-	partial       bool // the reader knows that the chart may lack its start
+	base, path  string
+	query       url.Values
+	asOf        *ledger.Mark     // nil until the first page is pinned
+	begin       *ledger.Position // of the page's first resource; nil on the first page
+	count       int
+	oldestFirst bool
+	partial     bool // the reader knows that the chart may lack its start, and entries that are not FHIR
 }
 
 // parsePaging also returns the parameters that are not its own.
@@ -52,19 +54,47 @@ func parsePaging(r *request, path string) (_ *paging, rest url.Values, _ error) 
 		p.count = min(count, maxPageEntries)
 	}
 	if q.Has("_page") {
-		offset, tag, _ := strings.Cut(q.Get("_page"), "-")
-		mark, badMark := parseChartTag(tag)
-		p.offset, err = strconv.Atoi(offset)
-		if badMark != nil || err != nil {
-			return nil, nil, invalid("_page must come from a Bundle's link")
+		if err := p.parsePage(q.Get("_page")); err != nil {
+			return nil, nil, err
 		}
-		p.asOf = &mark
 	}
 	rest = maps.Clone(q)
+	if r.format != "" {
+		q.Set("_format", r.format)
+	}
 	for _, name := range pagingParameters {
 		delete(rest, name)
 	}
 	return p, rest, nil
+}
+
+const pagePrefix = "at"
+
+var errPageExpired = problemf(http.StatusGone, "expired", "the page is of another log, era or release: begin again at the first")
+
+func (p *paging) parsePage(text string) error {
+	place, tag, _ := strings.Cut(text, "-")
+	digits, isPosition := strings.CutPrefix(place, pagePrefix)
+	mark, badMark := parseChartTag(tag)
+	position, err := strconv.ParseUint(digits, 10, 64)
+	if badMark != nil || err != nil {
+		return invalid("_page must come from a Bundle's link")
+	} else if !isPosition {
+		return errPageExpired
+	}
+	p.asOf, p.begin = &mark, new(ledger.Position(position))
+	return nil
+}
+
+// wasShown reports whether a resource belongs to an earlier page.
+func (p *paging) wasShown(e *entry) bool {
+	switch {
+	case p.begin == nil:
+		return false
+	case p.oldestFirst:
+		return e.position < *p.begin
+	}
+	return e.position > *p.begin
 }
 
 // pin fixes the mark that the pages are as of. A client may not look at warnings, so an answer that is not whole is given only if asked for.
@@ -72,7 +102,7 @@ func (p *paging) pin(c *chart, isWhole bool) (warnings []r4.Object, _ error) {
 	p.asOf = cmp.Or(p.asOf, &c.asOf)
 	switch {
 	case p.asOf.Era != c.asOf.Era || p.asOf.Position > c.asOf.Position:
-		return nil, problemf(http.StatusGone, "expired", "the page is of another log or era: begin again at the first")
+		return nil, errPageExpired
 	case isWhole:
 		return nil, nil
 	case !p.partial:
@@ -89,7 +119,10 @@ func (p *paging) bundle(kind string, all []*entry, warnings []r4.Object, describ
 		slices.Reverse(all)
 	}
 	var items []r4.Object
-	next := min(p.offset, len(all))
+	next := 0
+	for next < len(all) && p.wasShown(all[next]) {
+		next++
+	}
 	for bytes := 0; next < len(all) && len(items) < p.count && bytes < maxPageBytes; next++ {
 		item, resource := describe(all[next]), all[next].resource()
 		item["fullUrl"] = p.base + "/" + all[next].path()
@@ -100,7 +133,7 @@ func (p *paging) bundle(kind string, all []*entry, warnings []r4.Object, describ
 	links := []r4.Object{p.link("self", p.query)}
 	if next < len(all) && p.count > 0 {
 		query := maps.Clone(p.query)
-		query.Set("_page", fmt.Sprintf("%d-%s", next, chartTag(*p.asOf)))
+		query.Set("_page", fmt.Sprintf("%s%d-%s", pagePrefix, all[next].position, chartTag(*p.asOf)))
 		links = append(links, p.link("next", query))
 	}
 	if len(warnings) > 0 {

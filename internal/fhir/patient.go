@@ -107,3 +107,31 @@ func (p Patients) keyOf(resource r4.Object) (string, error) {
 	}
 	return key, err
 }
+
+// containsAnothersOrder reports whether a resource contains an order whose subject is shown to be another patient.
+func (p Patients) containsAnothersOrder(resource r4.Object) bool {
+	own, _ := namesIn(resource) // an error leaves none
+	return slices.ContainsFunc(resource.Children("contained"), func(inner r4.Object) bool {
+		// A contained resource refers to those that are contained beside it.
+		names, _ := namesIn(r4.Object{"subject": inner["subject"], "contained": resource["contained"]})
+		return inner.Text("resourceType") == medicationRequest && p.areTwo(own, names)
+	})
+}
+
+// areTwo compares a subject that has a key with another. If that one has no name that counts, it compares names of one kind.
+func (p Patients) areTwo(own, other []patientName) bool {
+	if slices.ContainsFunc(other, p.counts) {
+		_, err := p.key(slices.Concat(own, other))
+		return err != nil
+	}
+	differ := false
+	for _, a := range own {
+		for _, b := range other {
+			if a == b {
+				return false
+			}
+			differ = differ || a.system == b.system && a.isID == b.isID
+		}
+	}
+	return differ
+}

@@ -10,7 +10,7 @@ import (
 
 // view answers from a patient's chart, once that is up to date.
 func (s *server) view(r *request, key string, show func(*chart) (*answer, error)) (*answer, error) {
-	name := chartName{key: key, hasUser: r.by.user != ""}
+	name := chartName{key: key}
 	c, err := s.lookUp(r.Context(), name, r.by)
 	if err != nil {
 		return nil, err
@@ -49,7 +49,7 @@ func (s *server) read(r *request) (*answer, error) {
 func (s *server) vread(r *request) (*answer, error) {
 	return s.viewVersions(r, func(c *chart, versions []*entry) (*answer, error) {
 		wanted, isTag := parseResourceTag(r.versionID)
-		notFHIR := c.lastNotFHIR(wanted.followedAt + 1)
+		notFHIR := c.lastNotFHIR(wanted.followedAt.Position + 1)
 		for _, e := range versions {
 			if seen := e.seenAfter(notFHIR); isTag && seen.tag() == wanted {
 				return answerWith(seen), nil

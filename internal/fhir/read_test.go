@@ -109,8 +109,8 @@ func TestAnEntryThatNoBridgeWouldWriteIsNoVersion(t *testing.T) {
 	}
 	l.add("south", "bob", third)
 	for _, b := range []testBridge{b, l.bridge(t, "east")} {
-		b.get("MedicationRequest?patient=ann").is(200, `"total":1`, "cancelled", "other formats", "5 in all")
-		b.get("MedicationRequest?patient=bob").is(200, `"total":0`, "1 in all")
+		b.get("MedicationRequest?patient=ann&partial=true").is(200, `"total":1`, "cancelled", "other formats", "4 in all", "copies", "1 in all")
+		b.get("MedicationRequest?patient=bob&partial=true").is(200, `"total":0`, "1 in all")
 	}
 }
 
@@ -123,7 +123,7 @@ func TestALongHistoryIsReadOnce(t *testing.T) {
 	b := l.bridge(t, "north")
 	for i := range 10 {
 		b.create(order(fmt.Sprint(i))).is(201)
-		b.get("MedicationRequest?patient=ann").is(200, fmt.Sprintf(`"total":%d`, i+1), fmt.Sprint(entries, " in all"))
+		b.get("MedicationRequest?patient=ann&partial=true").is(200, fmt.Sprintf(`"total":%d`, i+1), fmt.Sprint(entries, " in all"))
 	}
 	if l.given > 2*entries+20 { // once to write, and once to read
 		t.Errorf("lookups gave %d entries, of %d", l.given, entries)
@@ -139,7 +139,7 @@ func TestTheCacheIsBoundedAndAWriteKeepsNoText(t *testing.T) {
 	l := new(fakeLog)
 	for _, status := range []int{201, 200} {
 		b := l.bridge(t, "north")
-		b.create(orderOfSize(10_000)).is(status, "<<<")
+		b.create(orderOfSize(10_000), keyA).is(status, "<<<")
 		if b.charts.bytes > 1000 {
 			t.Errorf("one order takes %d bytes of the cache", b.charts.bytes)
 		}

@@ -26,6 +26,8 @@ const (
 	maxBodyBytes = ledger.MaxPayloadBytes - 1<<10
 
 	userHeader, purposeHeader = "Kestrel-User", "Kestrel-Purpose"
+	// bridgeUser stands for the user of a write that names none.
+	bridgeUser = "FHIR bridge"
 )
 
 var jsonTypes = []string{fhirJSON, "application/json", "application/json+fhir"}
@@ -35,6 +37,7 @@ type request struct {
 	*http.Request
 	kind, id, versionID string     // from the path
 	query               url.Values // without _format and _pretty
+	format              string     // _format, which links must keep
 	base                string     // the URL of /fhir, as the client knows it
 	by                  reader
 	body                []byte
@@ -84,7 +87,7 @@ func readerOf(r *http.Request, interaction string) (reader, error) {
 		by.user = cmp.Or(certificate.Subject.CommonName, cmp.Or(certificate.DNSNames...), certificate.Subject.String())
 	}
 	if by.user == "" && isWrite(r) { // an order needs its patient's chart, though nobody asked to see that
-		by.user = "FHIR bridge"
+		by.user = bridgeUser
 	}
 	if by.user != "" {
 		by.purpose = cmp.Or(by.purpose, "FHIR "+interaction)

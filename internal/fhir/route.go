@@ -52,6 +52,8 @@ var interactions = []interaction{
 }
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// net/http cancels a request when its client closes the sending side, though that client may still await the answer.
+	r = r.WithContext(context.WithoutCancel(r.Context()))
 	if s.Timeout > 0 {
 		ctx, cancel := context.WithTimeout(r.Context(), s.Timeout)
 		defer cancel()
@@ -95,6 +97,7 @@ func (s *server) serve(r *request, header http.Header, contentType string) (*ans
 	} else if contentType == "" {
 		return nil, unsupported(http.StatusNotAcceptable, "the bridge answers only in %s", fhirJSON)
 	}
+	r.format = r.query.Get("_format")
 	dropFormatting(r.query)
 	if r.by, err = readerOf(r.Request, chosen.name); err != nil {
 		return nil, err

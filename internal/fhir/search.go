@@ -40,6 +40,7 @@ func (s *server) searchCompartment(r *request) (*answer, error) {
 func (s *server) search(r *request) (*answer, error) {
 	// The standard lets a server give more elements than were asked for, and the bridge has no Medication to include.
 	delete(r.query, "_elements")
+	dropEmpty(r.query)
 	if slices.Equal(r.query["_include"], []string{r.kind + ":medication"}) {
 		delete(r.query, "_include")
 	}
@@ -63,8 +64,12 @@ func (s *server) search(r *request) (*answer, error) {
 		if err != nil {
 			return nil, err
 		}
-		warnings = append(warnings, unshown(c, p)...)
-		matches := slices.DeleteFunc(latest(c.versions(r.kind, p.sees)), func(e *entry) bool { return !wanted.match(e) })
+		others, err := unshown(c, p)
+		if err != nil {
+			return nil, err
+		}
+		warnings = append(warnings, others...)
+		matches := slices.DeleteFunc(latest(c.versions(r.kind, p.sees)), func(e *entry) bool { return e.inDoubt || !wanted.match(e) })
 		var doubtful []*entry
 		notFHIR := c.lastNotFHIR(p.asOf.Position)
 		for i, e := range matches {
@@ -83,24 +88,40 @@ func (s *server) search(r *request) (*answer, error) {
 	})
 }
 
+// dropEmpty takes out the parameters that have no value, which the standard says to ignore.
+func dropEmpty(query url.Values) {
+	for name, values := range query {
+		if query[name] = slices.DeleteFunc(values, func(value string) bool { return value == "" }); len(query[name]) == 0 {
+			delete(query, name)
+		}
+	}
+}
+
 func searchMode(mode string) r4.Object { return r4.Object{"search": r4.Object{"mode": mode}} }
 
 // unshown warns of the patient's entries that no search can show. HL7 messages are not translated:
 // a dose that is mapped wrongly does more harm than one that a pharmacist must read as it was sent.
-func unshown(c *chart, p *paging) []r4.Object {
-	var messages, others []*entry
+// A client may not look at warnings, so the search fails if they may be orders, unless it takes a part.
+func unshown(c *chart, p *paging) ([]r4.Object, error) {
+	var messages, others, copies []*entry
 	for _, e := range c.entries {
 		switch {
-		case e.version != nil || !p.sees(e):
+		case !p.sees(e):
+		case e.isStale && !e.hasCondition, e.inDoubt:
+			copies = append(copies, e)
 		case e.isHL7:
 			messages = append(messages, e)
-		default:
+		case e.version == nil:
 			others = append(others, e)
 		}
 	}
-	return slices.Concat(
+	warnings := slices.Concat(
 		warnOf(messages, "the patient also has HL7v2 messages, which may be orders"),
 		warnOf(others, "the patient also has entries in other formats, which may be orders"))
+	if len(warnings) > 0 && !p.partial {
+		return nil, problemf(http.StatusConflict, "business-rule", "%s. To search without them, add partial=true", warnings[0].Text("diagnostics"))
+	}
+	return append(warnings, warnOf(copies, "the patient also has versions that no bridge appended, which may be copies of old ones")...), nil
 }
 
 // warnOf returns one warning, or none if there are no entries.

@@ -54,7 +54,14 @@ type entry struct {
 	position ledger.Position
 	hospital string
 	time     time.Time
+	era      uint64 // in which it was looked up
 	isHL7    bool
+	// hasCondition is true of all that a bridge appends.
+	hasCondition bool
+	// isStale says that the payload is a version, and that its number is out of turn.
+	isStale bool
+	// inDoubt says that the version may be stale, by the entries before the chart's start.
+	inDoubt bool
 	// followedBy is set only in a copy that [entry.seenAfter] makes.
 	followedBy *entry
 	*version   // nil unless it is a version of a resource
@@ -137,7 +144,7 @@ func (e *entry) size() int {
 // readEntry does not trust a payload: any hospital's writer can append any bytes under any key.
 func readEntry(e *client.Entry) *entry {
 	return &entry{
-		position: e.Position, hospital: strings.Clone(e.Origin), time: e.Time,
+		position: e.Position, hospital: strings.Clone(e.Origin), time: e.Time, hasCondition: e.Condition != nil,
 		isHL7: hl7.Digest(e.Payload, false) != nil, version: readVersion(e.Key, e.Payload),
 	}
 }
@@ -145,7 +152,7 @@ func readEntry(e *client.Entry) *entry {
 // readVersion returns nil unless some bridge, with some flags, could have written the payload under the key.
 func readVersion(key string, payload []byte) *version {
 	resource, err := r4.Parse(payload)
-	if err != nil || !slices.Contains(resourceTypes, resource.Text("resourceType")) || r4.Validate(resource) != nil {
+	if err != nil || !slices.Contains(resourceTypes, resource.Text("resourceType")) || r4.ValidateStored(resource) != nil {
 		return nil
 	}
 	meta := resource.Child("meta")

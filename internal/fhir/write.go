@@ -2,12 +2,14 @@ package fhir
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
 	"net/http"
 	"time"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/bridge"
 	"example.com/kestrel/internal/pace"
@@ -81,7 +83,7 @@ func (s *server) apply(ctx context.Context, ch *change, by reader) (_ *entry, ap
 	}
 }
 
-func (ch *change) chartName() chartName { return chartName{key: ch.key, toJudge: true, hasUser: true} }
+func (ch *change) chartName() chartName { return chartName{key: ch.key, toJudge: true} }
 
 // decide lets a cached chart lead only to an append, whose condition fails if the chart is stale.
 func (s *server) decide(ctx context.Context, ch *change, cached *chart, by reader) (*chart, verdict, error) {
@@ -96,7 +98,20 @@ func (s *server) decide(ctx context.Context, ch *change, cached *chart, by reade
 	}
 	v, err := ch.judge(c, s.ResendWindow)
 	if v.existing != nil {
-		v.existing, err = s.withText(ctx, ch.chartName(), by, v.existing)
+		v.existing, err = s.show(ctx, ch, by, v.existing)
 	}
 	return c, v, err
+}
+
+// show reads the entry that answers a change. The bridge's own name serves to judge by another hospital's entry, but not to give it out.
+func (s *server) show(ctx context.Context, ch *change, by reader, e *entry) (*entry, error) {
+	if !s.log.Scoped() || by.user != bridgeUser || e.hospital == ch.hospital {
+		return s.withText(ctx, ch.chartName(), by, e)
+	}
+	whole, err := s.withText(ctx, ch.chartName(), reader{}, e)
+	if errors.As(err, new(*client.ScopeError)) {
+		return nil, problemf(http.StatusForbidden, "forbidden",
+			"another hospital's %s answers this request, so nothing was appended: to be given it, name a user in %s", ch.kind, userHeader)
+	}
+	return whole, err
 }

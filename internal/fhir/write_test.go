@@ -26,20 +26,20 @@ func TestAResendLandsOnce(t *testing.T) {
 		}
 		first, second := l.bridge(t, "north"), l.bridge(t, "north")
 		l.intercept = lose
-		first.create(orderFor(ann)).is(503, "outcome is unknown")
-		id := second.create(" " + orderFor(ann)).id()
+		first.create(orderFor(ann), keyA).is(503, "outcome is unknown")
+		id := second.create(" "+orderFor(ann), keyA).id()
 		late()
-		first.create(orderFor(ann)).is(200, id)
+		first.create(orderFor(ann), keyA).is(200, id)
 		l.has(t, 1)
 
 		l.intercept = lose
-		first.update(id, "on-hold", `If-Match: W/"1"`).is(503)
-		second.update(id, "on-hold", `If-Match: W/"1"`).is(200, `"versionId":"2"`)
-		first.create(orderFor(ann)).is(200, id, "on-hold")
+		first.update(id, "on-hold", `If-Match: W/"1"`, keyB).is(503)
+		second.update(id, "on-hold", `If-Match: W/"1"`, keyB).is(200, `"versionId":"2"`)
+		first.create(orderFor(ann), keyA).is(200, id, "on-hold")
 		second.update(id, "cancelled", `If-Match: W/"2"`).is(200, `"versionId":"3"`)
 		late()
-		first.update(id, "on-hold", `If-Match: W/"1"`).is(200, `"versionId":"2"`)
-		first.create(orderFor(ann)).is(409, "in the log already")
+		first.update(id, "on-hold", `If-Match: W/"1"`, keyB).is(200, `"versionId":"2"`)
+		first.create(orderFor(ann), keyA).is(200, id, "cancelled")
 		l.has(t, 3)
 	}
 }
@@ -54,7 +54,7 @@ func TestWhatMakesTwoCreatesOne(t *testing.T) {
 	south.create(heparin(order("1")), "If-None-Exist: identifier=urn:orders|1").is(200, id, "warfarin")
 	south.create(heparin(order("1"))).is(201) // north cannot use up south's numbers
 	north.create(order("1"), "If-None-Exist: identifier=1").is(200, id)
-	north.create(order("9"), "If-None-Exist: "+testBase+"MedicationRequest?identifier=urn%3Aorders%7C1&patient=ann").is(412, "multiple-matches")
+	north.create(heparin(order("1")), "If-None-Exist: "+testBase+"MedicationRequest?identifier=urn%3Aorders%7C1&patient=ann").is(412, "multiple-matches")
 	north.create(order("2"), "If-None-Exist: identifier=urn:orders|2").is(201)
 	north.create(order("3"), "If-None-Exist: status=active").is(400, "If-Match")
 	north.create(order("3"), "If-None-Exist: ").is(400)
@@ -109,10 +109,10 @@ func TestAChartsTagCoversHL7Messages(t *testing.T) {
 	l.add("south", "ann", hl7Order)
 	b.create(order("2"), seen).is(412, "position 1, from south")
 	b.update(id, "on-hold", seen).is(412, "position 1, from south")
-	b.create(order("1"), `If-Match: W/"chart-0"`).is(200, id)
+	b.create(order("1"), `If-Match: W/"chart-0"`).is(409, "in the log already")
 	b.create(order("2"), `If-Match: W/"chart-9"`).is(412, "beyond the end")
 	b.create(order("2"), `If-Match: `).is(400)
-	b.create(order("2"), b.get("MedicationRequest?patient=ann").is(200, "HL7v2 messages", "position 1 from south").ifMatch()).is(201)
+	b.create(order("2"), b.get("MedicationRequest?patient=ann&partial=true").is(200, "HL7v2 messages", "position 1 from south").ifMatch()).is(201)
 }
 
 func TestAResourcesTagCoversHL7MessagesButNoOtherResource(t *testing.T) {
@@ -122,21 +122,21 @@ func TestAResourcesTagCoversHL7MessagesButNoOtherResource(t *testing.T) {
 	id := b.create(order("1")).id()
 	path := "MedicationRequest/" + id
 	b.create(order("2")).is(201)
-	held := b.update(id, "on-hold", `If-Match: "1"`).is(200)
+	held := b.update(id, "on-hold", `If-Match: "1"`, keyA).is(200)
 
 	l.add("south", "ann", hl7Order)
 	b.update(id, "active", held.ifMatch()).is(412, "position 4, from south")
-	b.update(id, "on-hold", `If-Match: "1"`).is(200, held.Body.String())
+	b.update(id, "on-hold", `If-Match: "1"`, keyA).is(200, held.Body.String())
 	read := b.get(path, `If-None-Match: W/"2"`).is(200, `"versionId":"2-4"`)
 	b.get(path+"/_history/2-4").is(200, read.Body.String())
 	b.get(path + "/_history/2-5").is(404)
-	b.get("MedicationRequest?patient=ann").is(200, read.Body.String())
+	b.get("MedicationRequest?patient=ann&partial=true").is(200, read.Body.String())
 
 	l.add("south", "ann", "an order in another format")
 	b.update(id, "active", read.ifMatch()).is(412, "position 5")
 	read = b.get(path)
 	for range 2 {
-		b.update(id, "active", read.ifMatch()).is(200, `"versionId":"3"`)
+		b.update(id, "active", read.ifMatch(), keyB).is(200, `"versionId":"3"`)
 	}
 	l.has(t, 7)
 }
@@ -166,7 +166,7 @@ func TestConditionalUpdate(t *testing.T) {
 		body := strings.Replace(order(number), "active", status, 1)
 		return b.do(http.MethodPut, "MedicationRequest?identifier=urn:orders|"+number, body, headers...)
 	}
-	put("1", "active", `If-Match: W/"1"`).is(412)
+	put("1", "active", `If-Match: W/"1"`).is(503)
 	id := put("1", "active").is(201).id()
 	put("1", "active").is(200, `"versionId":"1"`)
 	put("1", "cancelled").is(200, id, `"versionId":"2"`)

@@ -26,7 +26,7 @@ const ifMatch = (resource) => ({ headers: { "If-Match": answerOf(resource).heade
 
 const resourceType = "MedicationRequest";
 const subject = { reference: "Patient/77", identifier: { system: "urn:nhs", value: "SECRET-ann" } };
-const searchParams = { "patient.identifier": "urn:nhs|SECRET-ann" };
+const searchParams = { "patient.identifier": "urn:nhs|SECRET-ann", partial: true }; // she has an HL7 message too
 const medicationCodeableConcept = { coding: [{ system: "http://snomed.info/sct", code: "372756006" }], text: "Wärfarin" };
 const order = (value) => ({
   resourceType, subject, medicationCodeableConcept,
@@ -59,7 +59,7 @@ async function main() {
   };
   await valid(south.create({ resourceType: dispense.resourceType, body: dispense, options: ifMatch(seen) }));
   await refused(412, north.create({ resourceType: dispense.resourceType, body: dispense, options: ifMatch(seen) }));
-  assert.equal((await valid(north.search({ resourceType: dispense.resourceType, searchParams: { prescription: id } }))).total, 1);
+  assert.equal((await valid(north.search({ resourceType: dispense.resourceType, searchParams: { prescription: id, partial: true } }))).total, 1);
 
   await valid(south.update({ resourceType, id, body: { ...created, status: "cancelled" }, options: ifMatch(created) }));
   await refused(412, north.update({ resourceType, id, body: { ...created, status: "on-hold" }, options: ifMatch(created) }));

@@ -8,6 +8,13 @@ const resources = `MedicationRequest MedicationDispense Medication Substance Pat
   Organization Location Device Encounter Condition Observation Coverage DetectedIssue Provenance`.split(/\s+/);
 const wanted = new Set([...resources, "Element"]);
 
+// The package gives these as Quantity, and the standard as SimpleQuantity, which has no comparator.
+const simpleQuantities = `MedicationRequest.dispenseRequest.quantity MedicationRequest.dispenseRequest.initialFill.quantity
+  MedicationDispense.quantity MedicationDispense.daysSupply Substance.instance.quantity Observation.referenceRange.low
+  Observation.referenceRange.high Coverage.costToBeneficiary.valueQuantity Dosage.maxDosePerAdministration Dosage.maxDosePerLifetime
+  Dosage.doseAndRate.doseQuantity Dosage.doseAndRate.rateQuantity Range.low Range.high SampledData.origin`.split(/\s+/);
+types.SimpleQuantity = { _kind: "complex-type", _properties: types.Quantity._properties.filter((e) => e._name !== "comparator") };
+
 function requiredCodes(element) {
   if (element._type !== "code" || element._valueSetStrength !== "required") return [];
   const systems = valueSets[element._valueSet.split("|")[0]]?.systems ?? [];
@@ -18,7 +25,7 @@ function print(name, elements) {
   console.log(name + (resources.includes(name) ? " resource" : ""));
   const nested = [];
   for (const element of elements.filter((e) => !e._name.startsWith("_"))) {
-    let type = element._type.replace("#", "");
+    let type = simpleQuantities.includes(`${name}.${element._name}`) ? "SimpleQuantity" : element._type.replace("#", "");
     if (element._properties?.length) {
       type = `${name}.${element._name}`;
       nested.push([type, element._properties]);

@@ -38,7 +38,7 @@ var primitives = map[string]*primitive{
 	"integer":      {wholeFrom(math.MinInt32), "a whole number of 32 bits, with no quotes"},
 	"unsignedInt":  {wholeFrom(0), "a whole number from 0 to 2147483647, with no quotes"},
 	"positiveInt":  {wholeFrom(1), "a whole number from 1 to 2147483647, with no quotes"},
-	"code":         {text(func(s string) bool { return s != "" && s == strings.TrimSpace(s) }), "a string with no blank at either end"},
+	"code":         {text(func(s string) bool { return s != "" && s == strings.TrimSpace(s) }), "words with single blanks between"},
 	"id":           {text(matches(`[A-Za-z0-9.-]{1,64}`)), "a string of 1 to 64 letters, digits, dots and hyphens"},
 	"oid":          {text(matches(`urn:oid:[0-2](\.(0|[1-9]\d*))+`)), "like urn:oid:1.2.3"},
 	"uuid":         {text(matches(`urn:uuid:[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`)), "urn:uuid: and a UUID in lower case"},
@@ -48,6 +48,18 @@ var primitives = map[string]*primitive{
 	"instant":      {dated(`\d{4}-\d\d-\d\dT` + clockForm + zoneForm), "a time with seconds and a zone, like 2027-01-04T12:00:00Z"},
 	"base64Binary": {text(isBase64), "base64"},
 	"xhtml":        {text(isNarrative), "one div in the XHTML namespace, with only basic formatting and no script"},
+}
+
+var (
+	yearZero = regexp.MustCompile(`^0000`)
+	// onlyStored matches the values of a type that [primitives] passes, and the standard does not.
+	onlyStored = map[string]*regexp.Regexp{"date": yearZero, "dateTime": yearZero, "instant": yearZero, "code": regexp.MustCompile(`\s\s`)}
+)
+
+func isOnlyStored(typeName string, value any) bool {
+	s, _ := value.(string)
+	pattern := onlyStored[typeName]
+	return pattern != nil && pattern.MatchString(s)
 }
 
 func is[T any](value any) bool {

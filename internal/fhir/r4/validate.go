@@ -21,22 +21,28 @@ func (f *Fault) within(step string) *Fault {
 
 // Validate returns a fault of the resource, if it has any in its elements' names, types, cardinalities or required codes.
 // It does not check profiles, terminologies, or invariants other than those of extensions and narratives.
-func Validate(resource Object) *Fault {
-	if fault := checkResource(resource); fault != nil {
+func Validate(resource Object) *Fault { return validate(resource, false) }
+
+// ValidateStored is [Validate] for a resource that is in the log. It passes what a bridge of any release has taken, which must stay in sight:
+// a comparator in a SimpleQuantity, the year 0000, and any blanks inside a code.
+func ValidateStored(resource Object) *Fault { return validate(resource, true) }
+
+func validate(resource Object, stored bool) *Fault {
+	if fault := checkResource(resource, stored); fault != nil {
 		return fault.within(resource.Text("resourceType"))
 	}
 	return nil
 }
 
-func checkResource(resource Object) *Fault {
+func checkResource(resource Object, stored bool) *Fault {
 	s := structures()[resource.Text("resourceType")]
 	if s == nil || !s.isResource {
 		return faultf("has no resourceType that the bridge knows: refer to the resource instead of containing it")
 	}
-	return s.check(resource)
+	return s.check(resource, stored)
 }
 
-func (s *structure) check(object Object) *Fault {
+func (s *structure) check(object Object, stored bool) *Fault {
 	chosen := make(map[string]string, len(object))
 	for name, value := range object {
 		if s.isResource && name == "resourceType" {
@@ -54,11 +60,11 @@ func (s *structure) check(object Object) *Fault {
 		var fault *Fault
 		switch {
 		case !e.repeats:
-			fault = e.check(value)
+			fault = e.check(value, stored)
 		case name == plain:
-			fault = e.checkList(value, object["_"+name])
+			fault = e.checkList(value, object["_"+name], stored)
 		default:
-			fault = e.checkList(value, object[plain])
+			fault = e.checkList(value, object[plain], stored)
 		}
 		if fault != nil {
 			return fault.within("." + plain)
@@ -73,7 +79,7 @@ func (s *structure) check(object Object) *Fault {
 }
 
 // checkList allows a null only where the twin has an item: repeated primitives and their extensions are in two lists, side by side.
-func (e *element) checkList(value, twin any) *Fault {
+func (e *element) checkList(value, twin any, stored bool) *Fault {
 	items, _ := value.([]any)
 	if len(items) == 0 {
 		return faultf("must be an array with at least one item")
@@ -83,19 +89,19 @@ func (e *element) checkList(value, twin any) *Fault {
 		if item == nil && i < len(twins) && twins[i] != nil {
 			continue
 		}
-		if fault := e.check(item); fault != nil {
+		if fault := e.check(item, stored); fault != nil {
 			return fault.within(fmt.Sprintf("[%d]", i))
 		}
 	}
 	return nil
 }
 
-func (e *element) check(value any) *Fault {
+func (e *element) check(value any, stored bool) *Fault {
 	if code, _ := value.(string); len(e.codes) > 0 && !slices.Contains(e.codes, code) {
 		return faultf("must be one of %s", strings.Join(e.codes, ", "))
 	}
 	if p := primitives[e.typeName]; p != nil {
-		if !p.valid(value) {
+		if !p.valid(value) || !stored && isOnlyStored(e.typeName, value) {
 			return faultf("must be %s", p.looks)
 		}
 		return nil
@@ -105,11 +111,13 @@ func (e *element) check(value any) *Fault {
 	case len(object) == 0:
 		return faultf("must be an object of the type %s, and not an empty one", e.typeName)
 	case e.typeName == "Resource":
-		return checkResource(object)
+		return checkResource(object, stored)
+	case e.typeName == "SimpleQuantity" && stored:
+		return structures()["Quantity"].check(object, stored)
 	case e.typeName == "Extension" && hasValue(object) == (object["extension"] != nil):
 		return faultf("must have either a value or extensions")
 	}
-	return structures()[e.typeName].check(object)
+	return structures()[e.typeName].check(object, stored)
 }
 
 func hasValue(extension Object) bool {
