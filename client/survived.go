@@ -22,7 +22,7 @@ func (e *Entry) Landmark() Landmark { return Landmark{e.Position + 1, e.Block} }
 // which the log is proved to have still, or 0. A recovery's word is not enough, since its signer may not have known of a fork.
 // It is as of the latest era that this client has met.
 func (c *Client) Survived(ctx context.Context, era uint64, landmarks []Landmark) (ledger.Position, error) {
-	most := c.mostSurvived(era)
+	most := c.MostSurvived(era)
 	landmarks = slices.SortedFunc(slices.Values(landmarks), func(a, b Landmark) int { return cmp.Compare(b.Next, a.Next) })
 	began := ledger.Position(0)
 	for _, l := range landmarks {
@@ -47,8 +47,8 @@ func (c *Client) Survived(ctx context.Context, era uint64, landmarks []Landmark)
 	return began, nil
 }
 
-// mostSurvived is [ledger.Lineage.MostSurvived], less what this client knows to be lost.
-func (c *Client) mostSurvived(era uint64) ledger.Position {
+// MostSurvived is [ledger.Lineage.MostSurvived] as of the latest era that this client has met, less what it knows to be lost.
+func (c *Client) MostSurvived(era uint64) ledger.Position {
 	survived := c.verifier.lineage.MostSurvived(era)
 	if lost := c.Overridden(); lost != nil {
 		return min(survived, lost.end)

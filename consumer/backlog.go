@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -121,19 +122,24 @@ func (b *backlog) refused(key string, began, now time.Time) {
 func (b *backlog) place(readTo ledger.Position) Shard {
 	place := b.inherited
 	next := max(readTo, b.addedTo)
-	if len(b.queue) > 0 {
-		next = b.queue[0].Position
-	}
-	if next < place.Next { // it is still going through what the last holder left waiting
+	if next < place.Next { // it has yet to read all that the last holder left waiting
 		return place
 	}
-	place.Next = next
-	place.Waiting = nil
-	for _, w := range b.waiting {
+	if len(b.queue) > 0 {
+		next = max(place.Next, b.queue[0].Position)
+	}
+	firsts := map[string]ledger.Position{}
+	for key, w := range b.waiting {
 		if first := w.entries[0].Position; first < next {
-			place.Waiting = append(place.Waiting, first)
+			firsts[key] = first
 		}
 	}
-	slices.Sort(place.Waiting)
+	for i := 0; i < len(b.queue) && b.queue[i].Position < next; i++ {
+		if _, seen := firsts[b.queue[i].Key]; !seen {
+			firsts[b.queue[i].Key] = b.queue[i].Position
+		}
+	}
+	place.Next = next
+	place.Waiting = slices.Sorted(maps.Values(firsts))
 	return place
 }

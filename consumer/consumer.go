@@ -28,11 +28,17 @@ const (
 )
 
 // A Config describes one instance. All instances of a consumer need the same Name and Filter.
+// Once one has had a key for the whole log, none may have a scoped key.
 type Config struct {
 	Name   string // 1 to 64 letters, digits, dots, hyphens and underscores
 	Filter Filter
 	Shards int             // 0 takes the number that the consumer has, or DefaultShards for a new one
 	From   ledger.Position // where a new consumer begins
+	// FromEra is the era in which From was chosen. A restore can lose all of a consumer's records, and give that position to another entry.
+	FromEra uint64
+	// New says that the consumer has never run. It is needed where the log cannot show that: if its index does not reach position 0.
+	// Set it for the first start only, or a consumer whose record is out of reach begins again at From.
+	New bool
 
 	// OnCreate, if set, is called before a new consumer is recorded. An error ends Run, and leaves the name free.
 	OnCreate func(context.Context) error
@@ -108,7 +114,7 @@ type Opener func(context.Context, Lease) (Sink, error)
 // A Sink takes one shard's entries. It is used by one goroutine, and the sinks of different shards at once.
 type Sink interface {
 	// Deliver takes one or more of the first entries for good, and returns how many. If it fails, they come again.
-	// The lease is checked before each call, and ctx ends with it.
+	// The lease is checked before each call, and ctx ends with it. The slice is reused afterwards, so copy the entries to keep.
 	Deliver(ctx context.Context, entries []client.Entry) (int, error)
 	Close()
 }
@@ -128,7 +134,8 @@ type each struct {
 }
 
 func (s each) Deliver(ctx context.Context, entries []client.Entry) (int, error) {
-	return 1, s.deliver(ctx, s.lease, &entries[0])
+	first := entries[0] // the function may keep it
+	return 1, s.deliver(ctx, s.lease, &first)
 }
 
 func (each) Close() {}

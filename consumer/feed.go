@@ -31,6 +31,7 @@ type feed struct {
 
 	mu        sync.Mutex
 	workers   []*worker // by shard; nil for another instance's
+	stopping  bool      // it starts no worker, and keeps its shards until the instance leaves
 	bytes     int       // of their backlogs
 	delivered uint64
 	record    record          // in force
@@ -151,7 +152,7 @@ func (f *feed) hold(ctx context.Context, r *record, id string, asOf ledger.Mark)
 			f.room.Raise()
 			lost = append(lost, i)
 		}
-		if s.Holder == id && f.workers[i] == nil {
+		if s.Holder == id && f.workers[i] == nil && !f.stopping {
 			f.rewind(s.first())
 			f.workers[i] = f.startWorker(ctx, Lease{Shard: i, Fence: s.Fence, Era: asOf.Era, From: r.From, clock: &f.lease}, s)
 			gained = append(gained, i)
@@ -195,14 +196,17 @@ func (f *feed) drain(count int) {
 	}
 }
 
-// stop returns when every worker has. The instance must have stopped calling hold.
+// stop returns when every worker has, each after the delivery that it has begun.
 func (f *feed) stop() {
+	f.mu.Lock()
+	f.stopping = true
 	for _, w := range f.workers {
 		if w != nil {
 			w.drain()
-			defer time.AfterFunc(stopWithin, w.abort).Stop()
+			defer time.AfterFunc(finishWithin, w.abort).Stop()
 		}
 	}
+	f.mu.Unlock()
 	f.running.Wait()
 }
 
@@ -227,7 +231,7 @@ func (f *feed) report(r *record, lastRecord ledger.Position) (p progress) {
 		p.pressing = p.pressing || w.bytes > 0 || f.afterChosen[i] > saved || f.readTo >= saved+saveEveryEntries
 		p.passed = p.passed || f.afterOrder > saved
 		p.busy = p.busy || w.bytes > 0 || f.readTo < lastRecord
-		if w.stopped {
+		if w.stopped && !f.stopping {
 			r.Shards[i].Holder = ""
 			p.released = true
 		}

@@ -34,8 +34,8 @@ const (
 	tick = 100 * time.Millisecond
 	// An instance looks for new records this often while any is due, and this often otherwise. Its reader sees most of them sooner.
 	busyPoll, idlePoll = 250 * time.Millisecond, 5 * time.Second
-	// stopWithin bounds each step of an orderly stop: the deliveries in progress, and then the last record.
-	stopWithin = 3 * time.Second
+	// An orderly stop waits so long for the deliveries in progress, which is what a webhook or a listener may take, and then for the last record.
+	finishWithin, leaveWithin = 30 * time.Second, 3 * time.Second
 
 	minBackoff, maxBackoff = 50 * time.Millisecond, 2 * time.Second
 	idLetters              = 10
@@ -93,58 +93,18 @@ func retry(ctx context.Context, logger *slog.Logger, try func(context.Context) e
 	}
 }
 
-// begin finds the consumer's record, or makes up revision 0 for a new consumer.
-func (in *instance) begin(ctx context.Context) error {
-	unknownBefore, err := in.find(ctx, in.From) // a new consumer would read from there anyway
-	switch {
-	case err != nil:
-		return err
-	case in.current.Revision == 0:
-		if unknownBefore > 0 {
-			in.Logger.Warn("the consumer is taken to be new, though the log can show no records before this position", "position", uint64(unknownBefore))
-		}
-		return in.create(ctx)
-	case in.current.Era < in.asOf.Era:
-		in.Logger.Warn("the log has been restored: entries that were delivered from this position on may be lost",
-			"era", in.asOf.Era, "position", uint64(in.current.first()))
-		if in.OnEra != nil {
-			return in.OnEra(in.asOf.Era, in.current.first())
-		}
-	}
-	return nil
-}
-
-func (in *instance) create(ctx context.Context) (err error) {
-	if in.OnCreate != nil {
-		if err := in.OnCreate(ctx); err != nil {
-			return err
-		}
-	}
-	first, next := in.From, in.From
-	if in.TakeOver != nil {
-		if first, next, err = in.TakeOver(ctx); err != nil {
-			return err
-		}
-	}
-	if next > in.asOf.Position {
-		return fmt.Errorf("%w: the consumer would begin at position %d, and the log has only %d entries", client.ErrInvalid, next, in.asOf.Position)
-	}
-	for _, err := range in.log.Read(ctx, client.Query{From: next, Before: next + 1}) {
-		if err != nil {
-			return fmt.Errorf("the consumer cannot begin at position %d: %w", next, err)
-		}
-	}
-	in.current = record{Era: in.asOf.Era, Filter: in.Filter.hash(), From: first, Shards: make([]Shard, cmp.Or(in.Shards, DefaultShards))}
-	for i := range in.current.Shards {
-		in.current.Shards[i].Next = next
-	}
-	return nil
-}
-
 func (in *instance) serve(ctx context.Context, open Opener) error {
 	in.Shards = cmp.Or(in.Shards, len(in.current.Shards))
 	in.feed = newFeed(in.log, &in.Config, open, in.asOf.Position)
-	group, running := errgroup.WithContext(ctx)
+	group, running := errgroup.WithContext(context.WithoutCancel(ctx))
+	group.Go(func() error {
+		select {
+		case <-ctx.Done():
+			in.feed.stop() // while the lease is still being renewed
+		case <-running.Done():
+		}
+		return ctx.Err()
+	})
 	group.Go(func() error { return retry(running, in.Logger, in.coordinate) })
 	group.Go(func() error { return retry(running, in.Logger, in.feed.follow) })
 	group.Go(func() error {
@@ -213,21 +173,32 @@ func (in *instance) look(ctx context.Context) error {
 	if err := in.refresh(ctx); err != nil {
 		return err
 	}
-	r := &in.current
-	switch {
-	case r.Filter != in.feed.filterHash:
-		return fmt.Errorf("%w: the consumer %s has another filter, with which it has reached position %d from %d: give that filter, or use a new name",
-			client.ErrInvalid, in.Name, r.first(), r.From)
-	case len(r.Shards) != in.Shards:
-		return fmt.Errorf("%w: the consumer %s has %d shards and not %d: keep the settings that it began with, or use a new name",
-			client.ErrInvalid, in.Name, len(r.Shards), in.Shards)
+	if err := in.checkSettings(); err != nil {
+		return err
 	}
+	r := &in.current
 	in.lookedAt = time.Now()
 	in.notePeers()
 	in.feed.hold(ctx, r, in.id, in.asOf)
 	if me := r.member(in.id); me != nil && me.Wrote == in.tried {
 		in.wroteAt = in.triedAt
 		in.feed.lease.extend(in.wroteAt.Add(leaseTime))
+	}
+	return nil
+}
+
+// checkSettings fails if this instance would not deliver all that the record in force asks for.
+func (in *instance) checkSettings() error {
+	switch r := &in.current; {
+	case r.Reads == readsLog && in.log.Scoped():
+		return fmt.Errorf("%w: the consumer %s delivers from the whole log, and has reached position %d. This key is scoped, and would leave entries out: "+
+			"use a key for the whole log, or a new name", client.ErrInvalid, in.Name, r.first())
+	case r.Filter != in.feed.filterHash:
+		return fmt.Errorf("%w: the consumer %s has another filter, with which it has reached position %d from %d: give that filter, or use a new name",
+			client.ErrInvalid, in.Name, r.first(), r.From)
+	case len(r.Shards) != in.Shards:
+		return fmt.Errorf("%w: the consumer %s has %d shards and not %d: keep the settings that it began with, or use a new name",
+			client.ErrInvalid, in.Name, len(r.Shards), in.Shards)
 	}
 	return nil
 }
@@ -253,6 +224,7 @@ func (in *instance) notePeers() {
 // plan returns the record to write now, or nil.
 func (in *instance) plan() *record {
 	next := in.current.successor(in.asOf)
+	next.readWith(in.log.Scoped())
 	needed := in.judgePeers(next)
 	if next.member(in.id) == nil {
 		needed = true
@@ -306,11 +278,14 @@ func (in *instance) judgePeers(next *record) (changed bool) {
 
 // leave saves the places of a feed that has stopped, and gives its shards to the others.
 func (in *instance) leave(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, stopWithin)
+	ctx, cancel := context.WithTimeout(ctx, leaveWithin)
 	defer cancel()
 	return retry(ctx, in.Logger, func(ctx context.Context) error {
 		for {
 			if err := in.refresh(ctx); err != nil || in.current.member(in.id) == nil {
+				return err
+			}
+			if err := in.checkSettings(); err != nil {
 				return err
 			}
 			next := in.current.successor(in.asOf)

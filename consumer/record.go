@@ -23,6 +23,9 @@ const (
 	eraShift = 40
 )
 
+// What a consumer's instances have been given of the log, since the record's From.
+const readsScope, readsLog = "scope", "log"
+
 func recordKey(hospital, name string) string { return keyPrefix + hospital + " " + name }
 
 // IsRecord reports whether an entry is a record of some consumer, and so no order.
@@ -38,7 +41,8 @@ type record struct {
 	Era       uint64          `json:"era"`
 	Filter    string          `json:"filter"`
 	From      ledger.Position `json:"from"`
-	Instances []member        `json:"instances"` // in the order that they joined
+	Reads     string          `json:"reads,omitempty"` // readsScope or readsLog; an instance of an earlier release leaves it out
+	Instances []member        `json:"instances"`       // in the order that they joined
 	Shards    []Shard         `json:"shards"`
 }
 
@@ -105,6 +109,20 @@ func (r *record) successor(asOf ledger.Mark) *record {
 	next.Instances = append([]member{}, r.Instances...)
 	next.Shards = slices.Clone(r.Shards)
 	return &next
+}
+
+// readWith notes the kind of key that the record's writer has. What a scoped key has passed over stays undelivered, so From moves beyond it.
+func (r *record) readWith(scoped bool) {
+	if scoped {
+		r.Reads = readsScope
+		return
+	}
+	if r.Reads == readsScope {
+		for _, s := range r.Shards {
+			r.From = max(r.From, s.Next)
+		}
+	}
+	r.Reads = readsLog
 }
 
 func (r *record) member(id string) *member {

@@ -16,6 +16,8 @@ const firstWindow, windowGrowth = 256, 4
 // A log is what a consumer needs of a client.
 type log interface {
 	Hospital() string
+	Scoped() bool
+	MostSurvived(era uint64) ledger.Position
 	End(ctx context.Context, fresh bool) (ledger.Position, error)
 	Read(context.Context, client.Query) iter.Seq2[client.Entry, error]
 	ReadWithProgress(context.Context, client.Query, func(client.Landmark)) iter.Seq2[client.Entry, error]
@@ -153,23 +155,36 @@ type Status struct {
 
 // Inspect returns the status of a consumer of the client's hospital, running or not. It needs only the right to read.
 func Inspect(ctx context.Context, c *client.Client, name string) (*Status, error) {
+	return inspect(ctx, &clientLog{Client: c}, name)
+}
+
+func inspect(ctx context.Context, l log, name string) (*Status, error) {
 	if err := (&Config{Name: name}).Check(); err != nil {
 		return nil, err
 	}
-	s := newStore(&clientLog{Client: c}, name)
+	s := newStore(l, name)
 	if _, err := s.find(ctx, 0); err != nil {
 		return nil, err
 	}
 	if s.current.Revision == 0 {
-		return nil, fmt.Errorf("%w: the log shows no consumer %s of %s", client.ErrInvalid, name, c.Hospital())
+		return nil, fmt.Errorf("%w: the log shows no consumer %s of %s", client.ErrInvalid, name, l.Hospital())
 	}
 	next := s.current.first()
-	passed := func(at client.Landmark) { next = at.Next }
-	for e, err := range c.ReadWithProgress(ctx, client.Query{From: next, Before: next + saveEveryEntries}, passed) { // records are no backlog
-		next = max(next, e.Position)
-		if err != nil || !IsRecord(&e) {
+	seesAll := !l.Scoped() || s.current.Reads == readsScope // that the consumer is given
+	passed := func(at client.Landmark) {
+		if seesAll {
+			next = at.Next
+		}
+	}
+	for e, err := range l.ReadWithProgress(ctx, client.Query{From: next, Before: next + saveEveryEntries}, passed) { // records are no backlog
+		if err != nil || e.Position > next && !seesAll {
 			break
 		}
+		next = e.Position
+		if !IsRecord(&e) {
+			break
+		}
+		next++
 	}
 	status := &Status{Next: uint64(next), Entries: uint64(max(s.asOf.Position, next) - next), Era: s.current.Era, Instances: []string{}, Shards: s.current.Shards}
 	for _, m := range s.current.Instances {

@@ -26,6 +26,8 @@ type world struct {
 
 	unindexed, discarded ledger.Position // lookups, and reads, show nothing before these
 	refusalTakes         time.Duration
+	era                  uint64
+	survived             ledger.Position // of the eras before that
 
 	refuse  func(*client.Entry) error
 	got     map[ledger.Position]int
@@ -130,11 +132,13 @@ func (w *world) settled(missing ...string) (repeats int) {
 type machine struct {
 	*world
 	cutOff, deaf bool // from the log, and from the receiver
+	scoped       bool // its key is given only its hospital's entries
 	stop         func() error
 }
 
-func (w *world) start(config Config) *machine {
-	m := &machine{world: w}
+func (w *world) start(config Config) *machine { return w.startOn(&machine{world: w}, config) }
+
+func (w *world) startOn(m *machine, config Config) *machine {
 	ctx, cancel := context.WithCancel(w.t.Context())
 	ended := make(chan error, 1)
 	go func() {
@@ -169,6 +173,15 @@ func (m *machine) travel(ctx context.Context) error {
 
 func (*machine) Hospital() string { return "north" }
 
+func (m *machine) Scoped() bool { return m.scoped }
+
+func (m *machine) MostSurvived(era uint64) ledger.Position {
+	if era == m.era {
+		return math.MaxUint64
+	}
+	return m.survived
+}
+
 func (m *machine) End(ctx context.Context, _ bool) (ledger.Position, error) {
 	return ledger.Position(m.length()), m.travel(ctx)
 }
@@ -184,7 +197,7 @@ func (m *machine) append(ctx context.Context, key string, payload []byte) error 
 func (m *machine) Lookup(ctx context.Context, key string, options client.LookupOptions) (*client.History, error) {
 	h := new(client.History)
 	m.mu.Lock()
-	h.AsOf.Position = ledger.Position(len(m.entries))
+	h.AsOf = ledger.Mark{Era: m.era, Position: ledger.Position(len(m.entries))}
 	h.CompleteFrom = min(max(options.From, m.unindexed, m.discarded), h.AsOf.Position)
 	for _, e := range m.entries[h.CompleteFrom:] {
 		m.lookedAt++
@@ -208,7 +221,7 @@ func (m *machine) Read(ctx context.Context, query client.Query) iter.Seq2[client
 			return
 		}
 		stop := cmp.Or(int(query.Before), math.MaxInt32)
-		for next := int(query.From); query.Follow && next < stop; next++ {
+		for next := int(query.From); (query.Follow || next < m.length()) && next < stop; next++ {
 			var e client.Entry
 			err := m.until(ctx, func() bool {
 				if next < len(m.entries) {
@@ -216,6 +229,9 @@ func (m *machine) Read(ctx context.Context, query client.Query) iter.Seq2[client
 				}
 				return next < len(m.entries)
 			})
+			if err == nil && m.scoped && e.Origin != m.Hospital() {
+				continue
+			}
 			if !yield(e, err) || err != nil {
 				return
 			}

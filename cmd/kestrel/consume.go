@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -51,6 +52,7 @@ The profile needs the rights to read and to write. docs/use/consumers.md has the
 	addFilterFlags(cmd, &f.config.Filter)
 	addNodelessFlag(cmd, &f.nodeless)
 	flags.Uint64Var((*uint64)(&f.config.From), "from", 0, "begin a new consumer at this `POSITION`")
+	addStartFlags(cmd, &f.config)
 	flags.IntVar(&f.config.Shards, "shards", 0, "give a new consumer this many shards of keys, each delivered by itself (default 16)")
 	flags.StringVar(&f.metrics, "metrics", "", "serve Prometheus metrics at this `HOST:PORT`")
 	flags.BoolVar(&f.status, "status", false, "print the consumer's saved place, lag and instances, and deliver nothing")
@@ -60,20 +62,39 @@ The profile needs the rights to read and to write. docs/use/consumers.md has the
 		if err := errors.Join(f.config.Check(), f.sink.check(f.status)); err != nil {
 			return cli.Exit(cli.ExitUsage, err)
 		}
-		err := once(cmd, args)
-		restored := errors.Is(err, client.ErrNewEra)
-		for restored && (errors.Is(err, client.ErrNewEra) || client.Retryable(err)) {
-			cli.Progress(cmd, "connecting again: %v", err)
-			select {
-			case <-time.After(redialAfter):
-			case <-cmd.Context().Done():
-				return nil
-			}
-			err = once(cmd, args)
-		}
-		return err
+		return throughRestores(cmd, func() error { return once(cmd, args) })
 	}
 	return cmd
+}
+
+// throughRestores runs a client's command again after each restore. A new client meets the same era again only if it is given evidence of the old log.
+func throughRestores(cmd *cobra.Command, run func() error) error {
+	met := uint64(0)
+	for {
+		err := run()
+		switch restore, restored := errors.AsType[*client.EraError](err); {
+		case restored && restore.Era > met:
+			met = restore.Era
+		case restored && restore.Lost && cmd.Flags().Changed("evidence"):
+			return fmt.Errorf("%w; the file of --evidence shows the log that was given up: keep it, and give a new one", err)
+		case !restored && (met == 0 || !client.Retryable(err)):
+			return err
+		}
+		cli.Progress(cmd, "connecting again: %v", err)
+		select {
+		case <-time.After(redialAfter):
+		case <-cmd.Context().Done():
+			return nil
+		}
+	}
+}
+
+func addStartFlags(cmd *cobra.Command, config *consumer.Config) {
+	flags := cmd.Flags()
+	flags.Uint64Var(&config.FromEra, "from-era", 0, "the `NUMBER` of the era in which a consumer's --from was chosen, if the log has been restored")
+	// Saves reading the whole log for an earlier record. Off, since a consumer that has run would then skip to --from; give it for the first start only.
+	// See journal/bugs/client/bug-consumer-taken-for-new.md.
+	flags.BoolVar(&config.New, "new", false, "say that the consumer has never run, where the log's index is too short to show it; for the first start only")
 }
 
 func addFilterFlags(cmd *cobra.Command, filter *consumer.Filter) {

@@ -211,3 +211,15 @@ func TestConsumersMissNothingOfARestoredLog(t *testing.T) {
 	in.has(t, "kept/0 "+strings.Repeat("lost/0 ", 30)+"new/1")
 	topic.has(map[string]string{"SECRET": "kept\n" + strings.Repeat("lost\n", 30) + "new\n"})
 }
+
+func TestAConsumerWithEvidenceOfAnAbandonedLogExits(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0)
+	server := httptest.NewServer(new(inbox))
+	t.Cleanup(server.Close)
+	evidence := " --evidence " + filepath.Join(t.TempDir(), "bundle")
+	restore := c.backup()
+	c.run("lost\n", "append"+evidence).exits(0)
+	restore()
+	c.run("", "consume pharmacy --webhook "+server.URL+evidence).exits(cli.ExitFailed, "new era", "give a new one")
+}

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from .client import Client
-from .consumer_instance import Delivery, Instance, Lag
+from .consumer_instance import Delivery, Instance, Lag, Start
 from .consumer_records import MAX_SHARDS
 
 
@@ -14,17 +14,20 @@ class Consumer:
     """One instance of a consumer of the client's hospital. The client must be able to read and to write.
 
     Each key's entries come in order, and at least once. Origins and keys, if given, choose entries, and can never change.
-    Only a new consumer uses start. With no shards it takes the number that the consumer has, or 16.
+    With no shards it takes the number that the consumer has, or 16.
+
+    Only a consumer that has no record uses start, which is a position of the era start_era. Where the log's index is too short
+    to show that it has never run, give new=True, for the first start only.
     """
 
     def __init__(self, client: Client, name: str, *, origins: Iterable[str] = (), keys: Iterable[str] = (),
-                 shards: int | None = None, start: int = 0) -> None:
+                 shards: int | None = None, start: int = 0, start_era: int = 0, new: bool = False) -> None:
         if not re.fullmatch(r"[A-Za-z0-9._-]{1,64}", name):
             raise ValueError("a consumer's name has 1 to 64 letters, digits, dots, hyphens and underscores")
-        if start < 0 or (shards is not None and not 1 <= shards <= MAX_SHARDS):
+        if min(start, start_era) < 0 or (shards is not None and not 1 <= shards <= MAX_SHARDS):
             raise ValueError(f"a consumer has 1 to {MAX_SHARDS} shards, and its start is not negative")
         self._stopping = threading.Event()
-        self._new_instance = partial(Instance, client, name, _names(origins), _names(keys), shards or 0, start, self._stopping)
+        self._new_instance = partial(Instance, client, name, _names(origins), _names(keys), shards or 0, Start(start, start_era, new), self._stopping)
         self._instance: Instance | None = None
 
     def run(self, handle: Callable[[Delivery], object]) -> None:

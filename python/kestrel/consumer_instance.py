@@ -9,11 +9,13 @@ import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import takewhile
 from typing import Any, NamedTuple
 
 from .client import Client, Page, Writer
 from .consumer_records import (
     MAX_SHARDS,
+    READS_LOG,
     Member,
     Record,
     Shard,
@@ -63,6 +65,14 @@ class Lag(NamedTuple):
     shards: int  # that this instance holds
 
 
+class Start(NamedTuple):
+    """Where a consumer that has no record begins."""
+
+    position: int
+    era: int  # in which the position was chosen
+    new: bool  # the caller says that the consumer has never run
+
+
 @dataclass
 class _Held:
     """A shard that this instance holds."""
@@ -86,10 +96,15 @@ class _Held:
         return True
 
     def place(self, read_to: int) -> Shard:
-        position = self.queue[0].position if self.queue else max(read_to, self.added_to)
-        if position < self.inherited.next:
+        position = max(read_to, self.added_to)
+        if position < self.inherited.next:  # it has yet to read all that the last holder left waiting
             return copy.copy(self.inherited)
-        return Shard(self.inherited.holder, self.inherited.fence, position)
+        if self.queue:
+            position = max(self.inherited.next, self.queue[0].position)
+        firsts: dict[str, int] = {}
+        for receipt in takewhile(lambda r: r.position < position, self.queue):
+            firsts.setdefault(receipt.entry.key, receipt.position)
+        return Shard(self.inherited.holder, self.inherited.fence, position, list(firsts.values()))
 
     def holds(self, shard: Shard) -> bool:
         return (shard.holder, shard.fence) == (self.inherited.holder, self.inherited.fence)
@@ -109,11 +124,15 @@ def _size(receipt: Any) -> int:
     return RECEIPT_BYTES + len(receipt.entry.payload)
 
 
+def _warn_of_restore(lost_from: int) -> None:
+    log.warning("the log has been restored: entries that were delivered from position %d on may be lost", lost_from)
+
+
 class Instance:
     """One instance, in one era. A thread reads the log, another writes the records, and the caller's delivers."""
 
     def __init__(self, client: Client, name: str, origins: frozenset[str], keys: frozenset[str],
-                 shards: int, start: int, stopping: threading.Event) -> None:
+                 shards: int, start: Start, stopping: threading.Event) -> None:
         self._client, self._name, self._shards, self._start = client, name, shards, start
         self._origins, self._keys = origins, keys
         self._filter = filter_hash(self._origins, self._keys)
@@ -182,20 +201,36 @@ class Instance:
 
     def _begin(self) -> None:
         store = self._store
-        store.find(self._start)
+        unknown_before = store.find(self._start.position)
         if not store.current.revision:
-            if self._start > store.end:
-                raise ValueError(f"the consumer would begin at position {self._start}, and the log has only {store.end} entries")
-            if self._start < store.end:
-                next(self._client.follow(self._start, CALL_SECONDS))  # it may be discarded
-            shards = [Shard(next=self._start) for _ in range(self._shards or DEFAULT_SHARDS)]
-            store.current = Record(era=store.era, filter=self._filter, start=self._start, shards=shards)
-        if store.current.era < store.era:
-            log.warning("the log has been restored: entries that were delivered from position %d on may be lost",
-                        min(s.first for s in store.current.shards))
+            store.current = self._first_record(unknown_before)
+        elif store.current.era < store.era:
+            _warn_of_restore(min(s.first for s in store.current.shards))
         self._shards = self._shards or len(store.current.shards)
         self._era = store.era
         self._look()
+
+    def _first_record(self, unknown_before: int) -> Record:
+        """Makes up revision 0. The consumer need not be new: a restore may have lost its records, or they may be out of reach."""
+        store, (start, era, new) = self._store, self._start
+        if era > store.era:
+            raise ValueError(f"the consumer would begin in era {era}, and the log is in era {store.era}")
+        with self._client._lineage_lock:
+            survived = self._client._lineage.most_survived(era)
+        if start > survived:
+            raise ValueError(f"the consumer would begin at position {start} of era {era}, and a restore has kept only the first {survived} "
+                             f"entries of that era: to miss nothing, give start={survived} and start_era={store.era}")
+        if start > store.end:
+            raise ValueError(f"the consumer would begin at position {start}, and the log has only {store.end} entries")
+        if unknown_before and not new:
+            raise ValueError(f"the consumer {self._name} has no record from position {unknown_before} on, and may have one before that: "
+                             "give the start that it began with or, if it has never run or that position is discarded, new=True")
+        if era < store.era:
+            _warn_of_restore(survived)
+        if start < store.end:
+            self._client._await_page(Page([], start, None), CALL_SECONDS)  # it may be discarded
+        shards = [Shard(next=start) for _ in range(self._shards or DEFAULT_SHARDS)]
+        return Record(era=store.era, filter=self._filter, start=start, shards=shards)
 
     def _persist(self, work: Callable[[], None]) -> None:
         while not self._stopped.is_set():
@@ -311,6 +346,9 @@ class Instance:
         record, now = self._store.current, time.monotonic()
         if record.filter != self._filter or len(record.shards) != self._shards:
             raise ValueError(f"the consumer {self._name} has other origins, keys or shards: give those that it began with, or use a new name")
+        if record.reads == READS_LOG and self._client._profile.scoped:
+            raise ValueError(f"the consumer {self._name} delivers from the whole log. This key is scoped, and would leave entries out: "
+                             "use a key for the whole log, or a new name")
         before, self._peers = self._peers, {}
         for member in record.instances:
             peer = before.get(member.id)
@@ -350,6 +388,7 @@ class Instance:
         record = copy.deepcopy(self._record)
         record.revision += 1
         record.seen, record.era = self._store.end, self._era
+        record.read_with(self._client._profile.scoped)
         for i, held in self._held.items():
             record.shards[i] = held.place(self._read_to)
             if held.draining and held is not self._handling:

@@ -17,6 +17,7 @@ PAYLOAD_PREFIX = b"kestrel-consumer/"
 VERSION = b"1"
 MAX_SHARDS = 256
 ERA_SHIFT = 40  # puts a fence's era above its revision
+READS_SCOPE, READS_LOG = "scope", "log"  # what the instances have been given, since the record's start
 FIRST_WINDOW, WINDOW_GROWTH = 256, 4  # of the search for the record in force
 
 
@@ -66,11 +67,18 @@ class Record:
     start: int = 0  # "from" in the log
     instances: list[Member] = field(default_factory=list)
     shards: list[Shard] = field(default_factory=list)
+    reads: str = ""  # an instance of an earlier release leaves it out
 
     def encode(self) -> bytes:
         fields = asdict(self)
         fields["from"] = fields.pop("start")
         return PAYLOAD_PREFIX + VERSION + b" " + json.dumps(fields, separators=(",", ":")).encode()
+
+    def read_with(self, scoped: bool) -> None:
+        """Notes the kind of key that the record's writer has. What a scoped key has passed over stays undelivered, so the start moves beyond it."""
+        if self.reads == READS_SCOPE and not scoped:
+            self.start = max(self.start, *(s.next for s in self.shards))
+        self.reads = READS_SCOPE if scoped else READS_LOG
 
     def member(self, id: str) -> Member | None:
         return next((m for m in self.instances if m.id == id), None)
@@ -108,7 +116,7 @@ def decode_record(payload: bytes, position: int) -> Record:
     try:
         fields = json.loads(payload[header.end():])
         record = Record(fields["revision"], fields["seen"], fields["era"], fields["filter"], fields["from"],
-                        [Member(**m) for m in fields["instances"]], [Shard(**s) for s in fields["shards"]])
+                        [Member(**m) for m in fields["instances"]], [Shard(**s) for s in fields["shards"]], fields.get("reads", ""))
         furthest = max(record.seen, *(s.next for s in record.shards))
         sound = record.revision > 0 and len(record.shards) <= MAX_SHARDS and furthest <= position
     except (ValueError, KeyError, TypeError, RecursionError):
@@ -127,10 +135,10 @@ class Store:
         self.at = 0  # the position of the current record
         self.end = self.era = 0  # of the log, at the last lookup
 
-    def find(self, floor: int = 0) -> None:
+    def find(self, floor: int = 0) -> int:
         """Searches back from the log's end, until it has a record that cannot be a stale instance's.
 
-        Beyond the index it reads the log itself, but not below floor.
+        Beyond the index it reads the log itself, but not below floor. It returns the position before which it has not looked.
         """
         end, window = self._client.end(), FIRST_WINDOW
         while True:
@@ -138,7 +146,7 @@ class Store:
             self.current = Record()
             complete_from = self._read_from(start, TIMEOUT_SECONDS, floor)
             if start == 0 or complete_from > start or (self.current.revision and self.current.seen >= start):
-                return
+                return complete_from
             window *= WINDOW_GROWTH
 
     def refresh(self, timeout: float) -> None:

@@ -45,6 +45,16 @@ class Lineage:
             self.latest_era = max(self.latest_era, era_of(recovery))
         self.charters[hash_] = charter
 
+    def most_survived(self, era: int) -> int:
+        """Returns how many of an era's first entries the latest era has kept, by the word of the recoveries. That is 0 after a fork."""
+        survived, latest = (1 << 64) - 1, self.latest_era
+        while latest != era:  # a recovery need not go on from the era before it, so walk back from both
+            recovery = self.recoveries.get(max(latest, era))
+            if recovery is None or recovery.proof:
+                return 0
+            survived, era, latest = min(survived, recovery.end), min(latest, era), era_of(recovery.base.round)
+        return survived
+
     def heir(self, era):
         """Returns the recovery by which the log left an earlier era, or None if the lineage lacks it."""
         recovery = self.recoveries[self.latest_era]

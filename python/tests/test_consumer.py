@@ -10,7 +10,8 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from unittest import mock
 
 import kestrel
-from kestrel.consumer_records import Store
+from kestrel.consumer_instance import _Held
+from kestrel.consumer_records import Shard, Store
 
 from .cluster import HANG_SECONDS, KESTREL, Cluster, needs_cluster, wait_until
 
@@ -123,6 +124,7 @@ class ConsumerTest(unittest.TestCase):
         self.cluster.dev("up")
         self.append()
         self.assert_all_in_order()
+        given_up = self.client.end(HANG_SECONDS)
         self.cluster.dev("down")
         for folder in folders:
             shutil.rmtree(folder)
@@ -131,3 +133,33 @@ class ConsumerTest(unittest.TestCase):
         self.cluster.dev("up")
         self.append()
         self.assert_all_in_order()
+        self.append()
+        with self.assertRaisesRegex(ValueError, "start_era=1"):
+            kestrel.Consumer(self.client, "lost", start=given_up).run(self.fail)
+        with self.assertLogs("kestrel") as logged, self.assertRaises(ZeroDivisionError):
+            kestrel.Consumer(self.client, "lost").run(lambda _: 1 / 0)
+        self.assertIn("has been restored", "".join(logged.output))
+
+    def test_a_consumer_whose_record_may_be_out_of_reach_is_not_taken_for_new(self):
+        def short_index(key, from_position, *args, **options):
+            return lookup(key, max(from_position, start), *args, **options)
+
+        self.append()
+        start, lookup = self.client.end(HANG_SECONDS), self.client.lookup
+        self.append()
+        era = lookup(self.name, timeout=HANG_SECONDS).as_of.era
+        with mock.patch.object(self.client, "lookup", short_index):
+            with self.assertRaisesRegex(ValueError, "new=True"):
+                kestrel.Consumer(self.client, self.name, start=start, start_era=era).run(self.fail)
+            with self.assertRaises(ZeroDivisionError):
+                kestrel.Consumer(self.client, self.name, start=start, start_era=era, new=True).run(lambda _: 1 / 0)
+
+
+class PlaceTest(unittest.TestCase):
+    def test_what_was_delivered_of_inherited_entries_is_saved(self):
+        held = _Held(Shard("me", 1, 4, [0, 1]), 0)
+        for position, key in enumerate(["ann", "bob", "ann", "ann"]):
+            held.add(mock.Mock(position=position, entry=mock.Mock(key=key)))
+        held.queue.popleft()
+        held.queue.popleft()
+        self.assertEqual(held.place(4), Shard("me", 1, 4, [2]))

@@ -1,0 +1,68 @@
+package consumer
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/await"
+)
+
+// runSlowly runs an instance for a time. Its receiver takes each entry at once, and is slow to say so.
+func (w *world) runSlowly(lasts, answerTakes time.Duration) {
+	ctx, cancel := context.WithTimeout(w.t.Context(), lasts)
+	defer cancel()
+	err := run(ctx, &machine{world: w}, pharmacy, Each(func(ctx context.Context, l Lease, e *client.Entry) error {
+		if err := w.receive(l, e); err != nil {
+			return err
+		}
+		await.Sleep(ctx, answerTakes)
+		return ctx.Err()
+	}))
+	if err != nil {
+		w.t.Error(err)
+	}
+}
+
+func TestAnOrderlyStopWaitsForASlowReceiver(t *testing.T) {
+	story(t, func(t *testing.T, w *world) {
+		w.order("ann", "ann")
+		w.runSlowly(2*time.Second, 25*time.Second)
+		w.start(pharmacy)
+		if repeats := w.settled(); repeats > 0 {
+			t.Errorf("%d repeats", repeats)
+		}
+	})
+}
+
+func TestAnOrderlyStopSavesWhatItDeliveredOfInheritedEntries(t *testing.T) {
+	story(t, func(t *testing.T, w *world) {
+		w.refuse = func(*client.Entry) error { return ErrRefused }
+		w.order(slices.Repeat([]string{"ann", "bob", "cy", "di", "ed"}, 20)...)
+		w.runSlowly(3*time.Second, 0)
+		w.refuse = nil
+		w.runSlowly(5*time.Second, time.Second)
+		w.start(pharmacy)
+		if repeats := w.settled(); repeats > 0 {
+			t.Errorf("%d repeats", repeats)
+		}
+	})
+}
+
+func TestAnEntryThatEachHandsOverMayBeKept(t *testing.T) {
+	story(t, func(t *testing.T, w *world) {
+		w.order("ann")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		kept := new(client.Entry)
+		err := run(ctx, &machine{world: w}, pharmacy, Each(func(_ context.Context, _ Lease, e *client.Entry) error {
+			kept = e
+			return nil
+		}))
+		if err != nil || kept.Key != "ann" || string(kept.Payload) != "warfarin" {
+			t.Errorf("the entry has key %q and payload %q (%v)", kept.Key, kept.Payload, err)
+		}
+	})
+}
