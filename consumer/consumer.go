@@ -90,7 +90,8 @@ func ID(e *client.Entry) string { return fmt.Sprintf("%d-%x", e.Position, e.Bloc
 
 // A Lease is one instance's hold on one shard.
 type Lease struct {
-	Shard int
+	Shard  int
+	Shards int // how many the consumer has
 	// Fence rises whenever the shard changes hands. A receiver may refuse a lower one than it has seen for the shard.
 	Fence uint64
 	Era   uint64          // rises when the log is restored, which may lose entries that were delivered

@@ -154,7 +154,7 @@ func (f *feed) hold(ctx context.Context, r *record, id string, asOf ledger.Mark)
 		}
 		if s.Holder == id && f.workers[i] == nil && !f.stopping {
 			f.rewind(s.first())
-			f.workers[i] = f.startWorker(ctx, Lease{Shard: i, Fence: s.Fence, Era: asOf.Era, From: r.From, clock: &f.lease}, s)
+			f.workers[i] = f.startWorker(ctx, Lease{Shard: i, Shards: len(r.Shards), Fence: s.Fence, Era: asOf.Era, From: r.From, clock: &f.lease}, s)
 			gained = append(gained, i)
 		}
 	}
