@@ -178,7 +178,7 @@ func (d *driver) useHL7(hospital int) {
 	const bridge = "127.0.0.1:2575"
 	listener := get(net.Listen("tcp", "127.0.0.1:2576"))
 	defer listener.Close()
-	d.keepBridge(hospital, "mllp", "--listen", bridge)
+	d.keepBridge(hospital, "mllp", "--listen", bridge, "--any-authority")
 	d.keepBridge(hospital, "mllp", "--deliver", listener.Addr().String(), "--cursor", filepath.Join(d.Dir, "keys", "cursor"))
 	var delivered []uint64
 	var latest atomic.Uint64

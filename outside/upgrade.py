@@ -125,13 +125,13 @@ def order(port: int, message: bytes) -> int:
 def send_orders(acknowledged: list[tuple[int, bytes]]) -> None:
     with socket.create_server(("127.0.0.1", 0)) as free:
         port = free.getsockname()[1]
-    bridge = start("bridge", "bridge", "mllp", "--listen", f"127.0.0.1:{port}")
+    bridge = start("bridge", "bridge", "mllp", "--listen", f"127.0.0.1:{port}", "--authority", "NHS")
     while bridge.poll() is None and not any(str(port) in path.read_text() for path in home.glob("bridge.*")):
         time.sleep(0.1)
     sent: list[tuple[int, bytes]] = []
     while not stopped.wait(0.05):
         header = f"MSH|^~\\&|CPOE|NORTH|PHARMACY|SOUTH|20270104120000||RDE^O11|m{len(sent)}|P|2.5"
-        message = f"{header}\rPID|1||p{len(sent) % 50}\rRXE||warfarin|5||mg\r".encode()
+        message = f"{header}\rPID|1||p{len(sent) % 50}^^^NHS\rRXE||warfarin|5||mg\r".encode()
         sent.append((order(port, message), message))
     for position, message in sent[::20]:
         require(order(port, message) == position, f"a resend of the order at {position} got another position")

@@ -23,7 +23,7 @@ type bridgeFlags struct {
 	bridgeSecurity
 	listen, deliver, metrics string
 	order                    string
-	nodeless                 bool
+	nodeless, anyAuthority   bool
 	in                       hl7.Inbound
 	out                      hl7.Outbound
 	consumer                 consumer.Config
@@ -47,7 +47,10 @@ docs/use/hl7.md has the fields and the acknowledgements.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.listen, "listen", "", "take messages at this `HOST:PORT`")
 	flags.StringVar(&f.in.Authority, "authority", "",
-		"key messages by the PID-3 identifier from this assigning authority `NAME` or OID (default: the first identifier)")
+		"key messages by the PID-3 identifier from this assigning authority `NAME` or OID, which the hospitals share")
+	// Keeps the keys of a log that was written with no --authority. Off, since two hospitals' record numbers can clash; turn it on only if every
+	// sender puts the shared identifier first. See journal/bugs/hl7/bug-default-keys-mixed-patients.md.
+	flags.BoolVar(&f.anyAuthority, "any-authority", false, "key messages by the first identifier in PID-3, if every hospital's senders put the shared one there")
 	flags.StringVar(&f.in.IdentifierType, "identifier-type", "", "take only a PID-3 identifier with this type `CODE`, such as NI, for the key (default: any type)")
 	flags.Uint64Var(&f.in.ResendWindow, "resend-window", hl7.DefaultResendWindow, "recognise a resend until the log has grown by this many `ENTRIES`")
 	flags.BoolVar(&f.in.RequireFinalCR, "require-final-cr", true,
@@ -105,6 +108,9 @@ func (f *bridgeFlags) check(cmd *cobra.Command) error {
 		return cli.Usagef("--retry-every must be more than 0")
 	case slices.ContainsFunc(f.out.Types, func(text string) bool { return !hl7.ValidType(text) }):
 		return cli.Usagef("--type takes message types in capitals, such as RDE,RDS^O13: any other would match nothing")
+	case f.listen != "" && (f.in.Authority != "") == f.anyAuthority:
+		return cli.Usagef("--listen needs either --authority, to say which of a patient's identifiers the hospitals share, or --any-authority, " +
+			"if that is always the first in PID-3: hospitals' own record numbers would mix patients")
 	case f.consumer.Name != "":
 		return f.consumer.Check()
 	}
@@ -134,9 +140,6 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 		listener, err := bridgeListener(ctx, f.listen, secure)
 		if err != nil {
 			return err
-		}
-		if f.in.Authority == "" {
-			logger.Warn("with no --authority, the key is the first identifier in PID-3, which hospitals may not share")
 		}
 		f.in.Client = c
 		f.in.Logger = logger

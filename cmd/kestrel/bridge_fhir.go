@@ -19,6 +19,7 @@ import (
 
 type fhirFlags struct {
 	listen, metrics string
+	anySystem       bool
 	bridgeSecurity
 	bridge fhir.Bridge
 }
@@ -39,7 +40,10 @@ docs/use/fhir.md has the requests and the answers.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.listen, "listen", "", "serve at this `HOST:PORT`")
 	flags.StringSliceVar(&f.bridge.Patients.Systems, "system", nil,
-		"key resources by the patient's identifier whose system has one of these `URIS` (default: any identifier or id, which must all be the same)")
+		"key resources by the patient's identifier whose system has one of these `URIS`, which the hospitals share")
+	// Keeps the keys of a log that was written with no --system. Off, since two hospitals' record numbers can clash; turn it on only if every
+	// client names patients by the shared identifier alone. See journal/bugs/hl7/bug-default-keys-mixed-patients.md.
+	flags.BoolVar(&f.anySystem, "any-system", false, "key resources by any identifier or id of the patient, if every hospital's clients give only the shared one")
 	flags.BoolVar(&f.bridge.Patients.ByID, "patient-ids", false, "with --system, take the ID in Patient/ID for that identifier too")
 	flags.Uint64Var(&f.bridge.ResendWindow, "resend-window", hl7.DefaultResendWindow,
 		"create a resource only if a resend would be recognised among this many of the log's last `ENTRIES`")
@@ -58,6 +62,9 @@ func (f *fhirFlags) check() error {
 		return cli.Usagef("--resend-window must not be 0")
 	case slices.ContainsFunc(f.bridge.Patients.Systems, func(system string) bool { return !strings.Contains(system, ":") }):
 		return cli.Usagef("--system takes URIs, such as urn:oid:2.16.840.1.113883.2.1.4.1")
+	case (len(f.bridge.Patients.Systems) > 0) == f.anySystem:
+		return cli.Usagef("give either --system, to say which of a patient's identifiers the hospitals share, or --any-system, " +
+			"if clients give no other: hospitals' own record numbers would mix patients")
 	case f.bridge.BaseURL == "":
 	case err != nil || base.Host == "" || base.Scheme != "http" && base.Scheme != "https" || base.RawQuery != "":
 		return cli.Usagef("--base-url must be like https://orders.example/fhir")
@@ -78,9 +85,6 @@ func (f *fhirFlags) run(cmd *cobra.Command, c *client.Client) error {
 	b.Timeout, _ = cmd.Flags().GetDuration("timeout")
 	b.BaseURL = strings.TrimSuffix(b.BaseURL, "/")
 	b.LoopbackOnly = secure == nil && !f.insecure
-	if len(b.Patients.Systems) == 0 {
-		b.Logger.Warn("with no --system, the key is whatever identifier or id names the patient, which hospitals may not share")
-	}
 	group, ctx := errgroup.WithContext(cmd.Context())
 	if f.metrics != "" {
 		listener, err := bridgeListener(ctx, f.metrics, secure)

@@ -153,7 +153,7 @@ func TestFHIRNeedsAClientCertificateBeyondLoopback(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 0)
 	c.run("", "bridge fhir").exits(cli.ExitUsage, "--listen")
-	c.run("", "bridge fhir --listen 0.0.0.0:0").exits(cli.ExitUsage, "not a loopback address")
+	c.run("", "bridge fhir --listen 0.0.0.0:0 --system urn:nhs").exits(cli.ExitUsage, "not a loopback address")
 	c.run("", "bridge fhir --listen :0 --system NHS").exits(cli.ExitUsage, "URI")
 
 	file, pair := selfSigned(t)
@@ -188,4 +188,23 @@ func selfSigned(t *testing.T) (string, tls.Certificate) {
 
 func TestFHIRGuide(t *testing.T) {
 	runDocument(t, "docs/use/fhir.md", "/tmp/fhir", "\n201\n", "\n200\n", "\n412\n", "\n2 cancelled\n")
+}
+
+func TestNoBridgeGuessesWhichIdentifierTheHospitalsShare(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0)
+	// The address would be refused next, so no bridge runs on if the choice is not required.
+	c.run("", "bridge mllp --listen 0.0.0.0:0").exits(cli.ExitUsage, "--authority", "--any-authority")
+	c.run("", "bridge fhir --listen 0.0.0.0:0").exits(cli.ExitUsage, "--system", "--any-system")
+
+	var started struct{ Listen, URL string }
+	mllp := c.bridge(c.ProfilePath(), "--listen", anyLoopbackPort, "--any-authority")
+	check(t, mllp.lines.Decode(&started))
+	mllp.address = started.Listen
+	wantAck(t, mllp.insist(hl7Message("RDE", "m1", "ann")), "\rMSA|AA|")
+	check(t, c.bridgeOf("fhir", c.ProfilePath(), "--listen", anyLoopbackPort, "--any-system").lines.Decode(&started))
+	found := callFHIR(deadline(t), http.DefaultClient, http.MethodGet, started.URL+"/MedicationRequest?patient=SECRET-77&partial=true", "", "")
+	if !strings.Contains(found.body, "position 0 from") {
+		t.Errorf("a search by the first identifier gets %+v", found)
+	}
 }

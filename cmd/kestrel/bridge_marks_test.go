@@ -50,3 +50,25 @@ func TestADeliveredMarkCoversNothingThatTheCursorPassedOver(t *testing.T) {
 	order("RDE", "ibuprofen", "cy")
 	wantAck(t, in.insist(hl7Message("RDE", "heparin", "cy", "ZKC|"+deliverOne())), "\rMSA|AE|", "never delivered")
 }
+
+func TestADeliveredMarkCoversNothingThatAScopedKeyPassedOver(t *testing.T) {
+	t.Parallel()
+	c := startScopedCluster(t)
+	own, other := c.inbound(c.scoped.Profile), c.inbound(c.ProfilePath())
+	marks := make(chan string, 100)
+	to := []string{"--cursor", filepath.Join(t.TempDir(), "cursor"), "--annotate", "--deliver", listen(t, func(message string) string {
+		if _, place, isLast := strings.Cut(message, "\rZKR|2|"); isLast {
+			marks <- strings.Split(place, "|")[0]
+		}
+		return "AA"
+	})}
+	wantAck(t, other.insist(hl7Message("RDE", "unseen", "ann")), "\rMSA|AA|")
+	wantAck(t, own.insist(hl7Message("RDE", "own", "ann")), "\rMSA|AA|")
+	scoped := c.bridge(c.scoped.Profile, to...)
+	scoped.reaches(hl7.Lag{Next: 2, Delivered: 1})
+	scoped.kill()
+
+	wantAck(t, other.insist(hl7Message("RDE", "seen", "ann")), "\rMSA|AA|")
+	c.bridge(c.ProfilePath(), to...).reaches(hl7.Lag{Next: 3, Delivered: 1})
+	wantAck(t, other.insist(hl7Message("RDE", "blind", "ann", "ZKC|"+<-marks)), "\rMSA|AE|", "never delivered", "\rZKW|0|")
+}

@@ -151,7 +151,7 @@ func TestBridgeAnswers(t *testing.T) {
 		t.Errorf("the patient's key has:\n%s", found)
 	}
 	c.run("", "bridge mllp --deliver 192.0.2.1:2575 --cursor c --type rde").exits(cli.ExitUsage, "would match nothing")
-	c.run("", "bridge mllp --listen 0.0.0.0:0").exits(cli.ExitUsage, "not a loopback address")
+	c.run("", "bridge mllp --listen 0.0.0.0:0 --authority NHS").exits(cli.ExitUsage, "not a loopback address")
 	c.run("", "bridge mllp --deliver 192.0.2.1:2575 --cursor c").exits(cli.ExitUsage, "not a loopback address")
 
 	impatient, late := c.inbound(c.ProfilePath(), "--timeout", "10s"), hl7Message("ORM^O01", "m5", "bob")

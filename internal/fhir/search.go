@@ -91,7 +91,8 @@ func (s *server) search(r *request) (*answer, error) {
 // dropEmpty takes out the parameters that have no value, which the standard says to ignore.
 func dropEmpty(query url.Values) {
 	for name, values := range query {
-		if query[name] = slices.DeleteFunc(values, func(value string) bool { return value == "" }); len(query[name]) == 0 {
+		query[name] = slices.DeleteFunc(values, func(value string) bool { return value == "" })
+		if len(query[name]) == 0 {
 			delete(query, name)
 		}
 	}

@@ -26,6 +26,7 @@ type order struct {
 	key     string
 	digest  *digest
 	since   *condition // the sender's, if any
+	stored  *answer    // in a batch, for a message that is unfit, and is in the log all the same
 }
 
 // A slot is shared by the patients whose keys hash to it. No message would be applied twice without it.
@@ -61,6 +62,8 @@ func (s *server) check(payload []byte) (order, *answer) {
 		return unfit(codeSegment, "%v", malformed)
 	case hidesHeader(payload):
 		return unfit(codeSegment, "%v", errHiddenHeader)
+	case hidesMessage(payload):
+		return unfit(codeSegment, "it has a header with other delimiters, or an indented MSH or PID, and so may hide a second message: send each in a frame of its own")
 	case s.RequireFinalCR && !terminated(payload):
 		return unfit(codeSegment, "the last segment must end with a carriage return, or the message may have been cut short: "+
 			"if the sender cannot add one, start the bridge with --require-final-cr=false")
@@ -84,7 +87,7 @@ func (s *server) check(payload []byte) (order, *answer) {
 		return unfit(codeSegment, "a message in fragments (MSH-14, DSC) is not taken: send it whole")
 	case placeInDoubt(payload):
 		return unfit(codeSegment, "a line begins with ZKR, and may be part of a field that holds a line feed: escape the line feed, or leave the line out")
-	case mixesLineEnds(payload):
+	case mixesLineEnds(payload), hasDoubtfulLine(payload):
 		return unfit(codeSegment, "a line after a line feed may be a segment or part of a field: end every segment with a carriage return, and escape the line feeds in fields")
 	}
 	var err error
@@ -149,16 +152,9 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	slot.last = nil
 	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id) && (!known.cancelled || !o.digest.places())
 	if !usable || o.since != nil && *o.since != (condition{Mark: known.mark}) {
-		history, err := s.lookup(ctx, s.index, o)
-		if errors.Is(err, client.ErrIncomplete) { // its text is the answer
+		history, err := s.confirmedHistory(ctx, o)
+		if err != nil {
 			return answer{}, err
-		} else if err != nil {
-			return answer{}, fmt.Errorf("%w: %w", errUnread, err)
-		}
-		if first := o.firstCopy(history); first != nil && !first.proved {
-			if err := s.confirm(ctx, o, first.position); err != nil {
-				return answer{}, err
-			}
 		}
 		a, decided, err := s.decide(o, history)
 		if decided || err != nil {
@@ -181,6 +177,20 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 		slot.last = known
 	}
 	return accept("appended", known.mark.Era, position, s.index.Hospital()), nil
+}
+
+// confirmedHistory looks an order's patient up, and checks any first copy that it finds against the log.
+func (s *server) confirmedHistory(ctx context.Context, o order) (*history, error) {
+	history, err := s.lookup(ctx, s.index, o)
+	if errors.Is(err, client.ErrIncomplete) { // its text is the answer
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnread, err)
+	}
+	if first := o.firstCopy(history); first != nil && !first.proved {
+		return history, s.confirm(ctx, o, first.position)
+	}
+	return history, nil
 }
 
 // decide is judge, if the history reaches back far enough. Otherwise the order may be in the log out of sight,
@@ -274,12 +284,17 @@ func (o order) judge(history *history, window ledger.Position) (_ answer, decide
 			clash = &history.entries[i]
 		}
 	}
-	cancellation := o.digest.overtakenBy(history.entries, end, window/2)
+	var seen ledger.Position
+	if o.since != nil {
+		seen = o.since.Position
+	}
+	cancellation := o.digest.overtakenBy(history.entries, end, window/2, seen)
 	switch {
 	case clash != nil:
 		return refuse(codeDuplicate, "the sender used this control id for a different message, at position %d", clash.position), true
 	case cancellation != nil:
-		a := refuse(codeLocked, "an order's cancellation came first, at position %d: if it is still wanted, give it a new order number. "+
+		a := refuse(codeLocked, "an order's cancellation came first, at position %d: if it is still wanted, give it a new order number, "+
+			"or a mark from after its number was placed again. "+
 			"Send the message's other orders and cancellations again without it", cancellation.position)
 		a.segment = placeSegment("ZKW", era, cancellation.position, cancellation.origin)
 		return a, true

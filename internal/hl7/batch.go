@@ -122,8 +122,13 @@ func (s *server) answerBatch(ctx context.Context, logger *slog.Logger, frame []b
 	if err != nil {
 		return s.ack(logger, nil, refuse(codeSegment, "none of the batch was taken: %v", err)), true
 	}
-	orders, held := s.checkBatch(b)
-	answers := append(settleBatch(orders[:len(orders)-len(held)], func(o order) answer { return s.settle(ctx, o) }), held...)
+	orders, held := s.checkBatch(ctx, b)
+	answers := append(settleBatch(orders[:len(orders)-len(held)], func(o order) answer {
+		if o.stored != nil {
+			return *o.stored
+		}
+		return s.settle(ctx, o)
+	}), held...)
 	var acks []string
 	for i, o := range orders {
 		acks = append(acks, s.ack(logger, o.message, answers[i]))
@@ -132,21 +137,35 @@ func (s *server) answerBatch(ctx context.Context, logger *slog.Logger, frame []b
 }
 
 // checkBatch refuses each unfit message, and holds back all after the first: its patient may be unknown, so any of those might depend on it.
-func (s *server) checkBatch(b *batch) (orders []order, answersOfLast []answer) {
+func (s *server) checkBatch(ctx context.Context, b *batch) (orders []order, answersOfLast []answer) {
 	first := 0 // the number, from 1, of the first unfit message
+	logFailed := false
 	for i, payload := range b.payloads {
 		o, refusal := s.check(payload)
+		if refusal != nil && logFailed {
+			refusal = &untried
+		} else if refusal != nil {
+			refusal = new(s.answerUnfit(ctx, o.message, payload, *refusal))
+			logFailed = refusal.unsettled()
+			if refusal.status == "AA" {
+				o.stored, refusal = refusal, nil
+			}
+		}
 		orders = append(orders, o)
 		switch {
 		case refusal != nil:
 			first = cmp.Or(first, i+1)
 			answersOfLast = append(answersOfLast, *refusal)
+		case logFailed:
+			answersOfLast = append(answersOfLast, untried)
 		case first > 0:
 			answersOfLast = append(answersOfLast, heldBack(first))
 		}
 	}
 	return orders, answersOfLast
 }
+
+var untried = sendAgain("it was not tried, because the log did not settle another message of the batch")
 
 // heldBack answers a message that is not tried. That cannot be AE, since an earlier copy may be in the log, or on its way there.
 // The sender is then where it would be with no batch: it has seen the refusal, and chooses whether to send the next message.
@@ -171,7 +190,7 @@ func settleBatch(orders []order, settle func(order) answer) []answer {
 					answers[i] = heldBack(refused)
 					continue
 				case logFailed.Load():
-					answers[i] = sendAgain("it was not tried, because the log did not settle another message of the batch")
+					answers[i] = untried
 					continue
 				}
 				answers[i] = settle(orders[i])

@@ -142,7 +142,8 @@ func (d *digest) cancels() bool {
 // The cancellation of a dose does not cancel its order, and is spent on one open give.
 // Only an order within reach before it does, and it counts only within reach of the log's end. So every lookup that it counts in judges it alike.
 // No later entry lifts it, or a copy that got AE and still lies in a paused bridge would land.
-func (d *digest) overtakenBy(entries []earlier, end, reach ledger.Position) *earlier {
+// The exception is a placing before seen, the mark of d's condition: every copy was written after that.
+func (d *digest) overtakenBy(entries []earlier, end, reach, seen ledger.Position) *earlier {
 	if d.code == administration {
 		return nil
 	}
@@ -164,6 +165,9 @@ func (d *digest) overtakenBy(entries []earlier, end, reach ledger.Position) *ear
 						open[j] = append(open[j], placing{c, e.position})
 					}
 					early[j] = before[j] // it undoes only a cancellation in the same message
+					if e.position < seen && e.digest.code != give {
+						early[j] = nil
+					}
 				case found >= 0 && e.position <= open[j][found].position+reach:
 					open[j] = slices.Delete(open[j], found, found+1)
 					if e.digest.code != give {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"example.com/kestrel/client"
@@ -19,6 +20,7 @@ type consumption struct {
 	delivery
 	idle       chan *listenerConn // the shards take turns at the connections
 	cursorLock io.Closer          // of a cursor that it has taken over
+	unanswered sync.Map           // the positions of the messages whose last try met silence
 }
 
 // Consume delivers messages as one instance of a consumer, until ctx ends or the log cannot be read on.
@@ -56,16 +58,30 @@ func (out Outbound) Consume(ctx context.Context, config consumer.Config) error {
 func (c *consumption) send(ctx context.Context, lease consumer.Lease, e *client.Entry) error {
 	shard := delivery{Outbound: c.Outbound, byOrigin: c.byOrigin, cursor: cursor{Era: lease.Era, From: lease.From}}
 	text, _ := shard.choose(e) // the filter has chosen it already
+	return c.sendInTurn(ctx, e.Position, text, lease.Check)
+}
+
+// sendInTurn waits for a connection. The retry of a message that got no answer keeps no other shard waiting for one.
+func (c *consumption) sendInTurn(ctx context.Context, position ledger.Position, text string, mayStillSend func(context.Context) error) error {
 	var listener *listenerConn
 	select {
 	case listener = <-c.idle:
-		defer func() { c.idle <- listener }()
+		if _, wasUnanswered := c.unanswered.LoadAndDelete(position); wasUnanswered {
+			// The others go on with a new connection. This one keeps the old, which a listener that takes one at a time is serving.
+			c.idle <- &listenerConn{dial: c.Dial, reconnect: c.Reconnect}
+			defer listener.hangUp()
+		} else {
+			defer func() { c.idle <- listener }()
+		}
 	case <-ctx.Done():
 	}
-	if err := lease.Check(ctx); err != nil { // the wait may have been long
+	if err := mayStillSend(ctx); err != nil { // the wait may have been long
 		return err
 	}
 	err := listener.send(ctx, text)
+	if errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, errNoConnection) {
+		c.unanswered.Store(position, true)
+	}
 	switch {
 	case err == nil:
 		c.delivered.Add(1)

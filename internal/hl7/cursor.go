@@ -29,10 +29,13 @@ type cursor struct {
 	From    ledger.Position `json:"from"`             // since where the listener has been shown all that the filter chooses
 	Filter  string          `json:"filter,omitempty"` // a hash of the flags that choose messages
 	Reached ledger.Position `json:"reached"`          // Next, as the bridge left it
+	Key     string          `json:"key,omitempty"`    // scopedKey or wholeLogKey: the rights with which it last moved, if they are known
 
 	Began ledger.Position `json:"began,omitempty"` // the lowest that Next has been
 	Last  client.Landmark `json:"last,omitzero"`   // of the last entry that the bridge has passed
 }
+
+const scopedKey, wholeLogKey = "scoped", "whole-log"
 
 // landmarks returns all that is known of the branch on which the cursor at path has moved.
 func (c *cursor) landmarks(path string) []client.Landmark {
@@ -54,12 +57,16 @@ func (c *cursor) checkFilter(filter string) error {
 		c.From, c.Next-1, c.Next)
 }
 
-// goOnWith takes note that the listener has missed messages, if the filter has changed or a person has raised the cursor.
-func (c *cursor) goOnWith(filter string) {
-	if c.Filter != filter || c.Next > c.Reached || c.Next < c.From {
+// goOnWith takes note that the listener has missed messages, if the filter has changed, the key is wider, or a person has raised the cursor.
+func (c *cursor) goOnWith(filter string, scoped bool) {
+	if c.Filter != filter || c.Key == scopedKey && !scoped || c.Next > c.Reached || c.Next < c.From {
 		c.From = c.Next
 	}
 	c.Filter = filter
+	c.Key = wholeLogKey
+	if scoped {
+		c.Key = scopedKey
+	}
 	c.Began = min(c.Began, c.Next)
 }
 

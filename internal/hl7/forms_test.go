@@ -21,7 +21,7 @@ func delivered(payload string) string {
 }
 
 func TestSegmentsAreDeliveredWithCarriageReturnsAndNotesKeepTheirLineFeeds(t *testing.T) {
-	segments := append(split(anOrder), "PV1", "NTE|1||once\na WEEK\n\nBID", "ZXY|1", "RXE||methotrexate")
+	segments := append(split(anOrder), "PV1", "NTE|1||once\na WEEK\n\nBID with food", "ZXY|1", "RXE||methotrexate")
 	want := strings.Join(segments, "\r") + "\r"
 	for _, end := range []string{"\r", "\n", "\r\n", "\n\r", "\r\r\n", "\n\n"} {
 		sent := strings.Join(segments, end)

@@ -202,10 +202,12 @@ func (s *server) answerFrame(ctx context.Context, logger *slog.Logger, payload [
 		return s.answerBatch(ctx, logger, payload)
 	}
 	o, refusal := s.check(payload)
-	if refusal != nil {
-		return s.ack(logger, o.message, *refusal), true
+	var a answer
+	if refusal == nil {
+		a = s.settle(ctx, o)
+	} else {
+		a = s.answerUnfit(ctx, o.message, payload, *refusal)
 	}
-	a := s.settle(ctx, o)
 	return s.ack(logger, o.message, a), !a.unsettled()
 }
 
@@ -226,9 +228,14 @@ func stopsBridge(err error) bool {
 // settle answers an order, with AR if its outcome is unknown.
 func (s *server) settle(ctx context.Context, o order) answer {
 	a, err := s.take(ctx, o)
-	if err == nil {
-		return a
+	if err != nil {
+		return s.answerError(err)
 	}
+	return a
+}
+
+// answerError asks for the message again, and stops the bridge if that cannot help.
+func (s *server) answerError(err error) answer {
 	why := "the log did not answer in time, and may have lost its quorum"
 	switch {
 	case errors.Is(err, client.ErrIncomplete), errors.Is(err, errFalseDigest):

@@ -61,6 +61,25 @@ func hidesHeader(part []byte) bool {
 	return bytes.Contains(part[min(len(part), len("MSH|^")):], []byte(delimiters[len("|"):]))
 }
 
+var (
+	headerLike = regexp.MustCompile(`MSH([[:punct:]]{4})`)
+	// indentedStart matches a segment that begins a message or names a patient, and that only some listeners would take for one.
+	indentedStart = regexp.MustCompile(`[\r\n](?:[ \t\x00]|\x{feff})+(?:MSH|PID)\|`)
+)
+
+// hidesMessage reports whether a message may hold another that parse does not see.
+// A header's delimiters all differ, which tells it from a facility that is called MSH.
+func hidesMessage(payload []byte) bool {
+	rest := payload[len("MSH"):]
+	isHeader := func(found [][]byte) bool {
+		return len(slices.Compact(slices.Sorted(slices.Values(found[1])))) == len(found[1])
+	}
+	if !bytes.Contains(rest, []byte("MSH")) && bytes.Count(rest, []byte("PID|")) < 2 { // which spares most messages the patterns
+		return false
+	}
+	return indentedStart.Match(rest) || slices.ContainsFunc(headerLike.FindAllSubmatch(rest, -1), isHeader)
+}
+
 func split(text string) message {
 	m := message(strings.FieldsFunc(text, func(r rune) bool { return r == '\r' || r == '\n' }))
 	if len(m) > 0 {
@@ -152,17 +171,21 @@ func (m message) unstamped() message {
 func (m message) patient(authority, identifierType string) (string, error) {
 	var ids []string
 	for _, pid := range m.segments("PID") {
+		var chosen []string
 		for identifier := range strings.SplitSeq(piece(pid, "|", 3), "~") {
 			if identifierType != "" && identifierType != piece(identifier, "^", 4) {
 				continue
 			}
 			assigner := piece(identifier, "^", 3)
 			if authority == "" {
-				ids = append(ids, piece(identifier, "^", 0))
+				chosen = append(chosen, identifier)
 				break
 			} else if authority == unmask(piece(assigner, "&", 0)) || authority == piece(assigner, "&", 1) {
-				ids = append(ids, piece(identifier, "^", 0))
+				chosen = append(chosen, identifier)
 			}
+		}
+		for _, identifier := range unlessAll(unlessAll(chosen, isBlank), m.hasExpired) {
+			ids = append(ids, piece(identifier, "^", 0))
 		}
 	}
 	ids = slices.Compact(ids)
@@ -182,6 +205,28 @@ func (m message) patient(authority, identifierType string) (string, error) {
 		return "", fmt.Errorf("the identifier in PID-3 %w", err)
 	}
 	return ids[0], nil
+}
+
+// unlessAll leaves out the identifiers of some kind, if there are others.
+func unlessAll(identifiers []string, unwanted func(string) bool) []string {
+	if others := slices.DeleteFunc(slices.Clone(identifiers), unwanted); len(others) > 0 {
+		return others
+	}
+	return identifiers
+}
+
+func isBlank(identifier string) bool { return component(identifier, 0) == "" }
+
+// expiryComponent is the index of an identifier's expiration date.
+const expiryComponent = 7
+
+var leadingDate = regexp.MustCompile(`^\d{4}(\d\d){0,2}`)
+
+// hasExpired goes by the message's own time, so that every bridge judges alike.
+func (m message) hasExpired(identifier string) bool {
+	expiry, sent := leadingDate.FindString(component(identifier, expiryComponent)), leadingDate.FindString(m.header(mshTime))
+	digits := min(len(expiry), len(sent))
+	return expiry[:digits] < sent[:digits]
 }
 
 // Error codes, from HL7's table 0357.

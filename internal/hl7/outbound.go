@@ -242,7 +242,7 @@ func (d *delivery) load(ctx context.Context) error {
 	if err := d.cursor.checkFilter(d.filterHash()); err != nil {
 		return fmt.Errorf("the cursor %s %w", d.CursorFile, err)
 	}
-	d.cursor.goOnWith(d.filterHash())
+	d.cursor.goOnWith(d.filterHash(), d.Client.Scoped())
 	return nil
 }
 

@@ -1,0 +1,53 @@
+package hl7
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/kestrel/ledger"
+)
+
+// dialLocked reaches a listener that gives no answer for a locked record.
+func dialLocked(context.Context) (net.Conn, error) {
+	ours, theirs := net.Pipe()
+	go func() {
+		for r := bufio.NewReader(theirs); awaitFrame(r) == nil; {
+			if text, _ := readFrame(r, nil); !strings.HasSuffix(string(text), "locked") {
+				_ = writeFrame(theirs, split(string(text)).ack(answer{status: "AA"}))
+			}
+		}
+	}()
+	return ours, nil
+}
+
+func TestTheRetryOfAnUnansweredMessageHoldsUpNoOtherShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &consumption{delivery: delivery{Outbound: Outbound{Dial: dialLocked, ByPatient: true}}, idle: make(chan *listenerConn, 1)}
+		c.idle <- &listenerConn{dial: dialLocked}
+		send := func(position ledger.Position, record string) error {
+			return c.sendInTurn(t.Context(), position, anOrder+record, context.Cause)
+		}
+		if send(1, "locked") == nil {
+			t.Fatal("silence passed for an answer")
+		}
+		retried := make(chan error)
+		for range 2 {
+			go func() { retried <- send(1, "locked") }()
+			synctest.Wait()
+			began := time.Now()
+			check(t, send(2, "sound"))
+			if waited := time.Since(began); waited > 0 {
+				t.Errorf("another shard waited %v", waited)
+			}
+			if <-retried == nil {
+				t.Fatal("silence passed for an answer")
+			}
+		}
+		(<-c.idle).hangUp()
+	})
+}

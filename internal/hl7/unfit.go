@@ -1,0 +1,50 @@
+package hl7
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/internal/bridge"
+)
+
+// maxPossibleKeys bounds the lookups that one unfit message costs.
+const maxPossibleKeys = 32
+
+// answerUnfit gives a message's refusal, unless the message is in the log: a bridge of another release,
+// or with other flags or rights, may have taken it.
+func (s *server) answerUnfit(ctx context.Context, m message, payload []byte, refusal answer) answer {
+	_, malformed := parse(payload)
+	if malformed != nil || !slices.Contains(inboundTypes, m.code()) || m.header(mshControlID) == "" || len(m.segments("MRG")) > 0 {
+		return refusal // which every bridge gives
+	}
+	ctx, cancel := s.timed(ctx)
+	defer cancel()
+	o := order{message: m, digest: digestOf(m)}
+	for _, o.key = range m.possibleKeys() {
+		history, err := s.confirmedHistory(ctx, o)
+		if err != nil {
+			return s.answerError(err)
+		}
+		a, _, err := s.decide(o, history)
+		if err != nil {
+			return s.answerError(err)
+		} else if a.status == "AA" {
+			return a
+		}
+	}
+	return refusal
+}
+
+// possibleKeys returns the identifiers in PID-3 that some flags could make the key.
+func (m message) possibleKeys() (keys []string) {
+	for _, pid := range m.segments("PID") {
+		for identifier := range strings.SplitSeq(piece(pid, "|", 3), "~") {
+			key := piece(identifier, "^", 0)
+			if len(keys) < maxPossibleKeys && bridge.CheckKey(key) == nil && !slices.Contains(keys, key) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys
+}
