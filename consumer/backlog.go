@@ -1,7 +1,6 @@
 package consumer
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -28,8 +27,8 @@ type backlog struct {
 	// The queue goes before retries until this time. Otherwise a few keys that are slowly refused would take all of the shard's time.
 	queueFirstUntil time.Time
 
-	inherited Shard           // the place that the last holder saved
-	owed      map[string]bool // the keys of its waiting entries, as far as those have been read
+	inherited Shard // the place that the last holder saved
+	blind     bool  // it does not know yet which keys that holder left waiting
 }
 
 // A waitingKey is an entry that the sink has refused, and its key's later ones.
@@ -37,24 +36,19 @@ type waitingKey struct {
 	entries []client.Entry
 	backoff pace.Backoff[time.Duration]
 	retryAt time.Time
+	partial bool // it is inherited, and its entries between the first and the inherited place are still to be read
 }
 
 func newBacklog(from Shard) backlog {
-	return backlog{waiting: map[string]*waitingKey{}, addedTo: from.first(), inherited: from, owed: map[string]bool{}}
+	return backlog{waiting: map[string]*waitingKey{}, addedTo: from.Next, inherited: from, blind: len(from.Waiting) > 0}
 }
 
-// add takes the shard's next entry, unless it has had it, or the last holder has delivered it.
+// add takes the shard's next entry, unless it or the last holder has had it.
 func (b *backlog) add(e *client.Entry) {
 	if e.Position < b.addedTo {
 		return
 	}
 	b.addedTo = e.Position + 1
-	if e.Position < b.inherited.Next && !b.owed[e.Key] {
-		if !slices.Contains(b.inherited.Waiting, e.Position) {
-			return
-		}
-		b.owed[e.Key] = true
-	}
 	b.bytes += entryBytes + len(e.Payload)
 	if w := b.waiting[e.Key]; w != nil {
 		w.entries = append(w.entries, *e)
@@ -67,12 +61,14 @@ func (b *backlog) add(e *client.Entry) {
 func (b *backlog) next(now time.Time) (_ []client.Entry, retryAt time.Time) {
 	var soonest *waitingKey
 	for _, w := range b.waiting {
-		if soonest == nil || w.retryAt.Before(soonest.retryAt) {
+		if !w.partial && (soonest == nil || w.retryAt.Before(soonest.retryAt)) {
 			soonest = w
 		}
 	}
 	queued := len(b.queue) > 0 && len(b.waiting) < maxWaitingKeys
 	switch {
+	case b.blind, soonest == nil && !queued:
+		return nil, time.Time{}
 	case soonest == nil, queued && now.Before(b.queueFirstUntil):
 		return slices.Clip(b.queue), time.Time{}
 	case !soonest.retryAt.After(now):
@@ -104,6 +100,12 @@ func (b *backlog) delivered(entries []client.Entry) {
 // refused makes a key wait, and gives the queue as much time as the try took.
 func (b *backlog) refused(key string, began, now time.Time) {
 	b.queueFirstUntil = now.Add(now.Sub(began))
+	w := b.setAside(key)
+	w.retryAt = now.Add(w.backoff.Next())
+}
+
+// setAside takes a key's entries out of the queue.
+func (b *backlog) setAside(key string) *waitingKey {
 	w := b.waiting[key]
 	if w == nil {
 		w = &waitingKey{backoff: pace.NewBackoff(minBackoff, maxRetryEvery)}
@@ -115,31 +117,25 @@ func (b *backlog) refused(key string, began, now time.Time) {
 		}
 		b.queue = slices.DeleteFunc(b.queue, func(e client.Entry) bool { return e.Key == key })
 	}
-	w.retryAt = now.Add(w.backoff.Next())
+	return w
 }
 
 // place returns what to save, given how far the log has been read.
 func (b *backlog) place(readTo ledger.Position) Shard {
 	place := b.inherited
-	next := max(readTo, b.addedTo)
-	if next < place.Next { // it has yet to read all that the last holder left waiting
+	place.Next = max(readTo, b.addedTo)
+	if len(b.queue) > 0 {
+		place.Next = b.queue[0].Position
+	}
+	if b.blind {
 		return place
 	}
-	if len(b.queue) > 0 {
-		next = max(place.Next, b.queue[0].Position)
-	}
-	firsts := map[string]ledger.Position{}
-	for key, w := range b.waiting {
-		if first := w.entries[0].Position; first < next {
-			firsts[key] = first
+	place.Waiting = nil
+	for _, w := range b.waiting {
+		if first := w.entries[0].Position; first < place.Next {
+			place.Waiting = append(place.Waiting, first)
 		}
 	}
-	for i := 0; i < len(b.queue) && b.queue[i].Position < next; i++ {
-		if _, seen := firsts[b.queue[i].Key]; !seen {
-			firsts[b.queue[i].Key] = b.queue[i].Position
-		}
-	}
-	place.Next = next
-	place.Waiting = slices.Sorted(maps.Values(firsts))
+	slices.Sort(place.Waiting)
 	return place
 }

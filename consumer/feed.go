@@ -153,7 +153,7 @@ func (f *feed) hold(ctx context.Context, r *record, id string, asOf ledger.Mark)
 			lost = append(lost, i)
 		}
 		if s.Holder == id && f.workers[i] == nil && !f.stopping {
-			f.rewind(s.first())
+			f.rewind(s.Next)
 			f.workers[i] = f.startWorker(ctx, Lease{Shard: i, Shards: len(r.Shards), Fence: s.Fence, Era: asOf.Era, From: r.From, clock: &f.lease}, s)
 			gained = append(gained, i)
 		}
@@ -275,7 +275,7 @@ func (f *feed) lag() (_ Lag, known bool) {
 			s = w.place(f.readTo)
 			lag.Shards++
 			age(w.queue)
-			if w.failing {
+			if w.failing || w.blind {
 				lag.Waiting += uint64(len(w.queue))
 			}
 			for _, key := range w.waiting {

@@ -27,10 +27,14 @@ type Filter struct {
 	Label string
 
 	// Skip lists entries to leave out, by [ID]: those that a sink will never take, and a person has settled. It alone may change.
+	// POSITION-discarded leaves out a waiting entry that the log has discarded, and what waited behind it.
 	Skip []string
 }
 
-var validID = regexp.MustCompile(`^[0-9]+-[0-9a-f]{16}$`)
+// discarded stands for the hash in the id of a waiting entry that cannot be read any more.
+const discarded = "discarded"
+
+var validID = regexp.MustCompile(`^[0-9]+-([0-9a-f]{16}|` + discarded + `)$`)
 
 func (f Filter) check() error {
 	for _, name := range slices.Concat(f.Origins, f.Keys) {

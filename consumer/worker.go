@@ -31,6 +31,9 @@ func (f *feed) startWorker(ctx context.Context, lease Lease, place Shard) *worke
 	w := &worker{feed: f, lease: lease, wake: await.NewSignal(), backlog: newBacklog(place)}
 	ctx, w.abort = context.WithCancel(context.WithoutCancel(ctx))
 	w.working, w.drain = context.WithCancel(ctx)
+	if w.blind {
+		f.running.Go(w.inherit)
+	}
 	f.running.Go(func() {
 		w.run(ctx)
 		w.closeSink()

@@ -26,6 +26,7 @@ type world struct {
 
 	unindexed, discarded ledger.Position // lookups, and reads, show nothing before these
 	refusalTakes         time.Duration
+	readTakes            time.Duration // for each entry
 	era                  uint64
 	survived             ledger.Position // of the eras before that
 
@@ -229,7 +230,8 @@ func (m *machine) Read(ctx context.Context, query client.Query) iter.Seq2[client
 				}
 				return next < len(m.entries)
 			})
-			if err == nil && m.scoped && e.Origin != m.Hospital() {
+			time.Sleep(m.readTakes)
+			if err == nil && (m.scoped && e.Origin != m.Hospital() || query.Key != "" && e.Key != query.Key) {
 				continue
 			}
 			if !yield(e, err) || err != nil {

@@ -1,0 +1,58 @@
+package consumer
+
+import (
+	"testing"
+	"time"
+)
+
+// leaveWaiting has an instance stop with the entry at position 0 refused, after some load.
+func (w *world) leaveWaiting(load time.Duration) {
+	w.refuse = refuseNonsense
+	w.add("south", "bad", []byte("nonsense"))
+	first := w.start(pharmacy)
+	w.load(load)
+	w.order("bad")
+	w.settled("bad")
+	_ = first.stop()
+}
+
+func TestAWaitingEntryFarBackHoldsUpNoOtherKey(t *testing.T) {
+	story(t, func(t *testing.T, w *world) {
+		w.leaveWaiting(time.Minute)
+		w.readTakes = 10 * time.Millisecond
+		w.start(pharmacy)
+		w.order("bad")
+		w.load(15 * time.Second)
+		if w.settled("bad"); w.slowest > 5*time.Second {
+			t.Errorf("an order waited %v", w.slowest)
+		}
+		w.do(func() { w.refuse = nil })
+		if repeats := w.settled(); repeats > 0 {
+			t.Errorf("%d repeats", repeats)
+		}
+	})
+}
+
+func TestAWaitingEntryThatIsDiscardedHoldsUpOnlyItsShard(t *testing.T) {
+	story(t, func(t *testing.T, w *world) {
+		if shardOf("bob", pharmacy.Shards) == shardOf("bad", pharmacy.Shards) {
+			t.Fatal("the two keys share a shard")
+		}
+		w.leaveWaiting(5 * time.Second)
+		w.discarded = 100
+		second := w.start(pharmacy)
+		w.order("bob", "bad")
+		w.settled("bad")
+		if err := second.stop(); err != nil {
+			t.Fatal(err)
+		}
+		config := pharmacy
+		config.Filter.Skip = []string{"0-discarded"}
+		w.start(config)
+		w.do(func() {
+			if w.latest["bad"] == 0 {
+				t.Error("the key's new order was not delivered")
+			}
+		})
+	})
+}
