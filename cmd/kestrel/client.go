@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
@@ -36,6 +37,9 @@ func (f *clientFlags) profile() (*client.Profile, error) {
 		return nil, cli.Usagef("--timeout must not be negative")
 	}
 	profile, err := client.LoadProfile(path)
+	if errors.Is(err, enrol.ErrOutOfDate) { // the clock may yet be set, or the certificate renewed
+		return nil, cli.Exit(cli.ExitLater, err)
+	}
 	return profile, cli.Exit(cli.ExitUsage, err)
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -66,6 +67,9 @@ func (s *server) identify(r *http.Request) (*call, error) {
 	}
 	if c.certificate, err = s.vet(shown); err == nil {
 		c.caller, err = enrol.IdentityOf(c.certificate)
+	}
+	if bad, ok := errors.AsType[x509.CertificateInvalidError](err); ok && bad.Reason == x509.Expired {
+		return nil, fmt.Errorf("by the clock of %s, which may be wrong: %w", s.credentials.Name, err) // so the refusal is not final
 	}
 	if err != nil {
 		return nil, invalid("the header %s names no client: %w", clientHeader, err)

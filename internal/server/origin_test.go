@@ -1,10 +1,13 @@
 package server_test
 
 import (
+	"crypto/rand"
+	"crypto/x509"
 	"encoding/base64"
 	"maps"
 	"net/http"
 	"testing"
+	"time"
 
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
@@ -57,4 +60,18 @@ func TestPlainJSONAppendsOnlyAtItsOwnHospital(t *testing.T) {
 	atFront(south).post("Log/Append", order(1, "one"), 403, "REASON_OTHER_HOSPITAL")
 	south.post("Log/Append", order(1, "one"), 403, "REASON_OTHER_HOSPITAL")
 	atFront(south).post("Log/ReadPage", `{}`, 200)
+}
+
+// Only one node's clock says so, and the caller may have a newer certificate.
+func TestAPassedOnCertificateThatIsOutOfDateIsNoFinalRefusal(t *testing.T) {
+	f := start(t).front()
+	for _, shift := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
+		template := *f.system("north").credentials.Certificate
+		template.NotBefore = time.Now().Add(shift)
+		template.NotAfter = template.NotBefore.Add(time.Hour)
+		der, err := x509.CreateCertificate(rand.Reader, &template, f.authority.Root, template.PublicKey, f.authority.PrivateKey)
+		f.must(err)
+		shown := &enrol.Credentials{Grant: enrol.Grant{Certificate: &x509.Certificate{Raw: der}}}
+		f.posing(shown).post("Log/LastSequence", `{"writer":"w"}`, http.StatusServiceUnavailable, "by the clock of n1")
+	}
 }
