@@ -94,7 +94,7 @@ func TestAMissingMarkIsNotAPlainAppend(t *testing.T) {
 	c := start(t).curl()
 	for _, mark := range []string{`"unchanged_since":""`, `"unchanged_since":null`, `"unchangedSince" : null`, `"unchanged\u005fsince":null`} {
 		entry := `{"writer":"w","sequence":1,"key":"patient 7","payload":"AAAA",` + mark + `}`
-		c.post("Log/Append", entry, 400, "not a mark")
+		c.post("Log/Append", entry, 400, "REASON_INVALID", "not a mark")
 		c.post("Log/AppendBatch", `{"entries":[`+entry+`]}`, 400, "not a mark")
 	}
 	_, err := c.grpc().log.Append(t.Context(), &api.AppendRequest{Writer: "w", Sequence: 1, Key: "patient 7", UnchangedSince: new(""), Payload: []byte("5 mg")})

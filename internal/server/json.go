@@ -44,9 +44,11 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 	if err := protojson.Unmarshal(data, message.(proto.Message)); err != nil {
 		return fmt.Errorf("want a JSON object of the request's fields, with bytes in base64 %s", jsonFault.FindString(err.Error()))
 	}
-	switch message.(type) {
-	case *api.AppendRequest, *api.AppendBatchRequest:
-		return refuseNullMarks(data)
+	switch request := message.(type) {
+	case *api.AppendRequest:
+		return emptyNullMarks(data, request)
+	case *api.AppendBatchRequest:
+		return emptyNullMarks(data, request.Entries...)
 	}
 	return nil
 }
@@ -107,8 +109,8 @@ type jsonMarks struct {
 	Entries []jsonMarks     `json:"entries"`
 }
 
-// refuseNullMarks looks at the text, because protojson reads null as a field that was left out.
-func refuseNullMarks(data []byte) error {
+// emptyNullMarks makes each mark of null an empty one, which is refused. It looks at the text, because protojson reads null as a field that was left out.
+func emptyNullMarks(data []byte, entries ...*api.AppendRequest) error {
 	if !mayHaveNull(data) {
 		return nil
 	}
@@ -116,9 +118,9 @@ func refuseNullMarks(data []byte) error {
 	if json.Unmarshal(data, &request) != nil {
 		return errors.New("want a JSON object of the request's fields")
 	}
-	for _, marks := range append(request.Entries, request) {
+	for i, marks := range append(request.Entries, request)[:len(entries)] {
 		if string(marks.Snake) == null || string(marks.Camel) == null {
-			return errors.New("unchanged_since is null, which is not a mark: give the as_of of a lookup's last page, or leave it out")
+			entries[i].UnchangedSince = new(string)
 		}
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/history"
+	"example.com/kestrel/internal/holder/holdertest"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
@@ -148,5 +149,15 @@ func TestAReadSinceATimeDoesNotNeedTheBlockBeforeIt(t *testing.T) {
 		if api.FailureOf(err).GetFirstPosition() != uint64(left.First) {
 			t.Errorf("with spans %v, the time of a discarded entry gives %v", spans, err)
 		}
+	}
+}
+
+func TestANodeThatIsBehindStartsNoReadBeforeItsTime(t *testing.T) {
+	n := start(t)
+	n.fill("a", "b", "c") // of which the node has not heard
+	var last ledger.Header
+	n.lead(func(l *holdertest.Leader) { last = l.Head().Header })
+	if page := pageFrom(n.grpc(), &api.ReadRequest{SinceUnixMs: last.Time}); page.From != uint64(last.First) {
+		t.Errorf("the read begins at %d, want %d", page.From, last.First)
 	}
 }
