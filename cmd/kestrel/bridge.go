@@ -63,6 +63,7 @@ docs/use/hl7.md has the fields and the acknowledgements.`,
 	flags.Uint64Var(&f.era, "era", 0, "let the consumer go on in the restored log with this `NUMBER`")
 	flags.StringVar(&f.out.CursorFile, "cursor", "", "the `FILE` that records how far the listener has acknowledged; a new consumer takes over from it")
 	flags.Uint64Var((*uint64)(&f.out.From), "from", 0, "with no consumer or cursor file yet, deliver from this `POSITION`")
+	addStartFlags(cmd, &f.consumer)
 	addFilterFlags(cmd, &f.consumer.Filter)
 	addNodelessFlag(cmd, &f.nodeless)
 	flags.StringSliceVar(&f.out.Addressees, "addressee", nil, "deliver only the messages to the facilities (MSH-6) with these `NAMES` or OIDs")
@@ -94,6 +95,8 @@ func (f *bridgeFlags) check(cmd *cobra.Command) error {
 		return cli.Usagef("--deliver goes together with --consumer or --cursor")
 	case f.consumer.Name == "" && (len(filter.Origins) > 1 || len(filter.Keys) > 1 || len(filter.Skip) > 0 || f.era > 0):
 		return cli.Usagef("--skip, --era, and a second --hospital or --key need --consumer")
+	case f.consumer.Name == "" && (f.consumer.New || f.consumer.FromEra > 0):
+		return cli.Usagef("--new and --from-era need --consumer")
 	case f.in.ResendWindow == 0:
 		return cli.Usagef("--resend-window must not be 0")
 	case f.out.Connections < 1 || f.out.Connections > hl7.MaxDeliveryConnections:

@@ -6,11 +6,11 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"net"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/internal/tools/cli"
 )
 
@@ -78,11 +78,11 @@ func (f *bridgeSecurity) tlsConfig() (*tls.Config, error) {
 	} else if f.certificate == "" || f.key == "" || f.ca == "" {
 		return nil, cli.Usagef("--tls-cert, --tls-key and --tls-ca go together")
 	}
-	pair, err := tls.LoadX509KeyPair(f.certificate, f.key)
+	pair, err := readKeyPair(f.certificate, f.key)
 	if err != nil {
 		return nil, err
 	}
-	authorities, err := os.ReadFile(f.ca)
+	authorities, err := textfile.Read(f.ca)
 	if err != nil {
 		return nil, err
 	}

@@ -123,7 +123,7 @@ func (f *consumeFlags) run(cmd *cobra.Command, c *client.Client) error {
 		return cli.Print(cmd, s, "At position %d, %d entries behind. %d shards, and %d instances: %s",
 			s.Next, s.Entries, len(s.Shards), len(s.Instances), strings.Join(s.Instances, " "))
 	}
-	open, err := f.sink.opener(cmd, c, f.config.Name)
+	open, err := f.sink.opener(cmd, c, &f.config)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -9,6 +10,8 @@ import (
 	"net"
 	"net/url"
 	"strings"
+	"syscall"
+	"time"
 	"unicode"
 
 	"github.com/spf13/cobra"
@@ -19,9 +22,13 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/consumer"
+	waiting "example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/sink"
 	"example.com/kestrel/internal/textfile"
+	"example.com/kestrel/internal/tools/cli"
 )
+
+const brokerDialTimeout = 10 * time.Second // as in franz-go's own dialer
 
 // sinkFlags say where `kestrel consume` delivers.
 type sinkFlags struct {
@@ -35,6 +42,8 @@ type sinkFlags struct {
 	secret string
 	tls    *tls.Config // nil for none
 	kafka  []kgo.Opt
+
+	reachedKafka bool
 }
 
 func (f *sinkFlags) add(cmd *cobra.Command) {
@@ -93,7 +102,7 @@ func (f *sinkFlags) readTLS() error {
 	}
 	f.tls = &tls.Config{MinVersion: tls.VersionTLS12}
 	if f.certificate != "" {
-		pair, err := tls.LoadX509KeyPair(f.certificate, f.key)
+		pair, err := readKeyPair(f.certificate, f.key)
 		if err != nil {
 			return err
 		}
@@ -108,6 +117,16 @@ func (f *sinkFlags) readTLS() error {
 		return fmt.Errorf("%s holds no certificate", f.ca)
 	}
 	return err
+}
+
+func readKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
+	certificate, badCertificate := textfile.Read(certificateFile)
+	key, badKey := textfile.Read(keyFile)
+	pair, badPair := tls.X509KeyPair(certificate, key)
+	if err := cmp.Or(badCertificate, badKey, badPair); err != nil {
+		return pair, fmt.Errorf("reading %s and %s: %w", certificateFile, keyFile, err)
+	}
+	return pair, nil
 }
 
 func onThisMachine(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
@@ -137,6 +156,9 @@ func (f *sinkFlags) checkKafka() error {
 		}
 	}
 	f.kafka = []kgo.Opt{kgo.SeedBrokers(f.brokers...), kgo.ClientID("kestrel"), kgo.DialTLSConfig(f.tls)}
+	if f.tls == nil && !f.insecure {
+		f.kafka = append(f.kafka, kgo.Dialer((&net.Dialer{Timeout: brokerDialTimeout, Control: refuseBeyondLoopback}).DialContext))
+	}
 	login := scram.Auth{User: f.user, Pass: f.secret}
 	mechanism := map[string]sasl.Mechanism{
 		"SCRAM-SHA-512": login.AsSha512Mechanism(),
@@ -152,16 +174,48 @@ func (f *sinkFlags) checkKafka() error {
 	return nil
 }
 
-func (f *sinkFlags) opener(cmd *cobra.Command, c *client.Client, name string) (consumer.Opener, error) {
+// refuseBeyondLoopback judges each connection that has no TLS, since a broker names the others, and itself, by any address.
+func refuseBeyondLoopback(_, address string, _ syscall.RawConn) error {
+	if host, _, _ := net.SplitHostPort(address); !onThisMachine(host) {
+		return errors.New("a broker is beyond loopback, and the connection would not be encrypted: " +
+			"give --kafka that broker's name, or give --tls-ca, to use TLS, or give --insecure")
+	}
+	return nil
+}
+
+// opener also gives the consumer the number of shards that its places in Kafka have.
+// Only its first call fails for a broker that is away. Later ones follow a restore, and wait.
+func (f *sinkFlags) opener(cmd *cobra.Command, c *client.Client, config *consumer.Config) (consumer.Opener, error) {
 	if f.webhook != "" {
 		return sink.Webhook{URL: f.webhook, Token: f.secret, TLS: f.tls}.Opener(), nil
 	}
+	kafka := sink.Kafka{Log: c, Name: config.Name, Filter: config.Filter, Topic: f.topic, Options: f.kafka}
+	for {
+		shards, err := f.askKafka(cmd, kafka, config.Shards)
+		if err == nil {
+			config.Shards, f.reachedKafka = shards, true
+			return kafka.Open, nil
+		} else if !f.reachedKafka || errors.Is(err, client.ErrInvalid) {
+			return nil, err
+		}
+		cli.Progress(cmd, "connecting again: %v", err)
+		if !waiting.Sleep(cmd.Context(), redialAfter) {
+			return nil, client.ErrNewEra // which the caller takes for no failure, once it is told to stop
+		}
+	}
+}
+
+func (f *sinkFlags) askKafka(cmd *cobra.Command, kafka sink.Kafka, wantedShards int) (shards int, _ error) {
 	ctx := cmd.Context()
 	if timeout, _ := cmd.Flags().GetDuration("timeout"); timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	kafka := sink.Kafka{Log: c, Name: name, Topic: f.topic, Options: f.kafka}
-	return kafka.Open, kafka.Check(ctx)
+	if !f.reachedKafka {
+		if err := kafka.Check(ctx); err != nil {
+			return 0, err
+		}
+	}
+	return kafka.Shards(ctx, wantedShards)
 }

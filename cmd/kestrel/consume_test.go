@@ -52,6 +52,7 @@ func (c cluster) caughtUp(name string) {
 type inbox struct {
 	mu    sync.Mutex
 	posts []sink.Post
+	eras  []string
 }
 
 func (in *inbox) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -64,6 +65,7 @@ func (in *inbox) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer in.mu.Unlock()
 	if !slices.ContainsFunc(in.posts, func(p sink.Post) bool { return p.ID == post.ID }) {
 		in.posts = append(in.posts, post)
+		in.eras = append(in.eras, r.Header.Get("Kestrel-Era"))
 	}
 }
 
@@ -72,8 +74,8 @@ func (in *inbox) has(t *testing.T, want string) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	var got []string
-	for _, post := range in.posts {
-		got = append(got, fmt.Sprintf("%s/%d", post.Payload, post.Era))
+	for i, post := range in.posts {
+		got = append(got, fmt.Sprintf("%s/%s", post.Payload, in.eras[i]))
 	}
 	if strings.Join(got, " ") != want {
 		t.Fatalf("the webhook has %v, want %s", got, want)

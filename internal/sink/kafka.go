@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -21,8 +22,6 @@ import (
 const (
 	// maxTransactionBytes is below a broker's default limit for one batch, so that only an entry too large by itself can meet that limit.
 	maxTransactionBytes = 960 << 10
-	// checkRetries lets a wrong address or password fail in seconds.
-	checkRetries = 3
 	// recordBytes is more than a record takes beside its key, payload, origin and system.
 	recordBytes = 160
 )
@@ -33,7 +32,8 @@ const (
 // the shard's place, as the offset of a group with the same name. A new holder leaves out what is before that place.
 type Kafka struct {
 	Log     *client.Client
-	Name    string // the consumer's
+	Name    string          // the consumer's
+	Filter  consumer.Filter // likewise
 	Topic   string
 	Options []kgo.Opt // how to reach the brokers
 }
@@ -42,38 +42,40 @@ type Kafka struct {
 type kafkaPlace struct {
 	Era uint64 `json:"era"`
 	client.Landmark
+	kafkaShape
 }
 
 var errOtherPartitions = errors.New("the broker answered for other partitions than were asked for")
 
-// Check requires that a broker answer, and have the topic.
-func (k Kafka) Check(ctx context.Context) error {
-	brokers, err := kgo.NewClient(append(slices.Clone(k.Options), kgo.RequestRetries(checkRetries))...)
-	if err != nil {
-		return fmt.Errorf("%w: %w", client.ErrInvalid, err)
+func (k Kafka) newClient(options ...kgo.Opt) (*kgo.Client, error) {
+	// Later versions add a group to a transaction in another way than savePlace does.
+	return kgo.NewClient(slices.Concat(k.Options, options, []kgo.Opt{kgo.MaxVersions(kversion.V3_7_0())})...)
+}
+
+// idOf names a shard's transactions, and its group.
+func (k Kafka) idOf(shard int) string {
+	return fmt.Sprintf("kestrel.%.16s.%s.%s.%d", k.Log.Genesis().ID().String(), k.Log.Hospital(), k.Name, shard)
+}
+
+// retryWithin keeps the client from repeating a request that ends a transaction, or gives its place. All of a producer's transactions
+// have one epoch, so the first copy could arrive in the next transaction, and count there. A failure leads to a new epoch instead.
+func retryWithin(key int16) time.Duration {
+	if request := kmsg.Key(key); request == kmsg.EndTxn || request == kmsg.TxnOffsetCommit {
+		return time.Nanosecond // 0 would be for ever
 	}
-	defer brokers.Close()
-	request := kmsg.NewPtrMetadataRequest()
-	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &k.Topic}}
-	response, err := request.RequestWith(ctx, brokers)
-	if err != nil {
-		return fmt.Errorf("cannot connect to Kafka: %w", err)
-	}
-	for _, topic := range response.Topics {
-		if err := kerr.ErrorForCode(topic.ErrorCode); err != nil {
-			return fmt.Errorf("%w: create the topic %s, and let this user write to it: %w", client.ErrInvalid, k.Topic, err)
-		}
-	}
-	return nil
+	return answerTimeout
 }
 
 type kafkaShard struct {
+	Kafka
+	lease    consumer.Lease
+	id       string
+	shape    kafkaShape
+	maxBytes int // of a transaction of several records
+
 	brokers *kgo.Client
 	hangUp  context.CancelFunc // fails every call in progress, even one whose outcome is then unknown
-	id      string             // of the transactions, and of the group
-	topic   string
-	era     uint64
-	next    ledger.Position // the topic has the shard's entries before this one
+	next    ledger.Position    // the topic has the shard's entries before this one
 
 	producer int64
 	epoch    int16
@@ -81,32 +83,33 @@ type kafkaShard struct {
 
 // Open is a [consumer.Opener].
 func (k Kafka) Open(ctx context.Context, lease consumer.Lease) (consumer.Sink, error) {
-	id := fmt.Sprintf("kestrel.%.16s.%s.%s.%d", k.Log.Genesis().ID().String(), k.Log.Hospital(), k.Name, lease.Shard)
-	life, hangUp := context.WithCancel(context.WithoutCancel(ctx))
-	brokers, err := kgo.NewClient(slices.Concat(k.Options, []kgo.Opt{
-		kgo.WithContext(life), kgo.TransactionalID(id), kgo.TransactionTimeout(answerTimeout), kgo.DefaultProduceTopic(k.Topic),
-		kgo.ProducerBatchMaxBytes(2 * ledger.MaxPayloadBytes),
-		kgo.MaxVersions(kversion.V3_7_0()), // later versions add a group to a transaction in another way than savePlace does
-	})...)
-	if err != nil {
-		hangUp()
-		return nil, err
-	}
-	s := &kafkaShard{brokers: brokers, hangUp: hangUp, id: id, topic: k.Topic, era: lease.Era}
-	place, err := s.fenceAndLoad(ctx)
-	s.next = place.Next
-	switch {
-	case err != nil:
-	case place.Era > lease.Era:
-		err = fmt.Errorf("the topic has entries of era %d, and these nodes are in era %d", place.Era, lease.Era)
-	case place.Era < lease.Era && place.Next > 0: // other entries may have those positions now
-		s.next, err = k.Log.Survived(ctx, place.Era, []client.Landmark{place.Landmark})
-	}
-	if err != nil {
+	s := &kafkaShard{Kafka: k, lease: lease, id: k.idOf(lease.Shard), shape: k.shapeOf(lease.Shards), maxBytes: maxTransactionBytes}
+	if err := s.connect(ctx); err != nil {
 		s.Close()
 		return nil, err
 	}
 	return s, nil
+}
+
+// connect takes a new epoch, and learns the shard's place.
+func (s *kafkaShard) connect(ctx context.Context) (err error) {
+	life, hangUp := context.WithCancel(context.WithoutCancel(ctx))
+	s.hangUp = hangUp
+	s.brokers, err = s.newClient(kgo.WithContext(life), kgo.TransactionalID(s.id), kgo.TransactionTimeout(answerTimeout),
+		kgo.DefaultProduceTopic(s.Topic), kgo.ProducerBatchMaxBytes(2*ledger.MaxPayloadBytes), kgo.RetryTimeoutFn(retryWithin))
+	if err != nil {
+		return err
+	}
+	place, err := s.fenceAndLoad(ctx)
+	s.next = place.Next
+	switch {
+	case err != nil:
+	case place.Era > s.lease.Era:
+		err = fmt.Errorf("the topic has entries of era %d, and these nodes are in era %d", place.Era, s.lease.Era)
+	case place.Era < s.lease.Era && place.Next > 0: // other entries may have those positions now
+		s.next, err = s.Log.Survived(ctx, place.Era, []client.Landmark{place.Landmark})
+	}
+	return err
 }
 
 // bounded returns a context for one exchange. If it ends first, so does the connection.
@@ -123,13 +126,16 @@ func (s *kafkaShard) bounded(ctx context.Context) (_ context.Context, done func(
 func (s *kafkaShard) fenceAndLoad(ctx context.Context) (place kafkaPlace, err error) {
 	ctx, done := s.bounded(ctx)
 	defer done()
+	if err := s.checkCleanup(ctx, s.brokers); err != nil {
+		return place, err
+	}
 	if s.producer, s.epoch, err = s.brokers.ProducerID(ctx); err != nil {
 		return place, fmt.Errorf("taking the transactional id %s: %w", s.id, err)
 	}
 	request := kmsg.NewPtrOffsetFetchRequest()
 	request.Group = s.id
 	request.RequireStable = true
-	request.Topics = []kmsg.OffsetFetchRequestTopic{{Topic: s.topic, Partitions: []int32{0}}}
+	request.Topics = []kmsg.OffsetFetchRequestTopic{{Topic: s.Topic, Partitions: []int32{0}}}
 	response, err := request.RequestWith(ctx, s.brokers)
 	if err == nil {
 		place, err = placeIn(response)
@@ -160,6 +166,8 @@ func placeIn(response *kmsg.OffsetFetchResponse) (place kafkaPlace, _ error) {
 }
 
 // Deliver makes one transaction. After a failure the consumer opens a new sink, which learns whether it was committed.
+//
+// A broker refuses records by the batch. So a refused transaction is halved, and fails only for a record that is refused alone.
 func (s *kafkaShard) Deliver(ctx context.Context, entries []client.Entry) (int, error) {
 	had := 0
 	for had < len(entries) && entries[had].Position < s.next {
@@ -168,33 +176,52 @@ func (s *kafkaShard) Deliver(ctx context.Context, entries []client.Entry) (int, 
 	if had > 0 {
 		return had, nil
 	}
+	records, bytes := s.records(entries)
+	err := s.commit(ctx, records, entries[len(records)-1].Landmark())
+	isRefusal := slices.ContainsFunc(batchRefusals, func(refusal error) bool { return errors.Is(err, refusal) })
+	if !isRefusal || len(records) == 1 {
+		return len(records), err
+	}
+	s.maxBytes = bytes / 2
+	if err := context.Cause(ctx); err != nil { // a stale holder is not to fence its successor
+		return 0, err
+	}
+	s.Close()
+	if err := s.connect(ctx); err != nil {
+		return 0, err
+	}
+	return s.Deliver(ctx, entries)
+}
+
+var batchRefusals = []error{kerr.MessageTooLarge, kerr.RecordListTooLarge, kerr.InvalidRecord}
+
+func (s *kafkaShard) commit(ctx context.Context, records []*kgo.Record, last client.Landmark) error {
 	ctx, done := s.bounded(ctx)
 	defer done()
-	records := s.records(entries)
 	if err := s.brokers.BeginTransaction(); err != nil {
-		return 0, err
+		return err
 	}
 	if err := s.brokers.ProduceSync(ctx, records...).FirstErr(); errors.Is(err, kerr.MessageTooLarge) {
-		return 0, fmt.Errorf("raise the topic's max.message.bytes to %d: %w", 2*ledger.MaxPayloadBytes, err)
+		return fmt.Errorf("raise the topic's max.message.bytes to %d: %w", 2*ledger.MaxPayloadBytes, err)
 	} else if err != nil {
-		return 0, err
+		return err
 	}
-	if err := s.savePlace(ctx, kafkaPlace{s.era, entries[len(records)-1].Landmark()}); err != nil {
-		return 0, fmt.Errorf("committing the offset of the group %s: %w", s.id, err)
+	if err := s.savePlace(ctx, kafkaPlace{s.lease.Era, last, s.shape}); err != nil {
+		return fmt.Errorf("committing the offset of the group %s: %w", s.id, err)
 	}
-	return len(records), s.brokers.EndTransaction(ctx, kgo.TryCommit)
+	return s.brokers.EndTransaction(ctx, kgo.TryCommit)
 }
 
 // records converts as many of the first entries as one transaction takes.
-func (s *kafkaShard) records(entries []client.Entry) (records []*kgo.Record) {
-	era := strconv.AppendUint(nil, s.era, 10)
-	size := 0
+func (s *kafkaShard) records(entries []client.Entry) (records []*kgo.Record, bytes int) {
+	era := strconv.AppendUint(nil, s.lease.Era, 10)
 	for i := range entries {
 		e := &entries[i]
-		size += recordBytes + len(e.Key) + len(e.Payload) + len(e.Origin) + len(e.System)
-		if size > maxTransactionBytes && i > 0 {
+		size := recordBytes + len(e.Key) + len(e.Payload) + len(e.Origin) + len(e.System)
+		if bytes+size > s.maxBytes && i > 0 {
 			break
 		}
+		bytes += size
 		// An empty key is not a nil one, so entries with no key share a partition, and keep their order.
 		records = append(records, &kgo.Record{Key: []byte(e.Key), Value: e.Payload, Headers: []kgo.RecordHeader{
 			{Key: "id", Value: []byte(consumer.ID(e))},
@@ -205,7 +232,7 @@ func (s *kafkaShard) records(entries []client.Entry) (records []*kgo.Record) {
 			{Key: "era", Value: era},
 		}})
 	}
-	return records
+	return records, bytes
 }
 
 // savePlace adds the place to the open transaction. It gives the epoch under which the last place was read,
@@ -225,7 +252,7 @@ func (s *kafkaShard) savePlace(ctx context.Context, place kafkaPlace) error {
 	commit := kmsg.NewPtrTxnOffsetCommitRequest()
 	commit.TransactionalID, commit.Group = s.id, s.id
 	commit.ProducerID, commit.ProducerEpoch = s.producer, s.epoch
-	commit.Topics = []kmsg.TxnOffsetCommitRequestTopic{{Topic: s.topic, Partitions: []kmsg.TxnOffsetCommitRequestTopicPartition{offset}}}
+	commit.Topics = []kmsg.TxnOffsetCommitRequestTopic{{Topic: s.Topic, Partitions: []kmsg.TxnOffsetCommitRequestTopicPartition{offset}}}
 	committed, err := commit.RequestWith(ctx, s.brokers)
 	if err != nil {
 		return err
@@ -238,5 +265,7 @@ func (s *kafkaShard) savePlace(ctx context.Context, place kafkaPlace) error {
 
 func (s *kafkaShard) Close() {
 	s.hangUp()
-	s.brokers.Close()
+	if s.brokers != nil {
+		s.brokers.Close()
+	}
 }

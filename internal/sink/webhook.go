@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"example.com/kestrel/client"
@@ -25,7 +26,7 @@ const (
 	maxAnswerBytes = 64 << 10
 )
 
-// A Post is the body of one request to a webhook.
+// A Post is the body of one request to a webhook. It is the same for every repeat, as a receiver may require of one Idempotency-Key.
 type Post struct {
 	ID       string          `json:"id"`
 	Position ledger.Position `json:"position"`
@@ -34,9 +35,6 @@ type Post struct {
 	System   string          `json:"system"`
 	Key      string          `json:"key"`
 	Payload  []byte          `json:"payload"`
-	Era      uint64          `json:"era"`
-	Shard    int             `json:"shard"`
-	Fence    uint64          `json:"fence"`
 }
 
 // A Webhook takes each entry in a POST of its own.
@@ -49,18 +47,26 @@ type Webhook struct {
 // Opener returns the webhook's sinks, which share their connections.
 func (w Webhook) Opener() consumer.Opener {
 	web := &http.Client{
-		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: w.TLS, MaxIdleConnsPerHost: consumer.MaxShards, IdleConnTimeout: answerTimeout},
+		Transport: w.transport(),
 		Timeout:   answerTimeout,
 		// A redirect would turn the POST into a GET, whose success says nothing, or send a patient's data elsewhere.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	return consumer.Each(func(ctx context.Context, lease consumer.Lease, e *client.Entry) error {
-		return w.post(ctx, web, &Post{consumer.ID(e), e.Position, e.Time.UTC(), e.Origin, e.System, e.Key, e.Payload, lease.Era, lease.Shard, lease.Fence})
+		return w.post(ctx, web, lease, &Post{consumer.ID(e), e.Position, e.Time.UTC(), e.Origin, e.System, e.Key, e.Payload})
 	})
 }
 
+func (w Webhook) transport() *http.Transport {
+	return &http.Transport{
+		Proxy: http.ProxyFromEnvironment, TLSClientConfig: w.TLS, MaxIdleConnsPerHost: consumer.MaxShards, IdleConnTimeout: answerTimeout,
+		// In HTTP/2 a request that times out leaves its connection in use, for all shards. Only a ping shows that it is dead.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: answerTimeout / 2, PingTimeout: answerTimeout / 2},
+	}
+}
+
 // post's errors quote neither the URL, which may hold a secret, nor the answer, which may name a patient.
-func (w Webhook) post(ctx context.Context, web *http.Client, post *Post) error {
+func (w Webhook) post(ctx context.Context, web *http.Client, lease consumer.Lease, post *Post) error {
 	body, err := json.Marshal(post)
 	if err != nil {
 		return err
@@ -71,6 +77,9 @@ func (w Webhook) post(ctx context.Context, web *http.Client, post *Post) error {
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("Idempotency-Key", post.ID)
+	request.Header.Set("Kestrel-Era", strconv.FormatUint(lease.Era, 10))
+	request.Header.Set("Kestrel-Shard", strconv.Itoa(lease.Shard))
+	request.Header.Set("Kestrel-Fence", strconv.FormatUint(lease.Fence, 10))
 	if w.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+w.Token)
 	}
