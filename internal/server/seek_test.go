@@ -154,6 +154,7 @@ func TestAReadSinceATimeDoesNotNeedTheBlockBeforeIt(t *testing.T) {
 
 func TestANodeThatIsBehindStartsNoReadBeforeItsTime(t *testing.T) {
 	n := start(t)
+	pageFrom(n.grpc(), &api.ReadRequest{Fresh: true})
 	n.fill("a", "b", "c") // of which the node has not heard
 	var last ledger.Header
 	n.lead(func(l *holdertest.Leader) { last = l.Head().Header })
