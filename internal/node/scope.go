@@ -45,13 +45,35 @@ func (n *node) openExcerpts() (err error) {
 func (n *node) beginScoping() {
 	n.patients = scope.NewPatients(scope.Config{
 		Folder: n.scopeFolder(), Self: n.config.Credentials.Enrolment, Scoped: n.scoped(), Log: n.replicator.History, Logger: n.log,
-		Head: n.head, Origins: n.origins, GainsPerHour: n.config.GainsPerHour,
+		Head: n.head, Origins: n.origins, GainsPerHour: n.config.GainsPerHour, OutlinesMayGo: n.outlinesMayGo,
 		Membership: func() *state.Membership { return n.Status().Membership },
 		Source:     func(m *state.Member) scope.Source { return n.clientOf(m) },
 	})
 	if n.scoped() {
 		n.entries = scope.NewEntries(n.patients, n.packs, n.excerpts, func() disk.Ranges { return n.store.Inventory().Held })
 	}
+}
+
+// outlinesMayGo counts an archive too, since its objects may expire or be written off.
+func (n *node) outlinesMayGo() bool { return n.config.Discard || n.Status().Membership.KeepFrom > 1 }
+
+// setsShortfall is that of an acceptor's sets of patients, if they could not be made again from the outlines.
+func (n *node) setsShortfall() (coming bool, silent []string) {
+	status := n.Status()
+	m := status.Membership
+	discarded := m.KeepFrom > 1 && (!m.HasArchive() || m.ArchivedFrom > 1)
+	if !status.Charter.Acceptors.Has(status.Seat) || !discarded && m.Custody.ExpiredBelow <= 1 && len(m.Custody.Lost) == 0 {
+		return false, nil
+	}
+	return n.patients.Shortfall()
+}
+
+// discardable lowers the height below which this node would discard, to what its sets of patients can spare.
+func (n *node) discardable(below ledger.Height) ledger.Height {
+	if n.patients == nil || below == 0 {
+		return 0
+	}
+	return n.patients.Spare(below)
 }
 
 // withScoping completes the server's configuration.

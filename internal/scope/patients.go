@@ -39,7 +39,9 @@ type Config struct {
 	Folder disk.Folder // this package's own
 	Self   *ledger.Enrolment
 	Scoped bool // this node is
-	Log    Log
+	// OutlinesMayGo reports whether the log may come to lack old outlines. An acceptor then keeps the sets, though nobody needs them yet.
+	OutlinesMayGo func() bool
+	Log           Log
 	// Head returns the last committed block, and a channel that is closed once there is a later one.
 	Head       func() (*ledger.Header, <-chan struct{})
 	Membership func() *state.Membership // as of Head, or later
@@ -51,7 +53,7 @@ type Config struct {
 }
 
 // Patients knows each hospital's patients, for as long as the log has run. It is safe for concurrent use.
-// It costs nothing until the log has a scoped member, or it is asked something.
+// It costs nothing until the log has a scoped member or may lose outlines, or it is asked something.
 type Patients struct {
 	config   Config
 	gains    gains
@@ -62,6 +64,8 @@ type Patients struct {
 	waiting atomic.Int64 // questions
 	hurry   await.Signal // wakes the follower for one
 	problem atomic.Pointer[error]
+
+	saveBelow atomic.Uint64 // the outlines below this height wait for their visits to be saved
 
 	changing sync.Mutex
 	view     atomic.Pointer[view]
@@ -75,6 +79,9 @@ type view struct {
 	origins *origins
 	known   *knownVisits // of this era
 	moved   chan struct{}
+
+	gone     map[ledger.Height]bool // the tops of the holes that are declared gaps
+	uncopied noCopyError            // why the highest hole could not be copied, when that was last tried
 }
 
 // A verdict is all that this node's own hospital is owed of a block. The node's walk and each of its readers ask for it.
@@ -225,7 +232,7 @@ func (p *Patients) ask(ctx context.Context, height ledger.Height, question func(
 		select {
 		case <-v.moved:
 		case <-late:
-			return errors.Join(err, p.Problem())
+			return p.withProblem(err)
 		case <-ctx.Done():
 			return err
 		}
@@ -240,6 +247,14 @@ func (p *Patients) Problem() error {
 	return nil
 }
 
+// withProblem only quotes the problem. That may be a gap in old outlines, which must not pass for a gap in what was asked for.
+func (p *Patients) withProblem(err error) error {
+	if problem := p.Problem(); problem != nil {
+		return fmt.Errorf("%w (%s)", err, problem.Error())
+	}
+	return err
+}
+
 // Whole returns [ErrIncomplete] unless the sets show all that this node's own hospital is owed of new blocks. It is cheap.
 func (p *Patients) Whole() error {
 	v := p.view.Load()
@@ -247,10 +262,10 @@ func (p *Patients) Whole() error {
 	if head.Height == 0 {
 		return nil
 	} else if v.high == 0 {
-		return errors.Join(fmt.Errorf("%w: it has yet to be read", ErrIncomplete), p.Problem())
+		return p.withProblem(fmt.Errorf("%w: it has yet to be read", ErrIncomplete))
 	}
 	if err := p.judge(v, p.config.Self.Hospital, head).doubt; err != nil {
-		return errors.Join(err, p.Problem())
+		return p.withProblem(err)
 	}
 	return nil
 }

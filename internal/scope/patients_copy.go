@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/ask"
 	"example.com/kestrel/internal/await"
@@ -25,10 +27,20 @@ const (
 	copyPageRows       = 1 << 14
 	copyBytesPerSecond = 8 << 20
 	copyPageTimeout    = 10 * time.Second
-	maxCopySources     = 12 // asked for one page
+	maxCopySources     = 12 // asked for one page, besides the seated
 )
 
-var errNoCopy = errors.New("no node of this hospital, nor two of others, gave the same sets of patients")
+var errCopyUnsettled = errors.New("the sets of patients changed while they were being copied")
+
+// A noCopyError says that the nodes which answer cannot give a copy.
+type noCopyError struct {
+	through ledger.Height
+	silent  []string // seated nodes whose word would be enough
+}
+
+func (noCopyError) Error() string {
+	return "no node of this hospital, nor two of others, gave the same sets of patients"
+}
 
 // A copyPage is the next rows of one hospital. It ends with the last row of some key. The page after the last has no rows.
 type copyPage struct {
@@ -135,13 +147,12 @@ func (p *Patients) copyThrough(ctx context.Context, height ledger.Height) error 
 		return err
 	}
 	covered := page.covered
-	inTheWay := func(r run) bool { // it would be cut in two, or is about to be saved
-		_, saved := r.(*fileRun)
-		e := r.extent()
-		return e.Low < covered.Low && covered.Low <= e.Tip.Height || !saved && e.Low <= height
-	}
-	if covered != covered.through(extentOf(last)) || covered.Low == 0 || covered.Low > height || slices.ContainsFunc(p.view.Load().runs, inTheWay) {
-		return errNoCopy
+	runs := p.view.Load().runs
+	cutInTwo := func(r run) bool { return r.extent().Low < covered.Low && covered.Low <= r.extent().Tip.Height }
+	if covered != covered.through(extentOf(last)) || covered.Low == 0 || covered.Low > height || slices.ContainsFunc(runs, cutInTwo) {
+		return noCopyError{through: height}
+	} else if slices.ContainsFunc(runs, func(r run) bool { return isUnsaved(r) && r.extent().Low <= height }) {
+		return errCopyUnsettled
 	}
 	file, err := writeRun(ctx, p.config.Folder, covered, func(w *runWriter) error {
 		for len(page.rows) > 0 {
@@ -152,7 +163,7 @@ func (p *Patients) copyThrough(ctx context.Context, height ledger.Height) error 
 			if page, err = c.page(ctx, covered.Tip, page); err != nil {
 				return err
 			} else if page.covered != covered {
-				return errNoCopy
+				return errCopyUnsettled
 			}
 		}
 		return nil
@@ -181,7 +192,9 @@ func newCopier(config *Config) *copier {
 	}
 	rand.Shuffle(len(c.sources), func(i, j int) { c.sources[i], c.sources[j] = c.sources[j], c.sources[i] })
 	slices.SortStableFunc(c.sources, func(a, b *state.Member) int { return cmp.Compare(rank(a), rank(b)) })
-	c.sources = c.sources[:min(len(c.sources), maxCopySources)]
+	if len(c.sources) > maxCopySources { // the seated may be alone in having the sets
+		c.sources = append(c.sources[:maxCopySources], slices.DeleteFunc(c.sources[maxCopySources:], func(m *state.Member) bool { return !m.Seated() })...)
+	}
 	return c
 }
 
@@ -192,19 +205,29 @@ func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*c
 		req.After = before.rows[n-1].key[:]
 	}
 	tally := ask.NewTally(agree)
+	var silent []string
+	gave := 0
 	for _, m := range slices.Clone(c.sources) {
 		page, err := c.askOne(ctx, m, req)
+		if err != nil && m.Seated() && !connect.IsWireError(err) {
+			silent = append(silent, m.Name())
+		}
 		if err != nil || !page.follows(before) {
 			c.sources = append(slices.DeleteFunc(c.sources, func(other *state.Member) bool { return other == m }), m)
 			continue
 		}
+		gave++
 		hospital := m.Enrolment.Hospital
 		speaker := ask.Speaker{Hospital: hospital, Own: hospital == c.config.Self.Hospital, Sole: c.sole && m.Acceptor}
 		if agreed, ok := tally.Add(speaker, page); ok {
 			return agreed, nil
 		}
 	}
-	return nil, errNoCopy
+	if gave >= 2 || gave+len(silent) < 2 {
+		silent = nil
+	}
+	slices.Sort(silent)
+	return nil, noCopyError{tip.Height, silent}
 }
 
 func (c *copier) askOne(ctx context.Context, m *state.Member, req *api.CopyPatientsRequest) (*copyPage, error) {

@@ -3,6 +3,7 @@ package scope
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,13 +30,12 @@ const (
 type filler struct {
 	*Patients
 	step       ledger.Height
-	unreadable bool // the last step failed
-	copiedAt   time.Time
-	gone       map[ledger.Height]bool // the tops of the holes that are declared gaps
+	unreadable bool      // the last step failed
+	copyAt     time.Time // not before
 }
 
 func (p *Patients) fill(ctx context.Context) error {
-	f := &filler{Patients: p, step: firstStepBlocks, gone: map[ledger.Height]bool{}}
+	f := &filler{Patients: p, step: firstStepBlocks}
 	for ctx.Err() == nil {
 		v := p.view.Load()
 		var err error
@@ -77,16 +77,16 @@ func (f *filler) drop(damaged run) error {
 // fillHole fills some of the highest hole that it can, and reports whether it got anywhere.
 func (f *filler) fillHole(ctx context.Context, v *view) bool {
 	h, ok := v.holeBelow(v.high)
-	if ok && (h.entries > maxReadEntries || f.unreadable || f.gone[h.high]) && time.Since(f.copiedAt) > copyAgainAfter {
+	if ok && (h.entries > maxReadEntries || f.unreadable || v.gone[h.high]) && time.Now().After(f.copyAt) {
 		err := f.copyThrough(ctx, h.high)
 		if err == nil {
 			f.config.Logger.Info("copied the sets of patients", "through", h.high)
 			return f.note(ctx, nil)
 		}
 		f.config.Logger.Debug("cannot copy the sets of patients", "why", err)
-		f.copiedAt = time.Now()
+		f.noteUncopied(err, v.gone[h.high])
 	}
-	for ok && f.gone[h.high] {
+	for ok && v.gone[h.high] {
 		h, ok = v.holeBelow(h.low - 1)
 	}
 	if !ok {
@@ -97,7 +97,12 @@ func (f *filler) fillHole(ctx context.Context, v *view) bool {
 	if gone, ok := errors.AsType[*history.GoneError](err); ok && gone.Blocks.High < h.high {
 		err = f.read(ctx, gone.Blocks.High+1, h.high)
 	} else if ok && f.step == 1 { // a disk may still have the end of a gap
-		f.gone[h.high] = true
+		f.change(func(v *view) {
+			known := v.gone
+			v.gone = map[ledger.Height]bool{h.high: true}
+			maps.Copy(v.gone, known)
+		})
+		f.copyAt = time.Time{}
 	}
 	f.unreadable = err != nil
 	if err == nil && time.Since(began) < stepTime {
@@ -111,6 +116,17 @@ func (f *filler) fillHole(ctx context.Context, v *view) bool {
 		await.Sleep(ctx, fillRest*min(time.Since(began), stepTime))
 	}
 	return true
+}
+
+// noteUncopied says why a hole was not copied. If a release waits for the copy, it is soon tried again.
+func (f *filler) noteUncopied(err error, onlyWay bool) {
+	why, final := errors.AsType[noCopyError](err)
+	f.change(func(v *view) { v.uncopied = why })
+	wait := copyAgainAfter
+	if onlyWay && (!final || len(why.silent) > 0) {
+		wait = pace.SlowestRetry
+	}
+	f.copyAt = time.Now().Add(wait)
 }
 
 // read makes runs of some blocks that no run covers.

@@ -71,7 +71,7 @@ func (p *Patients) needed() bool {
 	membership := p.config.Membership()
 	self := membership.Member(p.config.Self.Key)
 	serves := self != nil && (self.Acceptor || self.Replica)
-	return p.config.Scoped || p.asked.Load() ||
+	return p.config.Scoped || p.asked.Load() || self != nil && self.Acceptor && p.config.OutlinesMayGo() ||
 		serves && slices.ContainsFunc(membership.Members, func(m state.Member) bool { return m.Scoped })
 }
 
@@ -98,7 +98,7 @@ func (p *Patients) keep(ctx context.Context) error {
 	if err := p.open(ctx); err != nil {
 		return err
 	}
-	defer p.change(func(v *view) { v.runs, v.high = nil, 0 })
+	defer p.change(func(v *view) { v.runs, v.high, v.gone, v.uncopied = nil, 0, nil, noCopyError{} })
 	tasks, running := errgroup.WithContext(ctx)
 	full := make(chan *memoryRun, 1)
 	tasks.Go(func() error {
@@ -263,7 +263,7 @@ func (p *Patients) follow(ctx context.Context, full chan<- *memoryRun) error {
 	f := &follower{Patients: p, full: full}
 	defer f.finish()
 	for ctx.Err() == nil {
-		if time.Since(f.begunAt) >= saveEvery {
+		if time.Since(f.begunAt) >= saveEvery || f.last != nil && uint64(f.last.extent().Low) < p.saveBelow.Load() {
 			f.finish()
 		}
 		v := p.view.Load()
@@ -273,6 +273,7 @@ func (p *Patients) follow(ctx context.Context, full chan<- *memoryRun) error {
 		case head.Height <= v.high:
 			select {
 			case <-moved:
+			case <-p.hurry:
 			case <-time.After(saveEvery):
 			case <-ctx.Done():
 			}

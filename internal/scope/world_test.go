@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/history"
@@ -31,6 +33,8 @@ var (
 type world struct {
 	t   testing.TB
 	rng *rand.Rand
+
+	discards bool // the acceptors are set to
 
 	mu         sync.Mutex
 	blocks     []*ledger.Block // whole; block 0 stands for genesis
@@ -230,6 +234,7 @@ func (n *node) start() *node {
 	p := NewPatients(Config{
 		Folder: disk.Folder{FS: n.files, Dir: "/scope"}, Self: &n.self, Scoped: n.scoped, Log: n.world, Logger: slog.New(slog.DiscardHandler),
 		Head: n.head, Membership: n.currentMembership, Origins: n.origins, GainsPerHour: n.perHour,
+		OutlinesMayGo: func() bool { return n.discards },
 		Source: func(m *state.Member) Source {
 			n.mu.Lock()
 			defer n.mu.Unlock()
@@ -265,11 +270,14 @@ func (n *node) CopyPatients(ctx context.Context, req *api.CopyPatientsRequest) (
 		return nil, errDown
 	}
 	res, err := p.CopyPatients(ctx, req)
-	if page := new(copyPage); err == nil && n.bendPage != nil && ledger.Unmarshal(res.Page, page) == nil {
+	if err != nil {
+		return nil, connect.NewWireError(connect.CodeUnavailable, err)
+	}
+	if page := new(copyPage); n.bendPage != nil && ledger.Unmarshal(res.Page, page) == nil {
 		n.bendPage(page)
 		res.Page = ledger.Marshal(page)
 	}
-	return res, err
+	return res, nil
 }
 
 func (n *node) Entries(ctx context.Context, req *api.EntriesRequest) (*api.ProvedEntries, error) {
