@@ -30,14 +30,14 @@ func (c *Client) Disclosures(ctx context.Context, key string) ([]Disclosure, err
 	if key == "" || len(key) > ledger.MaxStringBytes || !utf8.ValidString(key) {
 		return nil, fmt.Errorf("%w: the key must be 1 to %d bytes of UTF-8", ErrInvalid, ledger.MaxStringBytes)
 	}
-	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
+	ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
-	answers, err := c.askDisclosures(ctx, &api.DisclosuresRequest{Key: key})
+	answers, err := c.askDisclosures(ctx, key, dog.feed)
 	return joinDisclosures(answers), err
 }
 
 // askDisclosures returns enough hospitals' answers. It does not use pick, because a search takes seconds when any member is silent.
-func (c *Client) askDisclosures(ctx context.Context, req *api.DisclosuresRequest) (map[string]*api.DisclosuresResponse, error) {
+func (c *Client) askDisclosures(ctx context.Context, key string, progress func()) (map[string]*api.DisclosuresResponse, error) {
 	attempts := ask.NewHedged[*node, *api.DisclosuresResponse]()
 	defer attempts.End()
 	answers := map[string]*api.DisclosuresResponse{}
@@ -60,7 +60,7 @@ func (c *Client) askDisclosures(ctx context.Context, req *api.DisclosuresRequest
 		hedges := int(time.Since(began) / attemptTimeout)
 		if idle := c.nodes.best(unasked); len(idle) > 0 && len(answers)+attempts.Open() < needed+hedges {
 			attempts.Try(ctx, idle[0], func(ctx context.Context) (*api.DisclosuresResponse, error) {
-				res, err := idle[0].link().access().Disclosures(ctx, req)
+				res, err := allDisclosures(ctx, idle[0].link().access(), key, progress)
 				if code := connect.CodeOf(err); code == connect.CodeUnimplemented || code == connect.CodeNotFound {
 					return nil, errors.New("its program keeps no signed records of access: upgrade the acceptors")
 				}
@@ -87,6 +87,26 @@ func (c *Client) askDisclosures(ctx context.Context, req *api.DisclosuresRequest
 			}
 		}
 	}
+}
+
+// maxDisclosurePages stops an acceptor whose pages never end. That many hold four million lines.
+const maxDisclosurePages = 256
+
+// allDisclosures returns one acceptor's pages as one.
+func allDisclosures(ctx context.Context, acceptor api.AccessClient, key string, progress func()) (*api.DisclosuresResponse, error) {
+	all := new(api.DisclosuresResponse)
+	for range maxDisclosurePages {
+		page, err := acceptor.Disclosures(ctx, &api.DisclosuresRequest{Key: key, After: all.Next, Paged: true})
+		if err != nil {
+			return nil, err
+		}
+		all.Disclosures, all.Next = append(all.Disclosures, page.Disclosures...), page.Next
+		if len(all.Next) == 0 {
+			return all, nil
+		}
+		progress()
+	}
+	return nil, fmt.Errorf("it has over %d pages on this patient: ask for them with Access/Disclosures", maxDisclosurePages)
 }
 
 func (l link) access() api.AccessClient {

@@ -24,8 +24,12 @@ const (
 )
 
 type DisclosuresRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The next of the same acceptor's last response, for the page after it.
+	After []byte `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// The caller asks for every page. Otherwise a page that is not the last has a missing line.
+	Paged         bool `protobuf:"varint,3,opt,name=paged,proto3" json:"paged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,9 +71,25 @@ func (x *DisclosuresRequest) GetKey() string {
 	return ""
 }
 
+func (x *DisclosuresRequest) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *DisclosuresRequest) GetPaged() bool {
+	if x != nil {
+		return x.Paged
+	}
+	return false
+}
+
 type DisclosuresResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Disclosures   []*Disclosure          `protobuf:"bytes,1,rep,name=disclosures,proto3" json:"disclosures,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Disclosures []*Disclosure          `protobuf:"bytes,1,rep,name=disclosures,proto3" json:"disclosures,omitempty"`
+	// Set if there are more lines than one page holds. Each page repeats the lines gained, holds and missing.
+	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +127,13 @@ func (*DisclosuresResponse) Descriptor() ([]byte, []int) {
 func (x *DisclosuresResponse) GetDisclosures() []*Disclosure {
 	if x != nil {
 		return x.Disclosures
+	}
+	return nil
+}
+
+func (x *DisclosuresResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
 	}
 	return nil
 }
@@ -398,7 +425,9 @@ type KeepRecordsResponse struct {
 	// The acceptor's run.
 	Run uint64 `protobuf:"varint,1,opt,name=run,proto3" json:"run,omitempty"`
 	// What the acceptor lacks of those offered.
-	Wanted        []*RecordRange `protobuf:"bytes,2,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	Wanted []*RecordRange `protobuf:"bytes,2,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	// Names the certified acceptors, as this one knew them once the batches were synced: the SHA-256 of their keys, in order.
+	Group         []byte `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,10 +476,19 @@ func (x *KeepRecordsResponse) GetWanted() []*RecordRange {
 	return nil
 }
 
+func (x *KeepRecordsResponse) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
 type FlushRecordsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's run.
-	Run           uint64 `protobuf:"varint,1,opt,name=run,proto3" json:"run,omitempty"`
+	Run uint64 `protobuf:"varint,1,opt,name=run,proto3" json:"run,omitempty"`
+	// Set by a caller that is taking over as one of this group. A node that knows another group hands nothing over.
+	Group         []byte `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,12 +530,21 @@ func (x *FlushRecordsRequest) GetRun() uint64 {
 	return 0
 }
 
+func (x *FlushRecordsRequest) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
 type FlushRecordsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node's run, and how many batches it has signed in it: routine ones, and those of lookups out of scope.
-	Run           uint64 `protobuf:"varint,1,opt,name=run,proto3" json:"run,omitempty"`
-	Routine       uint64 `protobuf:"varint,2,opt,name=routine,proto3" json:"routine,omitempty"`
-	OutOfScope    uint64 `protobuf:"varint,3,opt,name=out_of_scope,json=outOfScope,proto3" json:"out_of_scope,omitempty"`
+	Run        uint64 `protobuf:"varint,1,opt,name=run,proto3" json:"run,omitempty"`
+	Routine    uint64 `protobuf:"varint,2,opt,name=routine,proto3" json:"routine,omitempty"`
+	OutOfScope uint64 `protobuf:"varint,3,opt,name=out_of_scope,json=outOfScope,proto3" json:"out_of_scope,omitempty"`
+	// If the request names a group: the certified acceptors, as the node knew them before it handed anything over.
+	Group         []byte `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,16 +600,26 @@ func (x *FlushRecordsResponse) GetOutOfScope() uint64 {
 	return 0
 }
 
+func (x *FlushRecordsResponse) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
 var File_kestrel_v1_access_proto protoreflect.FileDescriptor
 
 const file_kestrel_v1_access_proto_rawDesc = "" +
 	"\n" +
 	"\x17kestrel/v1/access.proto\x12\n" +
-	"kestrel.v1\"&\n" +
+	"kestrel.v1\"R\n" +
 	"\x12DisclosuresRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"O\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
+	"\x05paged\x18\x03 \x01(\bR\x05paged\"c\n" +
 	"\x13DisclosuresResponse\x128\n" +
-	"\vdisclosures\x18\x01 \x03(\v2\x16.kestrel.v1.DisclosureR\vdisclosures\"\xb3\x02\n" +
+	"\vdisclosures\x18\x01 \x03(\v2\x16.kestrel.v1.DisclosureR\vdisclosures\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"\xb3\x02\n" +
 	"\n" +
 	"Disclosure\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
@@ -590,17 +647,20 @@ const file_kestrel_v1_access_proto_rawDesc = "" +
 	"\x12KeepRecordsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x121\n" +
 	"\aoffered\x18\x02 \x03(\v2\x17.kestrel.v1.RecordRangeR\aoffered\x12\x18\n" +
-	"\abatches\x18\x03 \x03(\fR\abatches\"X\n" +
+	"\abatches\x18\x03 \x03(\fR\abatches\"n\n" +
 	"\x13KeepRecordsResponse\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12/\n" +
-	"\x06wanted\x18\x02 \x03(\v2\x17.kestrel.v1.RecordRangeR\x06wanted\"'\n" +
+	"\x06wanted\x18\x02 \x03(\v2\x17.kestrel.v1.RecordRangeR\x06wanted\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\fR\x05group\"=\n" +
 	"\x13FlushRecordsRequest\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\x04R\x03run\"d\n" +
+	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\fR\x05group\"z\n" +
 	"\x14FlushRecordsResponse\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x18\n" +
 	"\aroutine\x18\x02 \x01(\x04R\aroutine\x12 \n" +
 	"\fout_of_scope\x18\x03 \x01(\x04R\n" +
-	"outOfScope2\xfb\x01\n" +
+	"outOfScope\x12\x14\n" +
+	"\x05group\x18\x04 \x01(\fR\x05group2\xfb\x01\n" +
 	"\x06Access\x12N\n" +
 	"\vDisclosures\x12\x1e.kestrel.v1.DisclosuresRequest\x1a\x1f.kestrel.v1.DisclosuresResponse\x12N\n" +
 	"\vKeepRecords\x12\x1e.kestrel.v1.KeepRecordsRequest\x1a\x1f.kestrel.v1.KeepRecordsResponse\x12Q\n" +

@@ -1740,10 +1740,12 @@ type TraceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where the entries are that used the sequence numbers.
 	Acknowledgements []*Acknowledgement `protobuf:"bytes,1,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
-	// Each acknowledged entry whose leaf is not the request's, encoded.
+	// Each acknowledged entry whose leaf is not the request's, encoded. Only a node or a reader is given any.
 	Others map[uint64][]byte `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The entries that are too far back to find, or discarded.
-	Untraceable   []uint64 `protobuf:"varint,3,rep,packed,name=untraceable,proto3" json:"untraceable,omitempty"`
+	Untraceable []uint64 `protobuf:"varint,3,rep,packed,name=untraceable,proto3" json:"untraceable,omitempty"`
+	// Those of the untraceable whose numbers were used by other entries, which the caller may not read. Nothing proves it.
+	Conflicting   []uint64 `protobuf:"varint,4,rep,packed,name=conflicting,proto3" json:"conflicting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1795,6 +1797,13 @@ func (x *TraceResponse) GetOthers() map[uint64][]byte {
 func (x *TraceResponse) GetUntraceable() []uint64 {
 	if x != nil {
 		return x.Untraceable
+	}
+	return nil
+}
+
+func (x *TraceResponse) GetConflicting() []uint64 {
+	if x != nil {
+		return x.Conflicting
 	}
 	return nil
 }
@@ -5453,11 +5462,12 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04leaf\x18\x04 \x01(\fR\x04leaf\x12\x16\n" +
-	"\x06height\x18\x05 \x01(\x04R\x06height\"\xf4\x01\n" +
+	"\x06height\x18\x05 \x01(\x04R\x06height\"\x96\x02\n" +
 	"\rTraceResponse\x12G\n" +
 	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.kestrel.v1.AcknowledgementR\x10acknowledgements\x12=\n" +
 	"\x06others\x18\x02 \x03(\v2%.kestrel.v1.TraceResponse.OthersEntryR\x06others\x12 \n" +
-	"\vuntraceable\x18\x03 \x03(\x04R\vuntraceable\x1a9\n" +
+	"\vuntraceable\x18\x03 \x03(\x04R\vuntraceable\x12 \n" +
+	"\vconflicting\x18\x04 \x03(\x04R\vconflicting\x1a9\n" +
 	"\vOthersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xce\x02\n" +

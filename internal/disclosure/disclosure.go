@@ -2,7 +2,8 @@
 //
 // A node adds up events in memory (pending.go), and signs them in batches that form a hash chain (batch.go). It saves each
 // batch (store.go), and hands it to two keepers. The keepers are the acceptors, which pass all batches to each other and to
-// each newcomer (spread.go, push.go, keep.go). Any keeper can then say who was given a key's entries (report.go, search.go),
+// each newcomer (spread.go, push.go, keep.go, takeover.go).
+// Any keeper can then say who was given a key's entries (report.go, search.go),
 // and where a chain has a gap (gaps.go).
 //
 // Nothing here enters the log, and no append waits for it. Only a lookup out of scope waits for its record.
@@ -24,6 +25,7 @@ import (
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/internal/scope"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
@@ -58,7 +60,9 @@ type Config struct {
 	Lineage     *ledger.Lineage
 	Folder      disk.Folder // the node's data folder
 	MaxBytes    int64
-	Keepers     func() []Member                                            // the acceptors, perhaps with this node
+	Keepers     func() []Member // the acceptors, certified or wanted, perhaps with this node
+	Group       func() Group    // the certified acceptors. It is cheap
+	Succession  func() Succession
 	Spare       func(bytes int) time.Duration                              // claims what appends leave of the link, and says how long to wait for it
 	Scopes      func(context.Context, pack.KeyHash) ([]scope.Scope, error) // as [scope.Patients.Scopes]
 	// Dial returns a client of a member, and the way to close its idle connections.
@@ -75,8 +79,9 @@ type Recorder struct {
 	run                 atomic.Uint64 // 0 until the recorder is open
 	failure             atomic.Pointer[error]
 
-	sealing, relaying schedule
-	spreading         await.Signal
+	sealing, relaying    schedule
+	spreading, regrouped await.Signal
+	takeover             takeover
 
 	mu      sync.Mutex
 	keepers map[Member]*keeper
@@ -86,6 +91,7 @@ type Recorder struct {
 type chain struct {
 	id      seriesID
 	pending pending
+	saved   atomic.Uint64 // how many of its batches are on the disk
 
 	mu       await.Mutex
 	previous ledger.Hash
@@ -100,7 +106,7 @@ func New(config Config) *Recorder {
 		config:  config,
 		store:   &store{folder: config.Folder, maxBytes: max(config.MaxBytes, leastBytes)},
 		routine: chain{id: seriesID{self, false}}, outOfScope: chain{id: seriesID{self, true}},
-		sealing: newSchedule(), relaying: newSchedule(), spreading: await.NewSignal(),
+		sealing: newSchedule(), relaying: newSchedule(), spreading: await.NewSignal(), regrouped: await.NewSignal(),
 		keepers: map[Member]*keeper{},
 	}
 }
@@ -117,19 +123,21 @@ func (r *Recorder) Note(e Event) {
 	}
 }
 
-// Record returns once a lookup out of scope is on this node's disk and on a keeper's, if there is another keeper.
+// Record returns once a lookup out of scope is on this node's disk and on those of a majority of the certified acceptors.
 func (r *Recorder) Record(ctx context.Context, e Event) error {
 	lost := r.outOfScope.pending.everLost.Load()
+	first := number(r.outOfScope.saved.Load()) + 1
 	r.outOfScope.pending.add(e)
 	if r.outOfScope.pending.everLost.Load() != lost {
 		r.sealing.now.Raise()
 		return errFull
 	}
-	if _, err := r.seal(&r.outOfScope, false); err != nil {
+	last, err := r.seal(&r.outOfScope, false)
+	if err != nil {
 		return err
 	}
 	defer r.spreading.Raise()
-	return r.spread(ctx, 1, hedgeAfter)
+	return r.spreadToMajority(ctx, ranges.Range{Low: first, High: last})
 }
 
 // KeepersChanged says that the acceptors may have changed. It does not block.
@@ -140,6 +148,7 @@ func (r *Recorder) KeepersChanged() {
 	r.sealing.now.Raise() // this node may be about to be switched off
 	r.spreading.Raise()
 	r.relaying.now.Raise()
+	r.regrouped.Raise()
 }
 
 // Run signs and hands over records until ctx ends, and then closes the chain. By then the node must have stopped serving.
@@ -150,13 +159,14 @@ func (r *Recorder) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.keepSpreading(ctx) })
 	tasks.Go(func() { r.keepRelaying(ctx) })
+	tasks.Go(func() { r.keepTakingOver(ctx) })
 	r.keepSealing(ctx)
 	tasks.Wait()
 
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopGrace)
 	defer cancel()
 	_, _ = r.seal(&r.routine, true) // if either fails, a search shows the chain as cut
-	_ = r.spread(grace, copies, hedgeAfter)
+	_ = r.spread(grace, hedgeAfter)
 	r.relay(grace, &tasks)
 	tasks.Wait()
 	r.setKeepers(nil)
@@ -225,6 +235,7 @@ func (r *Recorder) save(c *chain) error {
 		return err
 	}
 	c.unsaved = nil
+	c.saved.Store(uint64(c.signed))
 	r.relaying.later.Raise()
 	return nil
 }

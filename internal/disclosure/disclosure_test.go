@@ -66,7 +66,7 @@ func TestALookupOutOfScopeOutlivesItsNodeAndThenEveryKeeper(t *testing.T) {
 	})
 }
 
-func TestALookupOutOfScopeNeedsItsDiskAndOneKeeper(t *testing.T) {
+func TestALookupOutOfScopeNeedsItsDiskAndMostKeepers(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.node("n6")
 		record := func() error {
@@ -75,11 +75,10 @@ func TestALookupOutOfScopeNeedsItsDiskAndOneKeeper(t *testing.T) {
 			return n.Record(ctx, lookup("ann", "dr-a"))
 		}
 		w.node("n1").paused.Store(true)
-		w.node("n2").paused.Store(true)
 		w.must(record())
 		w.node("n3").paused.Store(true)
 		if record() == nil {
-			t.Error("it was recorded with no keeper")
+			t.Error("it was recorded with one keeper of three")
 		}
 		w.node("n3").paused.Store(false)
 		n.disk.Intercept(func(string) error { return syscall.ENOSPC })

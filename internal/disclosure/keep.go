@@ -28,8 +28,8 @@ func (r *Recorder) Keep(from enrol.Identity, req *api.KeepRecordsRequest) (*api.
 	} else if err := r.open(); err != nil {
 		return nil, err
 	}
-	if k := r.keeper(from.Key); k != nil && k.run.Swap(req.Run) != req.Run {
-		r.relaying.now.Raise() // it may have lost its disk
+	if k := r.keeper(from.Key); k != nil {
+		r.noteRun(k, req.Run)
 	}
 	bySeries := map[seriesID][]*batch{}
 	for _, encoded := range req.Batches {
@@ -47,7 +47,8 @@ func (r *Recorder) Keep(from enrol.Identity, req *api.KeepRecordsRequest) (*api.
 		}
 		r.relaying.later.Raise()
 	}
-	res := &api.KeepRecordsResponse{Run: r.run.Load()}
+	res := &api.KeepRecordsResponse{Run: r.run.Load(), Group: r.config.Group().id()}
+	defer r.takeover.notePush(from.Key, req, res)
 	return res, r.store.locked(func() error {
 		for _, offered := range req.Offered {
 			id, numbers := parseRange(offered)
@@ -90,6 +91,9 @@ func (in *series) wants(run uint64, numbers ranges.Range, present bool) ranges.R
 
 // Flush signs all that this node has noted, and brings the keeper that asks up to date.
 func (r *Recorder) Flush(ctx context.Context, asker ledger.Key, req *api.FlushRecordsRequest) (*api.FlushRecordsResponse, error) {
+	if len(req.Group) > 0 {
+		return r.handOver(ctx, asker, req)
+	}
 	res, err := r.sealBoth()
 	if err != nil {
 		return nil, err
@@ -99,7 +103,31 @@ func (r *Recorder) Flush(ctx context.Context, asker ledger.Key, req *api.FlushRe
 		return res, nil
 	}
 	k.run.Store(req.Run)
-	return res, r.push(ctx, k, everySeries)
+	_, err = r.push(ctx, k, everySeries)
+	return res, err
+}
+
+// handOver is the source's side of a takeover.
+func (r *Recorder) handOver(ctx context.Context, asker ledger.Key, req *api.FlushRecordsRequest) (*api.FlushRecordsResponse, error) {
+	group := r.config.Group()
+	res := &api.FlushRecordsResponse{Group: group.id()}
+	if !group.agrees(req.Group) {
+		return res, nil
+	}
+	k := r.keeper(asker)
+	if k == nil {
+		return nil, errRegrouping
+	}
+	_, _ = r.sealBoth() // a disk that takes no more must still hand over what it has
+	select {
+	case k.relaying <- struct{}{}:
+		defer func() { <-k.relaying }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	k.run.Store(req.Run)
+	_, err := r.pushTo(ctx, k, req.Run, everySeries)
+	return res, err
 }
 
 // keeper returns the way to a node, or nil if that is no keeper.

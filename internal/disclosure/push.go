@@ -1,6 +1,7 @@
 package disclosure
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -31,53 +32,72 @@ type tail struct {
 	from, until int
 }
 
-// push brings a keeper up to date with some series, as they are when it is called.
-func (r *Recorder) push(ctx context.Context, k *keeper, which func(seriesID) bool) error {
+// A choice picks files, by their series and their batches.
+type choice func(seriesID, held) bool
+
+// push brings a keeper up to date with some files, as they are when it is called. It returns the keeper's last answer, or nil if it needed no call.
+func (r *Recorder) push(ctx context.Context, k *keeper, which choice) (*api.KeepRecordsResponse, error) {
 	if err := r.open(); err != nil {
-		return err
+		return nil, err
 	}
-	err := r.pushTo(ctx, k, k.run.Load(), which)
+	last, err := r.pushTo(ctx, k, k.run.Load(), which)
 	if errors.Is(err, errRestarted) { // perhaps on an empty disk
-		err = r.pushTo(ctx, k, k.run.Load(), which)
+		return r.pushTo(ctx, k, k.run.Load(), which)
 	}
-	return err
+	return last, err
 }
 
-func (r *Recorder) pushTo(ctx context.Context, k *keeper, run uint64, which func(seriesID) bool) error {
-	call := func(req *api.KeepRecordsRequest) (*api.KeepRecordsResponse, error) {
+// confirm is a push that always calls the keeper.
+func (r *Recorder) confirm(ctx context.Context, k *keeper, which choice) (*api.KeepRecordsResponse, error) {
+	first, err := k.client.KeepRecords(ctx, &api.KeepRecordsRequest{Run: r.run.Load()})
+	if err != nil {
+		return nil, err
+	}
+	r.noteRun(k, first.Run)
+	last, err := r.pushTo(ctx, k, first.Run, which)
+	return cmp.Or(last, first), err
+}
+
+// noteRun offers everything to a keeper that has started again, since it may have lost its disk.
+func (r *Recorder) noteRun(k *keeper, run uint64) {
+	if k.run.Swap(run) != run {
+		r.relaying.now.Raise()
+	}
+}
+
+func (r *Recorder) pushTo(ctx context.Context, k *keeper, run uint64, which choice) (last *api.KeepRecordsResponse, _ error) {
+	call := func(req *api.KeepRecordsRequest) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		req.Run = r.run.Load()
-		res, err := k.client.KeepRecords(ctx, req)
-		if err == nil && res.Run != run {
-			k.run.Store(res.Run)
+		last, err = k.client.KeepRecords(ctx, req)
+		if err == nil && last.Run != run {
+			r.noteRun(k, last.Run)
 			if run != 0 { // or else nothing was left out of the offer
-				return nil, errRestarted
+				return errRestarted
 			}
-			run = res.Run
+			run = last.Run
 		}
-		return res, err
+		return err
 	}
 	tails, err := r.store.tails(k.Key, run, which)
 	for len(tails) > 0 && err == nil {
 		offer, count := offerOf(tails)
-		var res *api.KeepRecordsResponse
-		if res, err = call(offer); err != nil {
-			return err
+		if err := call(offer); err != nil {
+			return nil, err
 		}
-		err = r.store.eachPage(tails[:count], res.Wanted, func(batches [][]byte, bytes int) error {
+		err = r.store.eachPage(tails[:count], last.Wanted, func(batches [][]byte, bytes int) error {
 			if bytes >= pageBytes {
 				await.Sleep(ctx, r.config.Spare(bytes))
 			}
-			_, err := call(&api.KeepRecordsRequest{Batches: batches})
-			return err
+			return call(&api.KeepRecordsRequest{Batches: batches})
 		})
 		if err == nil {
 			err = r.store.noteSent(tails[:count], k.Key, run)
 		}
 		tails = tails[count:]
 	}
-	return err
+	return last, err
 }
 
 // offerOf offers the first few tails, and says how many.
@@ -110,15 +130,12 @@ func parseRange(r *api.RecordRange) (seriesID, ranges.Range) {
 }
 
 // tails lists what a run of a keeper has not been offered. Lookups out of scope come first.
-func (s *store) tails(keeper ledger.Key, run uint64, which func(seriesID) bool) ([]tail, error) {
+func (s *store) tails(keeper ledger.Key, run uint64, which choice) ([]tail, error) {
 	byClass := map[bool][]tail{}
 	err := s.locked(func() error {
 		for id, in := range s.series {
-			if !which(id) {
-				continue
-			}
 			for _, f := range in.files {
-				if from := f.sentTo(keeper, run); from < f.size {
+				if from := f.sentTo(keeper, run); from < f.size && which(id, f.have) {
 					byClass[id.outOfScope] = append(byClass[id.outOfScope], tail{id, f, maps.Clone(f.have), from, f.size})
 				}
 			}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/state"
@@ -13,23 +12,22 @@ import (
 
 const (
 	dayMillis = 24 * 60 * 60 * 1000
-	// maxLines bounds the lines that one series adds to a report, so that no node can crowd out another.
-	maxLines = 4096
+	// maxLines bounds the lookups, reads and receipts in one page of a report.
+	maxLines = 1 << 14
 )
 
 // Report says who was given a patient's entries, who has gained the patient, who holds everything, and what is not known.
-func (r *Recorder) Report(ctx context.Context, g *Gathering, p *Patient) ([]*api.Disclosure, error) {
-	t := tally{lines: map[like]*api.Disclosure{}, counts: map[source]int{}}
+func (r *Recorder) Report(ctx context.Context, g *Gathering, p *Patient, req *api.DisclosuresRequest) (*api.DisclosuresResponse, error) {
+	t := tally{lines: map[cursor]*api.Disclosure{}, after: cursor(req.GetAfter())}
 	gaps, err := r.search(ctx, g, p.matcher(), t.add)
 	if err != nil {
 		return nil, err
 	}
-	for from, count := range t.counts {
-		if count > maxLines {
-			gaps = append(gaps, gap{node: from.node, hospital: from.hospital, cause: crowded})
-		}
-	}
+	t.cut()
 	self := r.config.Credentials
+	if t.last != "" && !req.GetPaged() {
+		gaps = append(gaps, gap{node: self.Name, hospital: self.Hospital, cause: crowded})
+	}
 	if p.Membership.Generation.Era() > 0 { // a chain shows no break if every copy of it is lost
 		gaps = append(gaps, gap{node: self.Name, hospital: self.Hospital, cause: restored})
 	}
@@ -43,49 +41,7 @@ func (r *Recorder) Report(ctx context.Context, g *Gathering, p *Patient) ([]*api
 			Kind: "missing", Hospital: gap.hospital, Node: gap.node, UnixMs: gap.from, LastUnixMs: gap.until, Detail: gap.cause,
 		})
 	}
-	return report, nil
-}
-
-// A tally adds up events into lines.
-type tally struct {
-	lines  map[like]*api.Disclosure
-	counts map[source]int
-}
-
-type source struct {
-	node, hospital string
-	outOfScope     bool
-}
-
-// Like events share a line: those of one day, or for lookups out of scope those of one moment.
-type like struct {
-	source
-	Request
-	when uint64
-}
-
-func (t *tally) add(b *batch, e *Event) {
-	key := like{source{b.Node.Name, b.Node.Hospital, b.OutOfScope}, e.Request, e.Time / dayMillis}
-	key.Origin = ""
-	if b.OutOfScope {
-		key.when = e.Time
-	}
-	line := t.lines[key]
-	if line == nil {
-		t.counts[key.source]++
-		if t.counts[key.source] > maxLines {
-			return
-		}
-		text := func(s string) string { return strings.ToValidUTF8(s, "\uFFFD") } // or no answer could be encoded
-		line = &api.Disclosure{
-			Kind: e.Kind.String(), Hospital: text(e.Hospital), System: text(e.System), User: text(e.User), Purpose: text(e.Purpose),
-			Node: b.Node.Name, Via: text(e.Via), OutOfScope: b.OutOfScope, UnixMs: e.Time,
-		}
-		t.lines[key] = line
-	}
-	line.UnixMs = min(line.UnixMs, e.Time)
-	line.LastUnixMs = max(line.LastUnixMs, e.Time)
-	line.Count++
+	return &api.DisclosuresResponse{Disclosures: report, Next: []byte(t.last)}, nil
 }
 
 // gains has a line for each scope: from the entry that began it to the last that renewed it.

@@ -15,6 +15,7 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/internal/ranges"
 )
 
 const (
@@ -27,7 +28,10 @@ const (
 	relayEvery = sealEvery
 )
 
-var errNoKeeper = errors.New("no acceptor is known")
+var (
+	errNoKeeper   = errors.New("no acceptor is known")
+	errRegrouping = errors.New("the acceptors are changing")
+)
 
 // A keeper is the way to an acceptor.
 type keeper struct {
@@ -38,7 +42,7 @@ type keeper struct {
 
 	run      atomic.Uint64 // the last that it has told of
 	slow     atomic.Bool   // it has failed or kept a call waiting, and has not answered since
-	relaying atomic.Bool
+	relaying chan struct{} // holds an item while it is being given every series, so that nothing is sent twice
 }
 
 // setKeepers returns the ways to the given members, and closes any other.
@@ -53,7 +57,7 @@ func (r *Recorder) setKeepers(members []Member) []*keeper {
 	}
 	for _, m := range members {
 		if r.keepers[m] == nil && m.Key != r.config.Credentials.Key {
-			k := &keeper{Member: m, order: rand.Uint32()} //nolint:gosec // no secret
+			k := &keeper{Member: m, order: rand.Uint32(), relaying: make(chan struct{}, 1)} //nolint:gosec // no secret
 			k.client, k.hangUp = r.config.Dial(m)
 			r.keepers[m] = k
 		}
@@ -70,7 +74,7 @@ func (r *Recorder) keepSpreading(ctx context.Context) {
 		case <-r.spreading:
 		}
 		retry := pace.NewBackoff(pace.SlowestRetry, 2*relayEvery)
-		for r.spread(ctx, copies, relayEvery) != nil {
+		for r.spread(ctx, relayEvery) != nil {
 			if !await.Sleep(ctx, retry.Next()) {
 				return
 			}
@@ -78,52 +82,117 @@ func (r *Recorder) keepSpreading(ctx context.Context) {
 	}
 }
 
-// spread tries to bring so many keepers up to date with this node's own batches. It fails only if none is: one passes them on.
+// spread tries to bring two keepers up to date with this node's own batches. It fails only if none is: one passes them on.
 // It uses other hospitals' keepers, if there are any, so that no one hospital has every copy.
-func (r *Recorder) spread(ctx context.Context, want int, hedge time.Duration) error {
+func (r *Recorder) spread(ctx context.Context, hedge time.Duration) error {
 	members := r.config.Keepers()
 	if len(members) == 0 {
 		return errNoKeeper
 	}
-	untried := r.inOrder(r.setKeepers(members))
+	keepers := r.setKeepers(members)
+	if slices.ContainsFunc(keepers, r.isForeign) {
+		keepers = slices.DeleteFunc(keepers, func(k *keeper) bool { return !r.isForeign(k) })
+	}
+	own := func(id seriesID, _ held) bool { return id.node == r.config.Credentials.Key }
+	lacking := func(done []*keeper) int { return copies - len(done) }
+	done, err := pushHedged(ctx, keepers, hedge, lacking, func(ctx context.Context, k *keeper) error {
+		_, err := r.push(ctx, k, own)
+		return err
+	})
+	if len(done) > 0 {
+		return nil
+	}
+	return err
+}
+
+func (r *Recorder) isForeign(k *keeper) bool { return k.Hospital != r.config.Credentials.Hospital }
+
+// spreadToMajority returns once a majority of the certified acceptors has some of this run's lookups out of scope, which this node has saved.
+func (r *Recorder) spreadToMajority(ctx context.Context, numbers ranges.Range) error {
+	for {
+		err := r.spreadInGroup(ctx, r.config.Group(), numbers)
+		if !errors.Is(err, errRegrouping) || !await.Sleep(ctx, pace.FirstRetry) {
+			return err
+		}
+	}
+}
+
+// spreadInGroup includes another hospital's acceptor in the majority, if the group has any.
+func (r *Recorder) spreadInGroup(ctx context.Context, group Group, numbers ranges.Range) error {
+	keepers := slices.DeleteFunc(r.setKeepers(r.config.Keepers()), func(k *keeper) bool { return !slices.Contains(group, k.Key) })
+	want := group.majority()
+	if slices.Contains(group, r.config.Credentials.Key) {
+		want--
+	}
+	lacking := func(done []*keeper) int {
+		if slices.ContainsFunc(keepers, r.isForeign) && !slices.ContainsFunc(done, r.isForeign) {
+			return max(1, want-len(done))
+		}
+		return want - len(done)
+	}
+	theirFiles := func(id seriesID, has held) bool { return id == r.outOfScope.id && has[r.run.Load()].Overlaps(numbers) }
+	done, err := pushHedged(ctx, keepers, hedgeAfter, lacking, func(ctx context.Context, k *keeper) error {
+		last, err := r.push(ctx, k, theirFiles)
+		if err == nil && last == nil { // another push has brought them
+			last, err = r.confirm(ctx, k, theirFiles)
+		}
+		if err == nil && !group.agrees(last.Group) {
+			return errRegrouping
+		}
+		return err
+	})
+	if lacking(done) > 0 {
+		return fmt.Errorf("too few acceptors have taken the record: %w", cmp.Or(err, errRegrouping))
+	}
+	return nil
+}
+
+// pushHedged pushes to as many keepers as are lacking, and to one more after each failure or silence. It returns those that took the push.
+func pushHedged(ctx context.Context, keepers []*keeper, hedge time.Duration,
+	lacking func(done []*keeper) int, push func(context.Context, *keeper) error,
+) (done []*keeper, failure error) {
 	var pushes sync.WaitGroup
 	defer pushes.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	outcomes := make(chan error, len(untried))
-	var failure error
-	done, open := 0, 0
-	for hedges := 0; done < want && open+len(untried) > 0; {
-		for ; len(untried) > 0 && done+open < want+hedges; untried = untried[1:] {
+	type outcome struct {
+		*keeper
+		err error
+	}
+	untried := inOrder(keepers)
+	outcomes := make(chan outcome, len(untried))
+	for open, hedges := 0, 0; lacking(done) > 0 && open+len(untried) > 0; {
+		for ; len(untried) > 0 && open < lacking(done)+hedges; untried = untried[1:] {
 			k := untried[0]
 			open++
-			pushes.Go(func() { outcomes <- r.pushOwn(ctx, k) })
+			pushes.Go(func() {
+				err := push(ctx, k)
+				k.slow.Store(err != nil)
+				outcomes <- outcome{k, err}
+			})
 		}
 		select {
 		case <-time.After(hedge):
 			hedges++
-		case err := <-outcomes:
+		case o := <-outcomes:
 			open--
-			failure = cmp.Or(err, failure)
-			if err == nil {
-				done++
+			switch {
+			case o.err == nil:
+				done = append(done, o.keeper)
+			case errors.Is(o.err, errRegrouping) || errors.Is(failure, errRegrouping):
+				failure = errRegrouping
+			default:
+				failure = fmt.Errorf("the acceptor at %s: %v", o.Address, o.err) //nolint:errorlint // its code is not this node's
 			}
 		}
 	}
-	if done > 0 {
-		return nil
-	}
-	return failure
+	return done, failure
 }
 
-func (r *Recorder) inOrder(keepers []*keeper) []*keeper {
-	own := func(k *keeper) bool { return k.Hospital == r.config.Credentials.Hospital }
-	if others := slices.DeleteFunc(slices.Clone(keepers), own); len(others) > 0 {
-		keepers = others
-	}
-	slices.SortFunc(keepers, func(a, b *keeper) int { return cmp.Compare(a.order, b.order) })
+// inOrder puts the slow keepers last.
+func inOrder(keepers []*keeper) []*keeper {
 	var prompt, slow []*keeper
-	for _, k := range keepers {
+	for _, k := range slices.SortedFunc(slices.Values(keepers), func(a, b *keeper) int { return cmp.Compare(a.order, b.order) }) {
 		if k.slow.Load() {
 			slow = append(slow, k)
 		} else {
@@ -131,15 +200,6 @@ func (r *Recorder) inOrder(keepers []*keeper) []*keeper {
 		}
 	}
 	return append(prompt, slow...)
-}
-
-func (r *Recorder) pushOwn(ctx context.Context, k *keeper) error {
-	err := r.push(ctx, k, func(id seriesID) bool { return id.node == r.config.Credentials.Key })
-	k.slow.Store(err != nil)
-	if err != nil {
-		return fmt.Errorf("the acceptor at %s: %v", k.Address, err) //nolint:errorlint // its code is not this node's
-	}
-	return nil
 }
 
 // keepRelaying passes all batches to every keeper, on a node that is a keeper or has been one.
@@ -160,17 +220,19 @@ func (r *Recorder) relay(ctx context.Context, pushes *sync.WaitGroup) {
 		return
 	}
 	for _, k := range r.setKeepers(members) {
-		if k.relaying.Swap(true) {
+		select {
+		case k.relaying <- struct{}{}:
+		default:
 			r.relaying.later.Raise()
 			continue
 		}
 		pushes.Go(func() {
-			defer k.relaying.Store(false)
-			if r.push(ctx, k, everySeries) != nil {
+			defer func() { <-k.relaying }()
+			if _, err := r.push(ctx, k, everySeries); err != nil {
 				r.relaying.later.Raise()
 			}
 		})
 	}
 }
 
-func everySeries(seriesID) bool { return true }
+func everySeries(seriesID, held) bool { return true }

@@ -1,6 +1,7 @@
 package disclosure
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,16 +28,19 @@ type world struct {
 	*testing.T
 	log     *ledgertest.Log
 	keepers atomic.Pointer[[]Member]
-	nodes   sync.Map // of *testNode, by name
+	earlier atomic.Pointer[[]Member] // the keepers before those
+	nodes   sync.Map                 // of *testNode, by name
 	calls   atomic.Int64
 }
 
 type testNode struct {
 	*Recorder
-	disk   *vfs.Mem
-	cutOff atomic.Bool
-	paused atomic.Bool
-	stop   func()
+	disk     *vfs.Mem
+	cutOff   atomic.Bool
+	paused   atomic.Bool
+	stale    atomic.Pointer[[]Member] // if set, the keepers as it knows them
+	pageTime atomic.Int64             // how long its link takes for a page
+	stop     func()
 }
 
 func inWorld(t *testing.T, test func(*world)) {
@@ -72,11 +76,19 @@ func (w *world) seat(names ...string) {
 	for _, name := range names {
 		keepers = append(keepers, MemberOf(w.log.State.Membership.Named(name)))
 	}
+	w.earlier.Store(cmp.Or(w.keepers.Load(), &keepers))
 	w.keepers.Store(&keepers)
 	for _, n := range w.nodes.Range {
 		n.(*testNode).KeepersChanged()
 	}
 	synctest.Wait()
+}
+
+func groupOf(members []Member) (group Group) {
+	for _, m := range members {
+		group = append(group, m.Key)
+	}
+	return group
 }
 
 func (w *world) start(name string, on *vfs.Mem) {
@@ -86,12 +98,18 @@ func (w *world) start(name string, on *vfs.Mem) {
 	credentials.Identity = enrol.Identity{Name: name, Hospital: e.Hospital, Key: e.Key, Node: true, Seat: name != "n6"}
 	credentials.Enrolment = &e
 	n := &testNode{disk: on}
+	keepers := func() []Member { return *cmp.Or(n.stale.Load(), w.keepers.Load()) }
 	n.Recorder = New(Config{
 		Credentials: credentials, Lineage: w.log.Lineage, Folder: disk.Folder{FS: on, Dir: "data", Log: w.log.ID},
-		Keepers: func() []Member { return *w.keepers.Load() },
-		Spare:   func(int) time.Duration { return 0 },
-		Scopes:  func(context.Context, pack.KeyHash) ([]scope.Scope, error) { return nil, scope.ErrIncomplete },
-		Dial:    func(to Member) (api.AccessClient, func()) { return wire{world: w, from: n, to: to.Name}, func() {} },
+		Keepers: keepers, Group: func() Group { return groupOf(keepers()) },
+		Succession: func() Succession {
+			now, earlier := keepers(), *w.earlier.Load()
+			leavers := slices.DeleteFunc(slices.Clone(earlier), func(m Member) bool { return slices.Contains(now, m) })
+			return Succession{[]Group{groupOf(now), groupOf(earlier)}, append(leavers, now...)}
+		},
+		Spare:  func(int) time.Duration { return time.Duration(n.pageTime.Load()) },
+		Scopes: func(context.Context, pack.KeyHash) ([]scope.Scope, error) { return nil, scope.ErrIncomplete },
+		Dial:   func(to Member) (api.AccessClient, func()) { return wire{world: w, from: n, to: to.Name}, func() {} },
 	})
 	ctx, cancel := context.WithCancel(w.Context())
 	var running sync.WaitGroup
@@ -158,15 +176,20 @@ func read(system string, from, next ledger.Position) Event {
 // report is a keeper's on ann, whose entries are north's at 10, south's at 20, and north's at 30 and, two years later, at 40.
 func (w *world) report(keeper string) []*api.Disclosure {
 	w.Helper()
+	return w.page(keeper, nil).Disclosures
+}
+
+func (w *world) page(keeper string, req *api.DisclosuresRequest) *api.DisclosuresResponse {
+	w.Helper()
 	p := &Patient{Key: pack.HashKey("ann"), Membership: w.log.State.Membership}
 	p.Entries = []Entry{{10, 1, 1, "north"}, {20, 2, 2, "south"}, {30, 3, 3, "north"}, {40, 4, 730 * dayMillis, "north"}}
 	r := w.node(keeper)
 	r.FindScopes(w.Context(), p)
 	g, err := r.Gather(w.Context(), p.Membership)
 	w.must(err)
-	lines, err := r.Report(w.Context(), g, p)
+	page, err := r.Report(w.Context(), g, p, req)
 	w.must(err)
-	return lines
+	return page
 }
 
 // want requires exactly these lines of a report, besides the gains and the holders.

@@ -5,9 +5,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/disclosure"
 	"example.com/kestrel/internal/scope"
 	"example.com/kestrel/internal/server"
+	"example.com/kestrel/ledger"
 )
 
 func (n *node) newDisclosures() *disclosure.Recorder {
@@ -15,11 +17,12 @@ func (n *node) newDisclosures() *disclosure.Recorder {
 	calls := &server.Config{Credentials: n.config.Credentials, Dial: dial, Node: n, ForkDetector: n.forkDetector, Roster: n.roster}
 	return disclosure.New(disclosure.Config{
 		Credentials: n.config.Credentials, Lineage: n.lineage, Folder: n.dataFolder(), MaxBytes: n.config.AccessBytes,
-		Keepers: n.keepers, Spare: n.link.Out.ReserveLink, Scopes: n.patients.Scopes, Dial: calls.DialAccess,
+		Keepers: n.keepers, Group: n.group, Succession: n.succession,
+		Spare: n.link.Out.ReserveLink, Scopes: n.patients.Scopes, Dial: calls.DialAccess,
 	})
 }
 
-// keepers goes by the roles, so that a newcomer is handed the records before its leaver is released.
+// keepers has the newcomers besides the certified acceptors, so that they are handed the records while they catch up.
 func (n *node) keepers() (keepers []disclosure.Member) {
 	if n.roster != nil {
 		for _, contact := range n.roster.Contacts() {
@@ -27,10 +30,46 @@ func (n *node) keepers() (keepers []disclosure.Member) {
 		}
 		return keepers
 	}
-	for _, m := range n.Status().Membership.Acceptors() {
-		keepers = append(keepers, disclosure.MemberOf(m))
+	status := n.Status()
+	certified := status.Charter.Acceptors.Nodes()
+	for i := range status.Membership.Members {
+		if m := &status.Membership.Members[i]; m.Acceptor || m.Seated() && slices.Contains(certified, m.Key()) {
+			keepers = append(keepers, disclosure.MemberOf(m))
+		}
 	}
 	return keepers
+}
+
+func (n *node) group() disclosure.Group { return n.Status().Charter.Acceptors.Nodes() }
+
+// succession goes back through the charters to the one that was certified when the first of the present leavers lost its roles.
+// It stops sooner at a group that has lost a member for good, since a later group had taken over by then.
+func (n *node) succession() (s disclosure.Succession) {
+	status := n.Status()
+	membership := status.Membership
+	since := ^ledger.Height(0)
+	for _, key := range membership.Keys((*state.Member).IsLeaver) {
+		since = min(since, membership.Member(key).Changed)
+	}
+	unseated := func(key ledger.Key) bool {
+		m := membership.Member(key)
+		return m == nil || !m.Seated()
+	}
+	s.Groups = []disclosure.Group{status.Charter.Acceptors.Nodes()}
+	for c := status.Charter; c.Base.Height >= since && c.Base.Height > 0 && c.Recovery == nil; {
+		if c = n.lineage.Charter(c.Base.Charter); c == nil || slices.ContainsFunc(c.Acceptors.Nodes(), unseated) {
+			break
+		} else if group := c.Acceptors.Nodes(); !slices.Equal(group, s.Groups[len(s.Groups)-1]) {
+			s.Groups = append(s.Groups, group)
+		}
+	}
+	all := slices.Concat(s.Groups...)
+	for i := range membership.Members {
+		if m := &membership.Members[i]; m.IsLeaver() || slices.Contains(all, m.Key()) {
+			s.Members = append(s.Members, disclosure.MemberOf(m))
+		}
+	}
+	return s
 }
 
 func (n *node) collectGains(s scrape) {

@@ -214,12 +214,19 @@ func (s *server) Trace(ctx context.Context, req *api.TraceRequest) (res *api.Tra
 		return nil, err
 	}
 	defer free()
+	if res, err = s.trace(ctx, req); err != nil {
+		return nil, err
+	}
+	return withholdOthers(ctx, res)
+}
+
+func (s *server) trace(ctx context.Context, req *api.TraceRequest) (res *api.TraceResponse, err error) {
 	if !s.takesPacks() {
 		return s.passTrace(ctx, req)
 	}
 	err = s.useChain(ctx, func(ctx context.Context) error {
 		return s.allowance(ctx, duplicateLookups).during(ctx, func() (err error) {
-			res, err = s.holder.Trace(ctx, callOf(ctx).sender.Hospital, id.Hospital, req.Entries)
+			res, err = s.holder.Trace(ctx, callOf(ctx).sender.Hospital, caller(ctx).Hospital, req.Entries)
 			return err
 		})
 	})

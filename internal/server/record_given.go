@@ -21,7 +21,7 @@ const recordTimeout = 3 * time.Second
 type outOfScopeKey struct{}
 
 // noteOutOfScope says that a lookup gives a scoped key more than its hospital is owed.
-// The recorder then withholds the answer until its record is on the disks of two nodes.
+// The recorder then withholds the answer until its record is on the disks of most acceptors.
 func noteOutOfScope(ctx context.Context) {
 	if flag, ok := ctx.Value(outOfScopeKey{}).(*atomic.Bool); ok {
 		flag.Store(true)
@@ -58,12 +58,34 @@ func (g givenRecorder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		case *api.ReadRequest:
 			g.notePage(callOf(ctx), req, res.Any().(*api.ReadResponse))
 		case *api.ReceiptRequest:
-			e := callOf(ctx).given(disclosure.Receipt, "", "")
-			e.From, e.Next = ledger.Position(req.Position), ledger.Position(req.Position+1)
-			g.records.Note(e)
+			g.noteReceipt(callOf(ctx), ledger.Position(req.Position))
+		case *api.TraceRequest:
+			if err := g.noteOthers(ctx, res.Any().(*api.TraceResponse)); err != nil {
+				return nil, wire(err)
+			}
 		}
 		return res, nil
 	}
+}
+
+func (g givenRecorder) noteReceipt(c *call, position ledger.Position) {
+	e := c.given(disclosure.Receipt, "", "")
+	e.From, e.Next = position, position+1
+	g.records.Note(e)
+}
+
+// noteOthers records the proof of a conflict as what it is: the receipt of the other entry.
+func (g givenRecorder) noteOthers(ctx context.Context, res *api.TraceResponse) error {
+	if len(res.Others) == 0 || caller(ctx).Node {
+		return nil
+	}
+	answers, err := answersIn(ctx, res)
+	for _, a := range answers {
+		if position, skip := a.Position(); skip == nil && res.Others[a.Index] != nil {
+			g.noteReceipt(callOf(ctx), position)
+		}
+	}
+	return err
 }
 
 func (g givenRecorder) lookup(ctx context.Context, request connect.AnyRequest, next connect.UnaryFunc) (connect.AnyResponse, error) {

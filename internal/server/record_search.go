@@ -40,7 +40,7 @@ func (k keeper) Disclosures(ctx context.Context, req *api.DisclosuresRequest) (r
 		return nil, wire(errOverRate)
 	}
 	err = k.useChain(ctx, func(ctx context.Context) error {
-		res, err = k.search(ctx, pack.HashKey(req.Key))
+		res, err = k.search(ctx, req)
 		return err
 	})
 	return res, err
@@ -54,12 +54,12 @@ func (m meters) paceSearch(ctx context.Context, id enrol.Identity, members int) 
 	return m.searches.Await(id.Key, ctx.Done())
 }
 
-func (k keeper) search(ctx context.Context, key pack.KeyHash) (*api.DisclosuresResponse, error) {
+func (k keeper) search(ctx context.Context, req *api.DisclosuresRequest) (*api.DisclosuresResponse, error) {
 	status, err := k.freshStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
-	patient := &disclosure.Patient{Key: key, Membership: status.Membership}
+	patient := &disclosure.Patient{Key: pack.HashKey(req.Key), Membership: status.Membership}
 	if err := k.findEntries(ctx, patient, markAfter(&k.holder.Head().Header)); err != nil {
 		return nil, err
 	}
@@ -77,8 +77,7 @@ func (k keeper) search(ctx context.Context, key pack.KeyHash) (*api.DisclosuresR
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
-	disclosures, err := k.records.Report(ctx, gathering, patient)
-	return &api.DisclosuresResponse{Disclosures: disclosures}, err
+	return k.records.Report(ctx, gathering, patient, req)
 }
 
 // findEntries fills in the patient's latest entries, from the index and the outlines.

@@ -293,7 +293,7 @@ func TestNoCallGivesAnotherPatientsPayloadToAKeyWithoutTheRight(t *testing.T) {
 // This shows that the search of the test above can fail, by each of its requests.
 func TestEachPryingRequestGivesAPayloadToAKeyWithTheRight(t *testing.T) {
 	w := startWards(t)
-	found := slices.Concat(w.leaks(w.keyAt(w.url, "north", "reader")), w.leaks(w.keyAt(w.url, "north", "node")), w.leaks(w.keyAt(w.url, "south", "writer")))
+	found := slices.Concat(w.leaks(w.keyAt(w.url, "north", "reader")), w.leaks(w.keyAt(w.url, "north", "node")), w.leaks(w.keyAt(w.url, "south", "writer,reader")))
 	for call, requests := range w.prying() {
 		for _, request := range requests {
 			if !slices.Contains(found, fmt.Sprint(call, " ", request)) {

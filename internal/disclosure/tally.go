@@ -1,0 +1,63 @@
+package disclosure
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/internal/api"
+)
+
+// A tally adds up events into the lines of one page.
+type tally struct {
+	lines map[cursor]*api.Disclosure
+	after cursor // the last line of the page before, if any
+	last  cursor // the last line of this page, once a later one has been left out
+}
+
+// A cursor names a line, and orders the lines by time.
+type cursor string
+
+// lineOf gives like events one line: those of one day, or for lookups out of scope those of one moment.
+func lineOf(b *batch, e *Event) cursor {
+	when := e.Time
+	if !b.OutOfScope {
+		when -= when % dayMillis
+	}
+	texts := []string{b.Node.Name, b.Node.Hospital, e.Hospital, e.System, e.Via, e.User, e.Purpose}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%v %v %v %q", b.OutOfScope, e.Kind, e.Scoped, texts))
+	return cursor(append(binary.BigEndian.AppendUint64(nil, when), sum[:]...))
+}
+
+func (t *tally) add(b *batch, e *Event) {
+	at := lineOf(b, e)
+	if at <= t.after || t.last != "" && at > t.last {
+		return
+	}
+	line := t.lines[at]
+	if line == nil {
+		text := func(s string) string { return strings.ToValidUTF8(s, "\uFFFD") } // or no answer could be encoded
+		line = &api.Disclosure{
+			Kind: e.Kind.String(), Hospital: text(e.Hospital), System: text(e.System), User: text(e.User), Purpose: text(e.Purpose),
+			Node: b.Node.Name, Via: text(e.Via), OutOfScope: b.OutOfScope, UnixMs: e.Time,
+		}
+		t.lines[at] = line
+	}
+	line.UnixMs = min(line.UnixMs, e.Time)
+	line.LastUnixMs = max(line.LastUnixMs, e.Time)
+	line.Count++
+	if len(t.lines) >= 2*maxLines {
+		t.cut()
+	}
+}
+
+// cut leaves all but the first maxLines for later pages.
+func (t *tally) cut() {
+	if len(t.lines) > maxLines {
+		t.last = slices.Sorted(maps.Keys(t.lines))[maxLines-1]
+		maps.DeleteFunc(t.lines, func(at cursor, _ *api.Disclosure) bool { return at > t.last })
+	}
+}

@@ -1,0 +1,94 @@
+package server_test
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"testing"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/disclosure"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/server"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/disk/vfs"
+	"example.com/kestrel/ledger"
+)
+
+// startRecordingWards starts an acceptor that is the only keeper of its records.
+func startRecordingWards(t *testing.T, files *vfs.Mem) *wards {
+	w := new(wards)
+	w.node = start(t, w.equip, func(c *server.Config) {
+		n := c.Node.(*node)
+		member := n.leader.Enrol(ledger.RoleNode, "n1")
+		c.Credentials = n.credentialsOf(member.Private, c.Credentials.Identity)
+		c.Credentials.Enrolment = &member.Enrolment
+		self := c.Credentials.Key
+		c.Disclosures = disclosure.New(disclosure.Config{
+			Credentials: c.Credentials, Lineage: c.Lineage, Folder: disk.Folder{FS: files, Dir: "data", Log: c.Lineage.ID()},
+			Keepers:    func() []disclosure.Member { return []disclosure.Member{{Key: self}} },
+			Group:      func() disclosure.Group { return disclosure.Group{self} },
+			Succession: func() disclosure.Succession { return disclosure.Succession{Groups: []disclosure.Group{{self}}} },
+			Dial:       func(disclosure.Member) (api.AccessClient, func()) { return noRecords{}, func() {} },
+		})
+	})
+	w.first = w.add(wardOrders...)
+	return w
+}
+
+type noRecords struct{ api.AccessClient }
+
+func (noRecords) FlushRecords(context.Context, *api.FlushRecordsRequest) (*api.FlushRecordsResponse, error) {
+	return new(api.FlushRecordsResponse), nil
+}
+
+// linesOf returns what the records say was given to a system.
+func (w *wards) linesOf(system string, patients ...string) (lines []*api.Disclosure) {
+	for _, key := range patients {
+		officer := w.keyAt(w.url, "north", "reader")
+		res, err := api.NewAccessClient(officer.http, w.url).Disclosures(w.Context(), &api.DisclosuresRequest{Key: key})
+		w.must(err)
+		lines = append(lines, slices.DeleteFunc(res.Disclosures, func(d *api.Disclosure) bool { return d.System != system })...)
+	}
+	return lines
+}
+
+func TestEveryCallThatGivesAClientAnOrderIsRecorded(t *testing.T) {
+	w := startRecordingWards(t, vfs.NewMem())
+	ofPatients := []string{secrets[0], secrets[1], secrets[3]}
+	gave := map[string]bool{}
+	for _, call := range everyCall() {
+		name := path.Base(call)
+		for i, request := range append(slices.Clip(w.prying()[name]), new(api.HeadRequest)) {
+			id := enrol.Identity{Name: fmt.Sprint("system-", len(gave), "-", i), Hospital: "south", Writer: true, Reader: true, Operator: true}
+			if name == "Trace" {
+				id.Name = "ward" // it may ask only about its own entries
+			}
+			answer := w.with(enroltest.Credentials(w, w.authority, id), true).rawAnswer(call, request)
+			if slices.ContainsFunc(ofPatients, func(secret string) bool { return holds(answer, secret) }) {
+				if gave[fmt.Sprint(name, i)] = true; len(w.linesOf(id.Name, "ann", "bob")) == 0 {
+					t.Errorf("%s %v gave an order, and left no record", name, request)
+				}
+			}
+		}
+	}
+	for _, name := range []string{"Read", "ReadPage", "Lookup", "Receipt", "Trace"} {
+		if !gave[name+"0"] {
+			t.Errorf("%s gave no order", name)
+		}
+	}
+}
+
+func TestAKeyThatMayOnlyWriteIsToldOfAConflictAndGivenNoEntry(t *testing.T) {
+	w := startWards(t)
+	c := w.keyAt(w.url, "south", "writer")
+	for _, leak := range w.leaks(c) {
+		t.Errorf("it got its own system's order from %s", leak)
+	}
+	res, err := c.log.Trace(t.Context(), w.prying()["Trace"][0].(*api.TraceRequest))
+	if w.must(err); !slices.Equal(res.Conflicting, []uint64{0}) || !slices.Equal(res.Untraceable, []uint64{0}) || len(res.Acknowledgements) > 0 {
+		t.Errorf("it is told %v", res)
+	}
+}
