@@ -22,7 +22,9 @@ import (
 // number. An acceptor finds that block, and proves which entry is there. So no answer says that an entry is in the log unless it is.
 //
 // That the block cannot be found has no proof, and stops the writer for good. So it takes the word of
-// the packer's own hospital, or of two others.
+// the packer's own hospital, or of two others. So does a conflict that is told to a key which may not read the other entry.
+
+var errToldConflict = fmt.Errorf("%w, which this key may not read", ErrConflict)
 
 const (
 	maxLookups = 4
@@ -135,15 +137,18 @@ func (m *Packer) lookUp(t lookupTarget, entries []*entry) {
 	var unsettled []*entry
 	for i, e := range entries {
 		a, answered := answers[uint64(i)]
-		denied := errors.Is(a.Err, ErrUntraceable)
+		toldConflict := errors.Is(a.Err, errToldConflict)
+		denied := toldConflict || errors.Is(a.Err, ErrUntraceable)
 		switch {
 		case e.stream.closed:
 			m.answer(e, Answer{Err: ErrStopped})
 		case !answered:
 			unsettled = append(unsettled, e)
 		case denied && !from.Suffices() && !from.Seconds(e.deniedBy):
-			e.deniedBy = hospital
+			e.deniedBy, e.toldConflict = hospital, toldConflict
 			unsettled = append(unsettled, e)
+		case toldConflict && !from.Suffices() && !e.toldConflict:
+			m.answer(e, Answer{Err: ErrUntraceable})
 		default:
 			m.answer(e, a)
 		}
@@ -214,6 +219,11 @@ func (m *Packer) readLookup(ctx context.Context, conn Conn, request *api.TraceRe
 	for _, index := range response.GetUntraceable() {
 		if index < uint64(len(request.Entries)) {
 			answers[index] = Answer{Err: ErrUntraceable}
+		}
+	}
+	for _, index := range response.GetConflicting() {
+		if _, denied := answers[index]; denied {
+			answers[index] = Answer{Err: errToldConflict}
 		}
 	}
 	for _, a := range found {
