@@ -183,18 +183,13 @@ func beyond(owed []bool, positions []int64) bool {
 func (j *judgement) judgeScopedLookup(l *lookup, owed []bool) {
 	name := fmt.Sprintf("the lookup of %s by %s, begun at %.3f s,", keyOf(l.Patient), hospitalName(l.Hospital), seconds(l.Began))
 	j.tried[75] += truth(l.OK || l.OutOfScope)
-	gain := span{never, never} // the patient became the hospital's at some time within this
-	if i := slices.IndexFunc(j.byPatient[l.Patient], func(p int64) bool { return owed[p] }); i >= 0 {
-		p := j.byPatient[l.Patient][i]
-		gain = span{j.items[j.owner[p]-1].Sent, j.earliest[p]}
+	if l.OK && l.User == "" && beyond(owed, l.Positions) {
+		j.breach(74, "%s named no user, and gave entries that the hospital is not owed", name)
 	}
-	if l.OK && l.User == "" && l.Ended < gain.From && beyond(owed, l.Positions) {
-		j.breach(74, "%s named no user, and gave entries of a patient who was not the hospital's", name)
-	}
-	if l.OutOfScope && (l.User != "" || gain.To < l.Began || !slices.ContainsFunc(j.byPatient[l.Patient], func(p int64) bool {
+	if l.OutOfScope && (l.User != "" || !slices.ContainsFunc(j.byPatient[l.Patient], func(p int64) bool {
 		return p >= l.Asked && !owed[p] && j.items[j.owner[p]-1].Sent < l.Ended
 	})) {
-		j.breach(75, "%s was refused as out of scope, though it named a user, was of its own patient or had only owed entries", name)
+		j.breach(75, "%s was refused as out of scope, though it named a user or had only owed entries", name)
 	}
 }
 

@@ -72,7 +72,7 @@ var hospitalsSpoilers = []spoiler{
 		l := &h.Lookups[0]
 		l.OK, l.OutOfScope, l.AsOf, l.Positions = true, false, 1, []int64{0}
 	}},
-	{75, "a lookup of the hospital's own patient is refused", func(h *history) { h.Lookups[0].Began, h.Lookups[0].Ended = 3e9, 4e9 }},
+	{74, "a lookup with no user gives its own patient's earlier entries", func(h *history) { h.Lookups[1].User = "" }},
 	{74, "a scoped node holds what is not owed", func(h *history) { h.Holdings[0].Items[0].Writer = 0 }},
 	{75, "a lookup within the scope is refused", func(h *history) { h.Lookups[0].Asked = 1 }},
 	{75, "a lookup with a user is refused", func(h *history) { h.Lookups[0].User = "u" }},

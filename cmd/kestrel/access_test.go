@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/tools/cli"
@@ -39,6 +40,8 @@ func TestTheRecordOfAccessAndAMonitor(t *testing.T) {
 	kestrel(t, "SECRET d\n", "append", "--node", "n1", "--timeout", "1m", "--profile", south).exits(cli.ExitDone)
 	c.run("", "lookup ann --fresh --node n1").exits(cli.ExitDone)
 	c.run("", "read --from 1 --limit 2 --node n1").exits(cli.ExitDone)
+	_, err = c.callN1(c.ProfilePath()).ReadPage(deadline(t), &api.ReadRequest{Spans: true, Outlined: &api.Filter{Key: "bea"}})
+	check(t, err)
 	c.run("", "actions --node n1").exits(cli.ExitDone)
 
 	dir := c.enrol("grafana", "monitor")
@@ -76,6 +79,7 @@ func TestTheRecordOfAccessAndAMonitor(t *testing.T) {
 		`"hospital":"south",.*"action":"write"`,
 		`"name":"dev","action":"read","call":"Log/Lookup",.*"key":"ann","from":0,"next":4,`,
 		`"name":"dev","action":"read","call":"Log/Read",.*"from":1,"next":3,`,
+		`"name":"dev","action":"read","call":"Log/ReadPage",.*"key":"bea",`,
 		`"name":"dev","action":"admin","call":"Admin/Actions"`,
 		`"name":"grafana","action":"denied","call":"Log/ReadPage"`,
 	} {

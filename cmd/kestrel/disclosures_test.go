@@ -160,7 +160,7 @@ func TestEachFHIRUserOfAnotherHospitalsPatientIsRecorded(t *testing.T) {
 	call("", http.MethodPost, scoped, fhirOrder("ann", "2", ""), http.StatusCreated, "")
 	call("dr-c", http.MethodGet, search, "", http.StatusOK, `"total":2`)
 	call("dr-d", http.MethodGet, search, "", http.StatusOK, `"total":2`) // the cached chart now ends in scope
-	call("", http.MethodGet, search, "", http.StatusOK, `"total":2`)
+	call("", http.MethodGet, search, "", http.StatusForbidden, "Kestrel-User")
 	var first struct{ Key string }
 	c.run("", "read --limit 1 --json").decode(&first)
 	for _, user := range []string{"dr-a", "dr-b", "dr-c", "dr-d"} {

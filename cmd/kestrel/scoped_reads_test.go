@@ -50,16 +50,18 @@ func TestAScopedKeyReadsAndLooksUpWithItsNodeAndWithout(t *testing.T) {
 		receipts := t.TempDir()
 		c.runScoped("", "read --fresh --key ann --receipts "+receipts).exits(0, "are left out")
 		kestrel(t, "", "verify", "--genesis", c.GenesisPath(), filepath.Join(receipts, "3.json")).exits(0)
-		c.runScoped("", "lookup --fresh bob").exits(cli.ExitFailed, "--user NAME --purpose TEXT").prints("")
-		for line, want := range map[string]int{"ann": 4, "ann --from 1": 3, "cy": 0, "ann --user u --purpose p": 4, "bob --user u --purpose p": 1} {
+		for _, key := range []string{"ann", "bob"} {
+			c.runScoped("", "lookup --fresh "+key).exits(cli.ExitFailed, "--user NAME --purpose TEXT").prints("")
+		}
+		for line, want := range map[string]int{"ann --from 1": 3, "cy": 0, "ann --user u --purpose p": 4, "bob --user u --purpose p": 1} {
 			var h client.History
 			if c.runScoped("", "lookup --fresh --json "+line).decode(&h); len(h.Entries) != want {
 				t.Errorf("lookup %s gave %d entries, want %d", line, len(h.Entries), want)
 			}
 		}
 	}
-	c.awaitDisclosure("ann", "the lookup with no user", func(d client.Disclosure) bool {
-		return d.Hospital == c.scoped.Hospital && d.System != "" && d.User == "" && d.OutOfScope
+	c.awaitDisclosure("ann", "the lookup of its own patient", func(d client.Disclosure) bool {
+		return d.Hospital == c.scoped.Hospital && d.System != "" && d.User == "u" && d.OutOfScope
 	})
 }
 

@@ -2636,16 +2636,18 @@ type LookupRequest struct {
 	// With selections: let a node of the caller's own hospital send a brief in place of any entry.
 	Briefs Briefs `protobuf:"varint,8,opt,name=briefs,proto3,enum=kestrel.v1.Briefs" json:"briefs,omitempty"`
 	// Take the answer of an index that has been growing for half a minute, and does not reach `from` yet.
-	// Check complete_from.
+	// Without it, or selections or origin, a history that is known only from a later position gets REASON_GONE. With any of them, check complete_from.
 	Partial bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
 	// Who asks, and why: both or neither, each at most 255 bytes. They go in the record of access.
-	// A scoped caller needs them for entries that its hospital is not owed, unless the key is now the hospital's patient.
+	// A scoped caller needs them for entries that its hospital is not owed, even those of its own patient.
 	// It otherwise gets REASON_OUT_OF_SCOPE.
 	User    string `protobuf:"bytes,10,opt,name=user,proto3" json:"user,omitempty"`
 	Purpose string `protobuf:"bytes,11,opt,name=purpose,proto3" json:"purpose,omitempty"`
-	// Give a scoped caller REASON_OUT_OF_SCOPE in place of any entry that its hospital is not owed, even on its own patient.
+	// Give a scoped caller REASON_OUT_OF_SCOPE in place of any entry that its hospital is not owed, even if it names a user.
 	// Set it to learn whether a read would give all of the key's entries.
-	OwedOnly      bool `protobuf:"varint,12,opt,name=owed_only,json=owedOnly,proto3" json:"owed_only,omitempty"`
+	OwedOnly bool `protobuf:"varint,12,opt,name=owed_only,json=owedOnly,proto3" json:"owed_only,omitempty"`
+	// The last_block of the page before. If a recovery has given that up, the call fails with REASON_ABANDONED: begin the lookup again.
+	AfterBlock    string `protobuf:"bytes,13,opt,name=after_block,json=afterBlock,proto3" json:"after_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2764,6 +2766,13 @@ func (x *LookupRequest) GetOwedOnly() bool {
 	return false
 }
 
+func (x *LookupRequest) GetAfterBlock() string {
+	if x != nil {
+		return x.AfterBlock
+	}
+	return ""
+}
+
 // A Brief is the word of a node's index on an entry, which may be only in the archive. It has no proof.
 type Brief struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2835,7 +2844,7 @@ type LookupResponse struct {
 	AsOf string `protobuf:"bytes,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// Later than the request's from if the index does not reach so far back, or an entry has been discarded.
 	CompleteFrom uint64 `protobuf:"varint,3,opt,name=complete_from,json=completeFrom,proto3" json:"complete_from,omitempty"`
-	// Unless this is the last page, ask again from here.
+	// Unless this is the last page, ask again from here, with last_block as after_block.
 	Next uint64 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
 	// The node whose index answered.
 	Node string `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
@@ -2844,7 +2853,9 @@ type LookupResponse struct {
 	// For each entry, the JSON document that `kestrel verify` reads, without the lineage.
 	Receipts []string `protobuf:"bytes,7,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// In order, for the entries that are in no selection.
-	Briefs        []*Brief `protobuf:"bytes,8,rep,name=briefs,proto3" json:"briefs,omitempty"`
+	Briefs []*Brief `protobuf:"bytes,8,rep,name=briefs,proto3" json:"briefs,omitempty"`
+	// Names a block of the log that this page is of. It is empty on the last page.
+	LastBlock     string `protobuf:"bytes,9,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2933,6 +2944,13 @@ func (x *LookupResponse) GetBriefs() []*Brief {
 		return x.Briefs
 	}
 	return nil
+}
+
+func (x *LookupResponse) GetLastBlock() string {
+	if x != nil {
+		return x.LastBlock
+	}
+	return ""
 }
 
 type CopyIndexRequest struct {
@@ -5536,7 +5554,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12\x16\n" +
 	"\x06system\x18\a \x01(\tR\x06system\x12'\n" +
 	"\x0funchanged_since\x18\b \x01(\tR\x0eunchangedSince\x12\x17\n" +
-	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\xce\x02\n" +
+	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\xef\x02\n" +
 	"\rLookupRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x12\n" +
@@ -5552,11 +5570,13 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04user\x18\n" +
 	" \x01(\tR\x04user\x12\x18\n" +
 	"\apurpose\x18\v \x01(\tR\apurpose\x12\x1b\n" +
-	"\towed_only\x18\f \x01(\bR\bowedOnly\"S\n" +
+	"\towed_only\x18\f \x01(\bR\bowedOnly\x12\x1f\n" +
+	"\vafter_block\x18\r \x01(\tR\n" +
+	"afterBlock\"S\n" +
 	"\x05Brief\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\x9d\x02\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xbc\x02\n" +
 	"\x0eLookupResponse\x12+\n" +
 	"\aentries\x18\x01 \x03(\v2\x11.kestrel.v1.EntryR\aentries\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\tR\x04asOf\x12#\n" +
@@ -5567,7 +5587,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"selections\x18\x06 \x03(\v2\x15.kestrel.v1.SelectionR\n" +
 	"selections\x12\x1a\n" +
 	"\breceipts\x18\a \x03(\tR\breceipts\x12)\n" +
-	"\x06briefs\x18\b \x03(\v2\x11.kestrel.v1.BriefR\x06briefs\"\xa6\x01\n" +
+	"\x06briefs\x18\b \x03(\v2\x11.kestrel.v1.BriefR\x06briefs\x12\x1d\n" +
+	"\n" +
+	"last_block\x18\t \x01(\tR\tlastBlock\"\xa6\x01\n" +
 	"\x10CopyIndexRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\bR\adigests\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +

@@ -35,6 +35,7 @@ type Request struct {
 	User, Purpose    string // as a lookup stated them
 	Origin           string // if set, only this hospital's entries were given
 	Scoped           bool   // a read gave only what Hospital is owed
+	Era              uint64 // the log's, at the time. It is stored once for a batch: see preamble.go
 }
 
 // An Event is like requests of a few seconds, added up.

@@ -12,6 +12,7 @@ package disclosure
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -78,6 +79,8 @@ type Recorder struct {
 	opening             await.Mutex
 	run                 atomic.Uint64 // 0 until the recorder is open
 	failure             atomic.Pointer[error]
+	full                atomic.Bool // a lookup out of scope has been refused for lack of room
+	start               start
 
 	sealing, relaying    schedule
 	spreading, regrouped await.Signal
@@ -125,6 +128,10 @@ func (r *Recorder) Note(e Event) {
 
 // Record returns once a lookup out of scope is on this node's disk and on those of a majority of the certified acceptors.
 func (r *Recorder) Record(ctx context.Context, e Event) error {
+	if err := r.store.hasRoom(r.config.Credentials.Key); err != nil {
+		r.full.Store(errors.Is(err, errNoRoom))
+		return err
+	}
 	lost := r.outOfScope.pending.everLost.Load()
 	first := number(r.outOfScope.saved.Load()) + 1
 	r.outOfScope.pending.add(e)
@@ -204,7 +211,9 @@ func (r *Recorder) sealBoth() (*api.FlushRecordsResponse, error) {
 // seal signs and saves a chain's pending events, and returns the chain's length. Concurrent callers share a sync.
 // A routine chain begins and ends with a batch even if it has no events, so that a run that is cut short shows.
 func (r *Recorder) seal(c *chain, final bool) (number, error) {
-	if err := r.open(); err != nil {
+	if err := r.Begin(); err != nil {
+		return 0, err
+	} else if err := r.open(); err != nil {
 		return 0, err
 	}
 	c.mu.Lock()
@@ -213,12 +222,15 @@ func (r *Recorder) seal(c *chain, final bool) (number, error) {
 		return 0, err
 	}
 	events, lost := c.pending.take()
+	if c == &r.routine && c.signed == 0 && r.start.afterLostRun {
+		lost++
+	}
 	for due := final || lost > 0 || c == &r.routine && c.signed == 0; due || len(events) > 0; due = false {
 		count := fitting(events)
 		c.signed++
 		b := &batch{
 			Node: *r.config.Credentials.Enrolment, OutOfScope: c.id.outOfScope, Run: r.run.Load(), Number: c.signed,
-			Previous: c.previous, Time: now(), Final: final && count == len(events), Lost: lost, Events: events[:count],
+			Previous: c.previous, Time: now(), Final: final && count == len(events), Lost: lost, Events: r.withPreamble(c, events[:count]),
 		}
 		c.previous = b.hash()
 		b.Signature = ledger.SignAccess(r.config.Lineage.ID(), c.previous, r.config.Credentials.PrivateKey)
@@ -233,6 +245,9 @@ func (r *Recorder) save(c *chain) error {
 		return nil
 	} else if err := r.store.add(c.unsaved); err != nil {
 		return err
+	}
+	if c == &r.routine && c.saved.Load() == 0 {
+		_ = r.config.Folder.Remove(begunFile) // if it stays, the next run tells of a loss that there was not
 	}
 	c.unsaved = nil
 	c.saved.Store(uint64(c.signed))
@@ -265,6 +280,8 @@ func (r *Recorder) open() error {
 func (r *Recorder) Problems() []string {
 	if err := r.failure.Load(); err != nil && *err != nil {
 		return []string{fmt.Sprintf("its signed records of access cannot be saved, and wait in memory: %v", *err)}
+	} else if r.full.Load() {
+		return []string{fmt.Sprintf("%s refuses lookups out of scope: %v", r.config.Credentials.Name, errNoRoom)}
 	}
 	return nil
 }

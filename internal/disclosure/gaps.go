@@ -17,7 +17,7 @@ const (
 	overflow = "could not save all of its records"
 	dropped  = "has had its oldest records dropped, for lack of room"
 	crowded  = "has more records of this patient than one answer can list"
-	restored = "may lack any node's records from before the log's last recovery, if they were lost with the disks"
+	restored = "may lack any node's records from before the log's last recovery, if they were lost with the disks, and lists no read of an entry that it gave up"
 )
 
 // maxGaps bounds those of one series. Any more are joined to the last.
@@ -37,6 +37,7 @@ type history struct {
 	dropped        place
 	head           *place // what the node has said of its chain just now
 	silent         bool   // it was asked, and did not say
+	unscoped       bool   // its key had the right to every entry, in some run
 }
 
 // A link is a batch without its events.
@@ -48,9 +49,13 @@ type link struct {
 
 func (h *history) add(b hashed) {
 	h.node, h.hospital = b.Node.Name, b.Node.Hospital
+	if preamble := b.preamble(); preamble != nil && !preamble.Scoped {
+		h.unscoped = true
+	}
 	h.links = append(h.links, link{place{b.Run, b.Number, b.Time}, b.sum, b.Previous, b.Final, b.Lost > 0})
 }
 
+// gaps finds none at the end of the records of a member that is not in the gathering, if it closed them.
 func (g *Gathering) gaps(histories map[seriesID]*history) (gaps []gap) {
 	for i, m := range g.members {
 		answer := g.answers[i]

@@ -41,7 +41,12 @@ func (r *Recorder) Keep(from enrol.Identity, req *api.KeepRecordsRequest) (*api.
 			return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 		}
 	}
-	for _, batches := range bySeries {
+	for id, batches := range bySeries {
+		if id.outOfScope && !from.Seat { // what a keeper has taken, the others must
+			if err := r.store.hasRoom(id.node); err != nil {
+				return nil, err
+			}
+		}
 		if err := r.store.add(batches); err != nil {
 			return nil, err
 		}

@@ -18,7 +18,7 @@ type Patient struct {
 	CompleteFrom ledger.Position // any entries before this are not known
 	Membership   *state.Membership
 
-	scopes []scope.Scope // see FindScopes
+	visits []scope.Scope // see FindScopes
 }
 
 // An Entry is what an outline says of one.
@@ -27,79 +27,77 @@ type Entry struct {
 	Height   ledger.Height
 	Time     uint64
 	Origin   string
+	Era      uint64
 }
 
-// lasts reports whether a scope that was last renewed at a time still holds for a block.
-func (p *Patient) lasts(since uint64, height ledger.Height, at uint64) bool {
-	return scope.Lasts(since, &ledger.Header{Height: height, Time: at}, &p.Membership.Scopes)
+// lasts reports whether a scope that was last renewed at a time still holds at another, by the present period.
+func (p *Patient) lasts(since, at uint64) bool {
+	return scope.Lasts(since, &ledger.Header{Height: ^ledger.Height(0), Time: at}, &p.Membership.Scopes)
 }
 
-// IsOf reports whether the patient is a hospital's at a time.
+// IsOf reports whether the patient is known to be a hospital's at a time.
 func (p *Patient) IsOf(hospital string, at uint64) bool {
-	return slices.ContainsFunc(p.scopes, func(s scope.Scope) bool { return s.Hospital == hospital && p.lasts(s.Last, ^ledger.Height(0), at) })
+	return slices.ContainsFunc(p.visits, func(v scope.Scope) bool { return v.Hospital == hospital && p.lasts(v.Last, at) })
 }
 
-// FindScopes works out who has gained the patient. The hospitals' sets of patients outlast the index, but a node
-// that is asked about them must keep them. So they are asked only if some of the entries are not known.
-func (r *Recorder) FindScopes(ctx context.Context, p *Patient) {
+// FindScopes works out who has gained the patient, and reports whether it knows of all. The hospitals' sets of patients outlast the index,
+// but a node that is asked about them must keep them. So they are asked only if some of the entries are not known.
+func (r *Recorder) FindScopes(ctx context.Context, p *Patient) (whole bool) {
+	var err error
 	if p.CompleteFrom > 0 {
-		if scopes, err := r.config.Scopes(ctx, p.Key); err == nil {
-			p.scopes = scopes
-			return
-		}
+		p.visits, err = r.config.Scopes(ctx, p.Key)
 	}
-	open := map[string]int{}
 	for _, e := range p.Entries {
-		if i, ok := open[e.Origin]; !ok || !p.lasts(p.scopes[i].Last, e.Height, e.Time) {
-			open[e.Origin] = len(p.scopes)
-			p.scopes = append(p.scopes, scope.Scope{Hospital: e.Origin, First: e.Position, Began: e.Time})
-		}
-		p.scopes[open[e.Origin]].Last = e.Time
+		p.visits = append(p.visits, scope.Scope{Hospital: e.Origin, First: e.Position, Began: e.Time, Last: e.Time})
 	}
+	p.visits = scope.Join(p.visits, scope.VisitGap)
+	return err == nil
 }
 
-// owed returns the entries that each hospital is owed.
-func (p *Patient) owed() map[string][]*Entry {
-	owed, latest := map[string][]*Entry{}, map[string]*Entry{}
-	for i := range p.Entries {
-		e := &p.Entries[i]
-		latest[e.Origin] = e
-		for hospital, since := range latest {
-			if p.lasts(since.Time, e.Height, e.Time) {
-				owed[hospital] = append(owed[hospital], e)
-			}
+// scopes joins the visits between which a hospital did not lose the patient.
+func (p *Patient) scopes() []scope.Scope {
+	return scope.Join(p.visits, p.Membership.Scopes.Days()*dayMillis)
+}
+
+// owed returns the entries that a hospital is owed.
+func (p *Patient) owed(hospital string) (owed []Entry) {
+	visits := slices.DeleteFunc(slices.Clone(p.visits), func(v scope.Scope) bool { return v.Hospital != hospital })
+	for _, e := range p.Entries {
+		block := &ledger.Header{Height: e.Height, Time: e.Time}
+		if e.Origin == hospital || slices.ContainsFunc(visits, func(v scope.Scope) bool { return v.Grants(e.Position, block, &p.Membership.Scopes) }) {
+			owed = append(owed, e)
 		}
 	}
 	return owed
 }
 
-// matcher returns a test of whether an event gave any of the patient's entries. A lookup counts even if it found none.
-func (p *Patient) matcher() func(*Event) bool {
-	owed := p.owed()
-	all := make([]*Entry, len(p.Entries))
-	for i := range all {
-		all[i] = &p.Entries[i]
+// matcher returns a test of whether a batch's event gave any of the patient's entries. A lookup counts even if it found none.
+func (p *Patient) matcher() func(*batch, *Event) bool {
+	owed := map[string][]Entry{}
+	for _, v := range p.visits {
+		if _, known := owed[v.Hospital]; !known {
+			owed[v.Hospital] = p.owed(v.Hospital)
+		}
 	}
-	return func(e *Event) bool {
+	return func(b *batch, e *Event) bool {
 		switch named := slices.Contains(e.Keys, p.Key); {
 		case e.Kind == Lookup:
 			return named
 		case len(e.Keys) > 0 && !named:
 			return false
 		case e.Kind == Read && e.Scoped:
-			return e.covers(owed[e.Hospital])
+			return b.gave(e, owed[e.Hospital])
 		default:
-			return e.covers(all)
+			return b.gave(e, p.Entries)
 		}
 	}
 }
 
-func (e *Event) covers(entries []*Entry) bool {
-	first, _ := slices.BinarySearchFunc(entries, e.From, func(entry *Entry, p ledger.Position) int { return cmp.Compare(entry.Position, p) })
-	for _, entry := range entries[first:] {
-		if entry.Position >= e.Next {
-			break
-		} else if e.Origin == "" || e.Origin == entry.Origin {
+// gave reports whether one of the batch's reads or receipts gave any of some entries.
+func (b *batch) gave(e *Event, entries []Entry) bool {
+	first, _ := slices.BinarySearchFunc(entries, e.From, func(entry Entry, p ledger.Position) int { return cmp.Compare(entry.Position, p) })
+	for i := first; i < len(entries) && entries[i].Position < e.Next; i++ {
+		if (e.Origin == "" || e.Origin == entries[i].Origin) && b.mayHaveGiven(&entries[i]) {
 			return true
 		}
 	}

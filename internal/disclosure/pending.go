@@ -102,7 +102,7 @@ func fitting(events []Event) int {
 	bytes := 0
 	for i := range events {
 		bytes += ledger.Size(&events[i])
-		if bytes > batchBytes {
+		if bytes > batchBytes || events[i].Era != events[0].Era {
 			return i
 		}
 	}

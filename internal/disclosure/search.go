@@ -50,22 +50,28 @@ func (r *Recorder) Gather(ctx context.Context, membership *state.Membership) (*G
 			continue
 		}
 		asking.Go(func() error {
-			call, cancel := context.WithTimeout(ctx, flushTimeout)
-			defer cancel()
-			client, hangUp := r.config.Dial(m)
-			defer hangUp()
-			if answer, err := client.FlushRecords(call, &api.FlushRecordsRequest{Run: own.Run}); err == nil {
-				g.answers[i] = answer
-			}
+			g.answers[i] = r.FlushAt(ctx, m, flushTimeout)
 			return context.Cause(ctx)
 		})
 	}
 	return g, asking.Wait()
 }
 
-// search passes each event that matches to found, and returns the gaps in the records.
-// Those of a member that is not in the gathering have no gap at their end if it closed them.
-func (r *Recorder) search(ctx context.Context, g *Gathering, matches func(*Event) bool, found func(*batch, *Event)) ([]gap, error) {
+// FlushAt has a member hand over all that it has noted so far. It returns nil if the member does not say in time that it has.
+func (r *Recorder) FlushAt(ctx context.Context, m Member, within time.Duration) *api.FlushRecordsResponse {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	client, hangUp := r.config.Dial(m)
+	defer hangUp()
+	answer, err := client.FlushRecords(ctx, &api.FlushRecordsRequest{Run: r.run.Load()})
+	if err != nil {
+		return nil
+	}
+	return answer
+}
+
+// search passes each event that matches to found, and returns what it has seen of each series.
+func (r *Recorder) search(ctx context.Context, matches func(*batch, *Event) bool, found func(*batch, *Event)) (map[seriesID]*history, error) {
 	all, err := r.store.listing()
 	if err != nil {
 		return nil, err
@@ -82,14 +88,14 @@ func (r *Recorder) search(ctx context.Context, g *Gathering, matches func(*Event
 			for _, b := range r.genuine(in.id, batches) {
 				h.add(b)
 				for i := range b.Events {
-					if matches(&b.Events[i]) {
+					if matches(b.batch, &b.Events[i]) {
 						found(b.batch, &b.Events[i])
 					}
 				}
 			}
 		}
 	}
-	return g.gaps(histories), nil
+	return histories, nil
 }
 
 // A hashed is a batch with its hash.

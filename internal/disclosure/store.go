@@ -2,6 +2,7 @@ package disclosure
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -27,10 +28,13 @@ const (
 	rangeCostBytes = 4096
 )
 
+var errNoRoom = errors.New("its records of lookups out of scope have reached max_bytes under [access], and none is ever dropped: raise that setting")
+
 // salt begins each record in a file. It need not be secret: whatever passes for a batch must also be signed.
 var salt = disk.Salt([]byte("\x00access\x00"))
 
-// A store holds batches, in whatever order they came. Beyond its bound, the largest series loses its oldest file.
+// A store holds batches, in whatever order they came. Beyond its bound, the largest routine series loses its oldest file.
+// Lookups out of scope are never dropped. They take up to half of the routine records' room, and each node's are bounded apart.
 type store struct {
 	folder   disk.Folder
 	maxBytes int64
@@ -121,10 +125,10 @@ func (s *store) locked(step func() error) error {
 
 // load reads every file. So a batch that has rotted counts as lacking, and is wanted again.
 func (s *store) load() error {
-	if err := s.folder.FS.MkdirAll(s.folder.Path(Folder)); err != nil {
-		return err
-	}
 	sizes, err := s.folder.List(Folder)
+	if err == nil && len(sizes) == 0 {
+		err = s.folder.FS.MkdirAll(s.folder.Path(Folder))
+	}
 	if err != nil {
 		return err
 	}
@@ -237,15 +241,19 @@ func (s *store) write(in *series, batches []*batch) (count int, _ error) {
 
 func (s *store) trim() error {
 	for {
-		var total int64
+		var routine, outOfScope int64
 		largest := new(series)
-		for _, in := range s.series {
-			total += in.cost
+		for id, in := range s.series {
+			if id.outOfScope {
+				outOfScope += in.cost
+				continue
+			}
+			routine += in.cost
 			if in.cost > largest.cost {
 				largest = in
 			}
 		}
-		if total <= s.maxBytes {
+		if routine+min(outOfScope, s.maxBytes/2) <= s.maxBytes {
 			return nil
 		} else if err := s.dropOldest(largest); err != nil {
 			return err
@@ -274,6 +282,16 @@ func (s *store) dropOldest(in *series) error {
 		}
 	}
 	return nil
+}
+
+// hasRoom returns errNoRoom if a node's lookups out of scope have reached the bound.
+func (s *store) hasRoom(node ledger.Key) error {
+	return s.locked(func() error {
+		if in := s.series[seriesID{node, true}]; in != nil && in.cost >= s.maxBytes {
+			return errNoRoom
+		}
+		return nil
+	})
 }
 
 // latest returns a series' latest batch, or nil.

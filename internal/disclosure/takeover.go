@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -46,6 +47,10 @@ func (g Group) id() []byte {
 type Succession struct {
 	Groups  []Group  // the certified one, and then each earlier one of which no member has been released
 	Members []Member // of all those, and every leaver
+}
+
+func (s Succession) same(o Succession) bool {
+	return slices.EqualFunc(s.Groups, o.Groups, Group.same) && slices.Equal(s.Members, o.Members)
 }
 
 // A takeover is how far this keeper has got in one group.
@@ -120,7 +125,7 @@ func (r *Recorder) keepTakingOver(ctx context.Context) {
 	}
 }
 
-// takeOver asks each source until it has handed over. It returns when the groups have changed.
+// takeOver asks each source until it has handed over. It returns when the succession has changed.
 func (r *Recorder) takeOver(ctx context.Context, from Succession) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -142,7 +147,7 @@ func (r *Recorder) takeOver(ctx context.Context, from Succession) {
 			}
 		})
 	}
-	for ctx.Err() == nil && slices.EqualFunc(from.Groups, r.config.Succession().Groups, Group.same) {
+	for ctx.Err() == nil && from.same(r.config.Succession()) {
 		select {
 		case <-r.regrouped:
 		case <-ctx.Done():
@@ -158,10 +163,15 @@ func (r *Recorder) askToHandOver(ctx context.Context, source api.AccessClient, g
 	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
 	defer cancel()
 	res, err := source.FlushRecords(ctx, &api.FlushRecordsRequest{Run: r.run.Load(), Group: group.id()})
-	if code := connect.CodeOf(err); code == connect.CodeUnimplemented || code == connect.CodeNotFound {
-		return true, nil // its program keeps no records
+	if keepsNoRecords(err) {
+		return true, nil
 	}
 	return err == nil && group.agrees(res.Group), err
+}
+
+// keepsNoRecords recognises a node of protocol version 6, which takes any call that it does not know for an operator's.
+func keepsNoRecords(err error) bool {
+	return connect.CodeOf(err) == connect.CodePermissionDenied && strings.Contains(err.Error(), "is for an operator")
 }
 
 // agrees reports whether another node takes this group for the certified one. A node that is yet to be upgraded names none.

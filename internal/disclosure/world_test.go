@@ -31,6 +31,7 @@ type world struct {
 	earlier atomic.Pointer[[]Member] // the keepers before those
 	nodes   sync.Map                 // of *testNode, by name
 	calls   atomic.Int64
+	era     uint64 // of ann's last entry
 }
 
 type testNode struct {
@@ -182,7 +183,7 @@ func (w *world) report(keeper string) []*api.Disclosure {
 func (w *world) page(keeper string, req *api.DisclosuresRequest) *api.DisclosuresResponse {
 	w.Helper()
 	p := &Patient{Key: pack.HashKey("ann"), Membership: w.log.State.Membership}
-	p.Entries = []Entry{{10, 1, 1, "north"}, {20, 2, 2, "south"}, {30, 3, 3, "north"}, {40, 4, 730 * dayMillis, "north"}}
+	p.Entries = []Entry{{10, 1, 1, "north", 0}, {20, 2, 2, "south", 0}, {30, 3, 3, "north", 0}, {40, 4, 730 * dayMillis, "north", w.era}}
 	r := w.node(keeper)
 	r.FindScopes(w.Context(), p)
 	g, err := r.Gather(w.Context(), p.Membership)

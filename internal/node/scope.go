@@ -45,7 +45,7 @@ func (n *node) openExcerpts() (err error) {
 func (n *node) beginScoping() {
 	n.patients = scope.NewPatients(scope.Config{
 		Folder: n.scopeFolder(), Self: n.config.Credentials.Enrolment, Scoped: n.scoped(), Log: n.replicator.History, Logger: n.log,
-		Head: n.head, Origins: n.origins, GainsPerHour: n.config.GainsPerHour, OutlinesMayGo: n.outlinesMayGo,
+		Head: n.head, Origins: n.origins, Recoveries: n.lineage.Recoveries, GainsPerHour: n.config.GainsPerHour, OutlinesMayGo: n.outlinesMayGo,
 		Membership: func() *state.Membership { return n.Status().Membership },
 		Source:     func(m *state.Member) scope.Source { return n.clientOf(m) },
 	})
@@ -60,9 +60,7 @@ func (n *node) outlinesMayGo() bool { return n.config.Discard || n.Status().Memb
 // setsShortfall is that of an acceptor's sets of patients, if they could not be made again from the outlines.
 func (n *node) setsShortfall() (coming bool, silent []string) {
 	status := n.Status()
-	m := status.Membership
-	discarded := m.KeepFrom > 1 && (!m.HasArchive() || m.ArchivedFrom > 1)
-	if !status.Charter.Acceptors.Has(status.Seat) || !discarded && m.Custody.ExpiredBelow <= 1 && len(m.Custody.Lost) == 0 {
+	if !status.Charter.Acceptors.Has(status.Seat) || !scope.OutlinesAreGone(status.Membership) {
 		return false, nil
 	}
 	return n.patients.Shortfall()

@@ -2,12 +2,14 @@ package scope
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/follow"
+	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/packstore"
@@ -100,7 +102,9 @@ func (e *Entries) Read(ctx context.Context, blocks []*ledger.Block, positions []
 	err := e.fetcher.fetch(ctx, e.awaitLocal(ctx, slices.Clone(wants)), func([]*want) {})
 	for _, w := range wants {
 		proved = append(proved, w.got...)
-		if !w.met() {
+		if gone, ok := errors.AsType[*history.GoneError](err); ok && !w.met() && !gone.Blocks.Has(w.block.Height) {
+			return proved, fmt.Errorf("this node has yet to get the entry at position %d", w.positions[len(w.got)])
+		} else if !w.met() {
 			return proved, fmt.Errorf("this node has yet to get the entry at position %d: %w", w.positions[len(w.got)], err)
 		}
 	}

@@ -143,6 +143,7 @@ type search struct {
 	hedgeAfter time.Duration
 	wants      []*want // those that are not met
 	failed     []*state.Member
+	toldGone   bool      // by one of those
 	pagedAt    time.Time // when it began, or last had a full page
 }
 
@@ -173,6 +174,8 @@ func (s *search) page(ctx context.Context) error {
 	for failure := errNoSource; ; hedge.Reset(s.hedgeAfter) {
 		if m := s.next(tries.Awaits); m != nil {
 			tries.Try(ctx, m, func(ctx context.Context) (*api.ProvedEntries, error) { return s.config.Source(m).Entries(ctx, req) })
+		} else if tries.Open() == 0 && s.toldGone { // the log's word decides, and not theirs
+			return cmp.Or(s.config.Log.GapAt(ctx, s.wants[0].block.Height), failure)
 		} else if tries.Open() == 0 {
 			return failure
 		}
@@ -194,6 +197,7 @@ func (s *search) page(ctx context.Context) error {
 			}
 			s.avoid(reply.From.Key(), backoffFor)
 			s.failed = append(s.failed, reply.From)
+			s.toldGone = s.toldGone || api.FailureOf(err).GetReason() == api.Reason_REASON_GONE
 			failure = fmt.Errorf("%s: %v", reply.From.Name(), err) //nolint:errorlint // a source's refusal must not pass for this node's
 		}
 	}

@@ -2,6 +2,7 @@ package scope
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/follow"
+	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/packstore"
@@ -183,7 +185,10 @@ func (e *Entries) fillHole(ctx context.Context, hole disk.Range) error {
 					e.mark(b)
 				})
 			}
-			if err != nil {
+			if gone, ok := errors.AsType[*history.GoneError](err); ok { // nobody owes those
+				step.Low, hole.High = max(step.Low, gone.Blocks.High)+1, min(hole.High, gone.Blocks.Low-1)
+				continue
+			} else if err != nil {
 				return fmt.Errorf("it lacks its patients' entries in %v: %w", step, err)
 			}
 			step.Low = b.heights.High + 1

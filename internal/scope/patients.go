@@ -13,7 +13,6 @@ import (
 
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
@@ -32,6 +31,7 @@ const (
 type Log interface {
 	Outlines(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error)
 	Header(ctx context.Context, height ledger.Height) (*ledger.Header, error)
+	GapAt(ctx context.Context, height ledger.Height) error
 }
 
 // Config is what the sets of patients, and a scoped node's entries, need of their node.
@@ -44,7 +44,8 @@ type Config struct {
 	Log           Log
 	// Head returns the last committed block, and a channel that is closed once there is a later one.
 	Head       func() (*ledger.Header, <-chan struct{})
-	Membership func() *state.Membership // as of Head, or later
+	Membership func() *state.Membership  // as of Head, or later
+	Recoveries func() []*ledger.Recovery // in order of era
 	// Origins lists the hospitals that have written to the log, up to some committed block.
 	Origins      func(context.Context) (ledger.Tip, []string, error)
 	Source       func(*state.Member) Source // is cheap
@@ -170,43 +171,6 @@ func (p *Patients) Admit(ctx context.Context, hospital string, b *ledger.Block, 
 		}
 	}
 	return len(owed), nil
-}
-
-// A Scope is a time during which a patient was a hospital's.
-type Scope struct {
-	Hospital    string
-	First       ledger.Position // of the hospital's entry that began it
-	Began, Last uint64          // the times of that entry's block and of the latest's, in Unix milliseconds
-}
-
-// Scopes returns every scope that there has been on a key, in order of position.
-func (p *Patients) Scopes(ctx context.Context, key pack.KeyHash) (all []Scope, _ error) {
-	head, _ := p.config.Head()
-	period := p.config.Membership().Scopes.Days() * dayMillis
-	err := p.ask(ctx, head.Height, func(v *view) error {
-		all = nil
-		if hole, ok := v.holeBelow(head.Height); ok {
-			return hole.explain()
-		}
-		for _, hospital := range hospitalsOf(v.runs) {
-			for _, r := range v.runs {
-				visits, err := r.visits(hospital, key)
-				if err != nil {
-					return err
-				}
-				for _, next := range visits {
-					if n := len(all) - 1; n >= 0 && all[n].Hospital == hospital && next.began <= all[n].Last+period {
-						all[n].Last = next.last
-					} else {
-						all = append(all, Scope{hospital, next.first, next.began, next.last})
-					}
-				}
-			}
-		}
-		return nil
-	})
-	slices.SortFunc(all, func(a, b Scope) int { return cmp.Compare(a.First, b.First) })
-	return all, err
 }
 
 // ask puts a question to a view that has reached a height. It puts it again if a later view may do better.

@@ -107,7 +107,8 @@ func (p *copyPage) fill(runs []run, hospital string, after []byte) error {
 
 // agree returns what two nodes' pages both say. One node may be further on, and know that a visit goes on beyond the last block.
 // The earlier end is then taken, since the copier will see the rest of the visit for itself.
-func agree(a, b *copyPage) (*copyPage, bool) {
+// After a recovery any visit may have been cut, which ends it a little late.
+func (c *copier) agree(a, b *copyPage) (*copyPage, bool) {
 	if a.covered != b.covered || a.hospital != b.hospital || len(a.rows) != len(b.rows) {
 		return nil, false
 	}
@@ -117,7 +118,7 @@ func agree(a, b *copyPage) (*copyPage, bool) {
 		if later.last < earlier.last {
 			earlier, later = later, earlier
 		}
-		if later.last == a.covered.Until && later.last <= earlier.last+visitGapMillis {
+		if (later.last == a.covered.Until || c.recovered) && later.last <= earlier.last+visitGapMillis {
 			later.last = earlier.last
 		}
 		if earlier != later {
@@ -130,9 +131,10 @@ func agree(a, b *copyPage) (*copyPage, bool) {
 
 // A copier asks for one copy's pages.
 type copier struct {
-	config  *Config
-	sources []*state.Member // best first
-	sole    bool            // one hospital has all the acceptors
+	config    *Config
+	sources   []*state.Member // best first
+	sole      bool            // one hospital has all the acceptors
+	recovered bool            // the log has been
 }
 
 // copyThrough replaces the runs up to a height, as far down as other nodes' sets are unbroken.
@@ -177,7 +179,7 @@ func (p *Patients) copyThrough(ctx context.Context, height ledger.Height) error 
 // newCopier prefers the hospital's own nodes, whose word is enough. Then come full replicas, which have no votes to cast, and then acceptors.
 func newCopier(config *Config) *copier {
 	membership := config.Membership()
-	c := &copier{config: config, sole: true}
+	c := &copier{config: config, sole: true, recovered: membership.Generation.Era() > 0}
 	acceptors := membership.Acceptors()
 	for _, m := range acceptors {
 		c.sole = c.sole && m.Enrolment.Hospital == acceptors[0].Enrolment.Hospital
@@ -204,7 +206,7 @@ func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*c
 	if n := len(before.rows); n > 0 {
 		req.After = before.rows[n-1].key[:]
 	}
-	tally := ask.NewTally(agree)
+	tally := ask.NewTally(c.agree)
 	var silent []string
 	gave := 0
 	for _, m := range slices.Clone(c.sources) {

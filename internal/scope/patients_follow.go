@@ -4,18 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/pace"
-	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -115,110 +112,6 @@ func (p *Patients) keep(ctx context.Context) error {
 		}
 	}
 	return tasks.Wait()
-}
-
-// open publishes what the disk has of this node's chain, and removes the rest.
-func (p *Patients) open(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
-	defer cancel()
-	folder := p.config.Folder
-	era := p.era()
-	runs, err := p.readRuns()
-	if err != nil {
-		return err
-	}
-	for len(runs) > 0 {
-		last := runs[len(runs)-1].extent()
-		if survives, err := p.survives(ctx, last.Tip); err != nil {
-			return err
-		} else if survives {
-			break
-		} else if err := folder.Remove(runName(last)); err != nil {
-			return err
-		}
-		runs = runs[:len(runs)-1]
-	}
-	if err := folder.FS.SyncDir(folder.Path(runsDir)); err != nil { // so that none comes back below a run of this era
-		return err
-	}
-	known, err := p.readOrigins(ctx)
-	if err != nil {
-		return err
-	}
-	p.change(func(v *view) {
-		v.runs, v.era, v.origins = runs, era, known
-		v.known = new(knownVisits)
-		if len(runs) > 0 {
-			v.high = runs[len(runs)-1].extent().Tip.Height
-		}
-	})
-	return nil
-}
-
-// readRuns returns the sound files, in order. It removes the others, and those that a merge had yet to remove.
-func (p *Patients) readRuns() (runs []run, _ error) {
-	folder := p.config.Folder
-	if err := folder.FS.MkdirAll(folder.Path(runsDir)); err != nil {
-		return nil, err
-	}
-	unused, err := folder.List(runsDir)
-	if err != nil {
-		return nil, err
-	}
-	var files []*fileRun
-	for name, size := range unused {
-		if file, err := openRun(folder, filepath.Join(runsDir, name), int(size)); err == nil {
-			files = append(files, file)
-		} else if !errors.Is(err, errDamaged) && !disk.Unreadable(err) {
-			return nil, err
-		}
-	}
-	slices.SortFunc(files, func(a, b *fileRun) int {
-		return cmp.Or(cmp.Compare(a.covered.Low, b.covered.Low), cmp.Compare(b.covered.Tip.Height, a.covered.Tip.Height))
-	})
-	for _, file := range files {
-		if len(runs) == 0 || runs[len(runs)-1].extent().Tip.Height < file.covered.Low {
-			runs = append(runs, file)
-			delete(unused, filepath.Base(runName(file.covered)))
-		}
-	}
-	for name := range unused {
-		if err := folder.Remove(filepath.Join(runsDir, name)); err != nil {
-			return nil, err
-		}
-	}
-	return runs, nil
-}
-
-func (p *Patients) readOrigins(ctx context.Context) (*origins, error) {
-	known, err := disk.ReadItem[origins](p.config.Folder, originsFile)
-	if err = disk.UnlessUnreadable(err); err != nil {
-		return nil, err
-	}
-	if known != nil {
-		if survives, err := p.survives(ctx, known.tip); err != nil || survives {
-			return known, err
-		}
-	}
-	known = &origins{version: formatVersion}
-	if known.tip, known.hospitals, err = p.config.Origins(ctx); err != nil {
-		return nil, err
-	}
-	return known, disk.ReplaceItems(p.config.Folder, originsFile, known)
-}
-
-// survives reports whether a block that this node once committed is still in the log. Only a recovery can have given it up.
-func (p *Patients) survives(ctx context.Context, block ledger.Tip) (bool, error) {
-	if block.Round.Generation.Era() == p.era() {
-		return true, nil
-	} else if head, _ := p.config.Head(); block.Height > head.Height {
-		return false, nil
-	}
-	own, err := p.config.Log.Header(ctx, block.Height)
-	if isGone(err) {
-		return false, nil
-	}
-	return err == nil && own.Hash() == block.Hash, err
 }
 
 func isGone(err error) bool { return errors.As(err, new(*history.GoneError)) }

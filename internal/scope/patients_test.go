@@ -255,9 +255,6 @@ func TestGainingPatientsIsDelayedAndNeverRefused(t *testing.T) {
 		if gains, want := n.patients.Load().Gains(), []Gain{{"north", 10, 2}, {"west", 5, 0}}; !slices.Equal(gains, want) {
 			t.Errorf("the gains are %v, want %v", gains, want)
 		}
-		if _, err := n.patients.Load().Treats(t.Context(), "north", pack.HashKey(keys[24])); !errors.Is(err, ErrTooFast) {
-			t.Errorf("a lookup beyond the limit: %v", err)
-		}
 		n.stop()
 		time.Sleep(time.Hour)
 		n.start()

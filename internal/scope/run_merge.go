@@ -65,7 +65,7 @@ func mergedRows(runs []run, hospital string, from pack.KeyHash) iter.Seq2[row, e
 			least.rows = least.rows[1:]
 			switch {
 			case holding && next.key == held.key && next.began <= held.last+visitGapMillis:
-				held.last = next.last
+				held.last = max(held.last, next.last)
 			case holding && !yield(held, nil):
 				return
 			default:
@@ -75,7 +75,7 @@ func mergedRows(runs []run, hospital string, from pack.KeyHash) iter.Seq2[row, e
 	}
 }
 
-// merge writes one file that stands for some consecutive runs.
+// merge writes one file that stands for some consecutive runs, which may overlap.
 func merge(ctx context.Context, folder disk.Folder, runs ...run) (*fileRun, error) {
 	return writeRun(ctx, folder, runs[0].extent().through(runs[len(runs)-1].extent()), func(w *runWriter) error {
 		for _, hospital := range hospitalsOf(runs) {
@@ -87,6 +87,23 @@ func merge(ctx context.Context, folder disk.Folder, runs ...run) (*fileRun, erro
 					return err
 				}
 				w.add(hospital, r)
+			}
+		}
+		return nil
+	})
+}
+
+// cut writes a file for the first blocks of a run. A visit that goes on beyond them ends at the last one's time, which is up to visitGapMillis too late.
+func cut(ctx context.Context, folder disk.Folder, whole run, kept extent) (*fileRun, error) {
+	return writeRun(ctx, folder, kept, func(w *runWriter) error {
+		for _, hospital := range hospitalsOf([]run{whole}) {
+			for r, err := range mergedRows([]run{whole}, hospital, pack.KeyHash{}) {
+				if err != nil {
+					return err
+				} else if r.first < kept.End {
+					r.last = min(r.last, kept.Until)
+					w.add(hospital, r)
+				}
 			}
 		}
 		return nil

@@ -34,7 +34,8 @@ type world struct {
 	t   testing.TB
 	rng *rand.Rand
 
-	discards bool // the acceptors are set to
+	recoveries []*ledger.Recovery // changed only while all nodes are stopped
+	discards   bool               // the acceptors are set to
 
 	mu         sync.Mutex
 	blocks     []*ledger.Block // whole; block 0 stands for genesis
@@ -113,7 +114,7 @@ func (w *world) grow(blocks int) {
 func (w *world) changeMembership(edit func(*state.Membership)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.membership = &state.Membership{Members: slices.Clone(w.membership.Members), Scopes: w.membership.Scopes, Generation: w.membership.Generation}
+	w.membership = &state.Membership{Members: slices.Clone(w.membership.Members), Scopes: w.membership.Scopes, Generation: w.membership.Generation, KeepFrom: w.membership.KeepFrom}
 	edit(w.membership)
 }
 
@@ -147,6 +148,11 @@ func (w *world) Outlines(_ context.Context, from ledger.Height, _ int) (*ledger.
 		span.Blocks = append(span.Blocks, b.Outline())
 	}
 	return span, nil
+}
+
+func (w *world) GapAt(ctx context.Context, height ledger.Height) error {
+	_, err := w.Outlines(ctx, height, 1)
+	return err
 }
 
 func (w *world) Header(_ context.Context, height ledger.Height) (*ledger.Header, error) {
@@ -233,7 +239,7 @@ func (w *world) add(name, hospital string, scoped bool) *node {
 func (n *node) start() *node {
 	p := NewPatients(Config{
 		Folder: disk.Folder{FS: n.files, Dir: "/scope"}, Self: &n.self, Scoped: n.scoped, Log: n.world, Logger: slog.New(slog.DiscardHandler),
-		Head: n.head, Membership: n.currentMembership, Origins: n.origins, GainsPerHour: n.perHour,
+		Head: n.head, Membership: n.currentMembership, Origins: n.origins, Recoveries: func() []*ledger.Recovery { return n.recoveries }, GainsPerHour: n.perHour,
 		OutlinesMayGo: func() bool { return n.discards },
 		Source: func(m *state.Member) Source {
 			n.mu.Lock()
@@ -284,6 +290,12 @@ func (n *node) Entries(ctx context.Context, req *api.EntriesRequest) (*api.Prove
 	n.calls.Add(1)
 	var proved []pack.Proved
 	for _, wanted := range req.Blocks {
+		if n.discards && n.GapAt(ctx, ledger.Height(wanted.Height)) != nil {
+			gone := connect.NewWireError(connect.CodeNotFound, errors.New("discarded"))
+			detail, err := connect.NewErrorDetail(&api.Failure{Reason: api.Reason_REASON_GONE})
+			gone.AddDetail(detail)
+			return nil, errors.Join(gone, err)
+		}
 		for _, position := range wanted.Positions {
 			one, err := pack.Prove(n.all()[wanted.Height], []ledger.Position{ledger.Position(position)})
 			if err != nil {

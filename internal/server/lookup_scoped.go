@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/pack"
+	patients "example.com/kestrel/internal/scope"
 	"example.com/kestrel/ledger"
 )
 
@@ -30,30 +30,21 @@ var (
 )
 
 // grantLookup requires that a lookup may give some positions of a block. At a scoped node, errNotHeld says to pass it on.
-// Entries that are not owed take a user, unless the key is now the hospital's patient. Either way they are limited, and recorded first.
+// Entries that are not owed take a user and a purpose, even if the key is now the hospital's patient. They are limited, and recorded first.
 func (s *server) grantLookup(ctx context.Context, req *api.LookupRequest, b *ledger.Block, positions []ledger.Position) error {
 	waiting, cancel := context.WithTimeout(ctx, lookupTime)
 	defer cancel()
 	_, err := s.grant(waiting, b, positions)
-	if err == nil || req.OwedOnly {
-		return err
-	}
-	if req.User == "" {
-		if !errors.As(err, new(outOfScopeError)) {
-			return err
-		}
-		treats, unsettled := s.scopes.Treats(waiting, caller(ctx).Hospital, pack.HashKey(req.Key))
-		if !treats || unsettled != nil {
-			return cmp.Or(unsettled, err)
-		}
-	}
 	switch {
+	case err == nil || req.OwedOnly || req.User == "":
+		return err
 	case s.held != nil:
 		return errNotHeld
 	case !s.outside.allow(callOf(ctx), pack.HashKey(req.Key)):
 		return s.refuse(callOf(ctx), errManyOutside)
+	case !errors.Is(err, patients.ErrTooFast): // which is said only of entries that are owed
+		noteOutOfScope(ctx)
 	}
-	noteOutOfScope(ctx)
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -107,8 +108,8 @@ func (r recorder) noteRead(c *call, procedure string, req *api.ReadRequest, from
 		return
 	}
 	e := c.event("read", procedure)
-	e.Key = clip(req.Key)
-	e.Origin = clip(req.Origin)
+	e.Key = clip(cmp.Or(req.Key, req.Outlined.GetKey()))
+	e.Origin = clip(cmp.Or(req.Origin, req.Outlined.GetOrigin()))
 	e.From = from
 	r.record.Note(e, page.Next, 1)
 }

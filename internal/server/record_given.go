@@ -30,11 +30,14 @@ func noteOutOfScope(ctx context.Context) {
 
 // A givenRecorder puts each answer that gives a client entries in the node's signed records.
 // It sits outside the handlers, so that an answer is recorded whichever of them made it.
-type givenRecorder struct{ records *disclosure.Recorder }
+type givenRecorder struct {
+	records *disclosure.Recorder
+	lineage *ledger.Lineage
+}
 
-func (c *call) given(kind disclosure.Kind, key, origin string) disclosure.Event {
+func (g givenRecorder) given(c *call, kind disclosure.Kind, key, origin string) disclosure.Event {
 	e := disclosure.Event{Request: disclosure.Request{
-		Kind: kind, Hospital: c.caller.Hospital, System: c.caller.Name, Origin: clip(origin), Scoped: c.caller.Scoped,
+		Kind: kind, Hospital: c.caller.Hospital, System: c.caller.Name, Origin: clip(origin), Scoped: c.caller.Scoped, Era: g.lineage.Latest(),
 	}}
 	if c.passedOn() {
 		e.Via = c.sender.Name
@@ -47,6 +50,12 @@ func (c *call) given(kind disclosure.Kind, key, origin string) disclosure.Event 
 
 func (g givenRecorder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		switch req.Any().(type) {
+		case *api.LookupRequest, *api.ReadRequest, *api.ReceiptRequest:
+			if err := g.records.Begin(); err != nil {
+				return nil, wire(err)
+			}
+		}
 		if _, isLookup := req.Any().(*api.LookupRequest); isLookup {
 			return g.lookup(ctx, req, next)
 		}
@@ -69,7 +78,7 @@ func (g givenRecorder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 }
 
 func (g givenRecorder) noteReceipt(c *call, position ledger.Position) {
-	e := c.given(disclosure.Receipt, "", "")
+	e := g.given(c, disclosure.Receipt, "", "")
 	e.From, e.Next = position, position+1
 	g.records.Note(e)
 }
@@ -78,6 +87,8 @@ func (g givenRecorder) noteReceipt(c *call, position ledger.Position) {
 func (g givenRecorder) noteOthers(ctx context.Context, res *api.TraceResponse) error {
 	if len(res.Others) == 0 || caller(ctx).Node {
 		return nil
+	} else if err := g.records.Begin(); err != nil {
+		return err
 	}
 	answers, err := answersIn(ctx, res)
 	for _, a := range answers {
@@ -95,7 +106,7 @@ func (g givenRecorder) lookup(ctx context.Context, request connect.AnyRequest, n
 	if err != nil || req.Key == "" {
 		return res, err
 	}
-	e := callOf(ctx).given(disclosure.Lookup, req.Key, req.Origin)
+	e := g.given(callOf(ctx), disclosure.Lookup, req.Key, req.Origin)
 	e.User, e.Purpose = clip(req.User), clip(req.Purpose)
 	if !outOfScope.Load() {
 		g.records.Note(e)
@@ -111,7 +122,7 @@ func (g givenRecorder) lookup(ctx context.Context, request connect.AnyRequest, n
 
 func (g givenRecorder) notePage(c *call, req *api.ReadRequest, page *api.ReadResponse) {
 	if page.Next > page.From {
-		e := c.given(disclosure.Read, cmp.Or(req.Key, req.Outlined.GetKey()), cmp.Or(req.Origin, req.Outlined.GetOrigin()))
+		e := g.given(c, disclosure.Read, cmp.Or(req.Key, req.Outlined.GetKey()), cmp.Or(req.Origin, req.Outlined.GetOrigin()))
 		e.From, e.Next = ledger.Position(page.From), ledger.Position(page.Next)
 		g.records.Note(e)
 	}
@@ -120,6 +131,9 @@ func (g givenRecorder) notePage(c *call, req *api.ReadRequest, page *api.ReadRes
 func (g givenRecorder) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
 		if conn.Spec().Procedure == api.LogReadProcedure {
+			if err := g.records.Begin(); err != nil {
+				return wire(err)
+			}
 			conn = &givenStream{StreamingHandlerConn: conn, recorder: g, call: callOf(ctx)}
 		}
 		return next(ctx, conn)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"syscall"
 	"testing"
 
 	"example.com/kestrel/internal/api"
@@ -17,8 +18,14 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// startRecordingWards starts an acceptor that is the only keeper of its records.
-func startRecordingWards(t *testing.T, files *vfs.Mem) *wards {
+func startRecordingWards(t *testing.T) *wards {
+	w := startRecorder(t, vfs.NewMem())
+	w.first = w.add(wardOrders...)
+	return w
+}
+
+// startRecorder starts an acceptor that is the only keeper of its records.
+func startRecorder(t *testing.T, files *vfs.Mem, onDial ...func(disclosure.Member)) *wards {
 	w := new(wards)
 	w.node = start(t, w.equip, func(c *server.Config) {
 		n := c.Node.(*node)
@@ -31,10 +38,14 @@ func startRecordingWards(t *testing.T, files *vfs.Mem) *wards {
 			Keepers:    func() []disclosure.Member { return []disclosure.Member{{Key: self}} },
 			Group:      func() disclosure.Group { return disclosure.Group{self} },
 			Succession: func() disclosure.Succession { return disclosure.Succession{Groups: []disclosure.Group{{self}}} },
-			Dial:       func(disclosure.Member) (api.AccessClient, func()) { return noRecords{}, func() {} },
+			Dial: func(m disclosure.Member) (api.AccessClient, func()) {
+				for _, note := range onDial {
+					note(m)
+				}
+				return noRecords{}, func() {}
+			},
 		})
 	})
-	w.first = w.add(wardOrders...)
 	return w
 }
 
@@ -56,7 +67,7 @@ func (w *wards) linesOf(system string, patients ...string) (lines []*api.Disclos
 }
 
 func TestEveryCallThatGivesAClientAnOrderIsRecorded(t *testing.T) {
-	w := startRecordingWards(t, vfs.NewMem())
+	w := startRecordingWards(t)
 	ofPatients := []string{secrets[0], secrets[1], secrets[3]}
 	gave := map[string]bool{}
 	for _, call := range everyCall() {
@@ -90,5 +101,29 @@ func TestAKeyThatMayOnlyWriteIsToldOfAConflictAndGivenNoEntry(t *testing.T) {
 	res, err := c.log.Trace(t.Context(), w.prying()["Trace"][0].(*api.TraceRequest))
 	if w.must(err); !slices.Equal(res.Conflicting, []uint64{0}) || !slices.Equal(res.Untraceable, []uint64{0}) || len(res.Acknowledgements) > 0 {
 		t.Errorf("it is told %v", res)
+	}
+}
+
+func TestANodeThatCannotBeginItsRecordsGivesNoOrder(t *testing.T) {
+	files := vfs.NewMem()
+	files.Intercept(func(string) error { return syscall.EROFS })
+	w := startRecorder(t, files)
+	w.first = w.list(wardOrders...)
+	w.curl().post("Log/Head", `{"fresh":true}`, 200)
+	c := w.keyAt(w.url, "south", "reader,writer")
+	for _, leak := range w.leaks(c) {
+		t.Errorf("it gave an order by %s", leak)
+	}
+	c.post("Log/Lookup", `{"key":"ann"}`, 503, "cannot write its records of access")
+	files.Intercept(nil)
+	c.post("Log/Lookup", `{"key":"ann"}`, 200)
+}
+
+func TestALookupOfOwedEntriesIsNotOutOfScopeWhileGainsAreHeldBack(t *testing.T) {
+	w := startRecordingWards(t)
+	w.tooFast.Store(4)
+	w.keyAt(w.url, "north", "reader,scoped").post("Log/Lookup", `{"key":"ann","from":1,"user":"nurse","purpose":"round"}`, 200, `"position":"4"`)
+	if lines := w.linesOf("ward", "ann"); len(lines) != 1 || lines[0].OutOfScope {
+		t.Errorf("the records say %v", lines)
 	}
 }

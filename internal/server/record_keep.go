@@ -33,7 +33,7 @@ func (s *server) handleAccess(mux *http.ServeMux, records *disclosure.Recorder, 
 		return connect.WithHandlerOptions()
 	}
 	mux.Handle(api.NewAccessHandler(keeper{s, records, make(chan struct{}, 1)}, options))
-	return connect.WithInterceptors(givenRecorder{records})
+	return connect.WithInterceptors(givenRecorder{records, s.lineage})
 }
 
 func (k keeper) KeepRecords(ctx context.Context, req *api.KeepRecordsRequest) (*api.KeepRecordsResponse, error) {

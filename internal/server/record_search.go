@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,9 +64,13 @@ func (k keeper) search(ctx context.Context, req *api.DisclosuresRequest) (*api.D
 	if err := k.findEntries(ctx, patient, markAfter(&k.holder.Head().Header)); err != nil {
 		return nil, err
 	}
-	k.records.FindScopes(ctx, patient)
+	whole := k.records.FindScopes(ctx, patient)
 	if id := caller(ctx); (id.Scoped || !id.Reader) && !patient.IsOf(id.Hospital, status.Committed.Time) {
-		return nil, errNotOwnPatient
+		if whole {
+			return nil, errNotOwnPatient
+		} else if treats, err := k.scopes.Treats(ctx, id.Hospital, patient.Key); !treats {
+			return nil, cmp.Or[error](err, errNotOwnPatient)
+		}
 	}
 	gathering, err := k.records.Gather(ctx, status.Membership)
 	if err != nil {
@@ -151,7 +156,9 @@ func (s *server) describeHits(ctx context.Context, hits []index.Hit, into []disc
 		return fmt.Errorf("this node's index is wrong: %w", err)
 	}
 	for i, at := range places {
-		into[i] = disclosure.Entry{Position: positions[i], Height: b.Height, Time: b.Time, Origin: b.Packs[at.Listing].Signer.Hospital}
+		into[i] = disclosure.Entry{
+			Position: positions[i], Height: b.Height, Time: b.Time, Origin: b.Packs[at.Listing].Signer.Hospital, Era: b.Round.Generation.Era(),
+		}
 	}
 	return s.pay(ctx, span)
 }

@@ -32,7 +32,7 @@ type Scopes interface {
 	Owed(ctx context.Context, hospital string, b *ledger.Block, among []ledger.Position) ([]ledger.Position, error)
 	// Admit limits how fast a hospital gains patients. It returns how many of the owed entries may be given now, and why not the next.
 	Admit(ctx context.Context, hospital string, b *ledger.Block, owed []ledger.Position) (int, error)
-	// Treats reports whether a key is the hospital's patient now. It fails if it cannot tell, or if Admit's limit holds the patient back.
+	// Treats reports whether a key is the hospital's patient now. It fails if it cannot tell.
 	Treats(ctx context.Context, hospital string, key pack.KeyHash) (bool, error)
 	CopyPatients(context.Context, *api.CopyPatientsRequest) (*api.CopyPatientsResponse, error)
 }

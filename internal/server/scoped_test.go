@@ -24,6 +24,7 @@ import (
 	"example.com/kestrel/internal/holder/holdertest"
 	"example.com/kestrel/internal/index"
 	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/scope"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
@@ -66,8 +67,15 @@ func (w *wards) holdLog(c *server.Config) {
 	c.GatewayOnly, c.Log, c.Barriers, c.OneBranch = false, w.leader, w.holder.Barriers, neverSkipped
 }
 
-// add lists each block's entries, in one pack for each hospital, and returns the first block's height.
-func (w *wards) add(blocks ...[]ledger.Entry) (first ledger.Height) {
+// add is list, and waits until the node has the blocks.
+func (w *wards) add(blocks ...[]ledger.Entry) ledger.Height {
+	first := w.list(blocks...)
+	w.curl().post("Log/ReadPage", `{"fresh":true,"limit":1}`, 200)
+	return first
+}
+
+// list lists each block's entries, in one pack for each hospital, and returns the first block's height.
+func (w *wards) list(blocks ...[]ledger.Entry) (first ledger.Height) {
 	w.lead(func(l *holdertest.Leader) {
 		first = l.Head().Height + 1
 		for _, entries := range blocks {
@@ -87,7 +95,6 @@ func (w *wards) add(blocks ...[]ledger.Entry) (first ledger.Height) {
 			l.List(state.Controls{}, packs...)
 		}
 	})
-	w.curl().post("Log/ReadPage", `{"fresh":true,"limit":1}`, 200)
 	return first
 }
 
@@ -97,17 +104,13 @@ func (w *wards) Owed(_ context.Context, hospital string, _ *ledger.Block, among 
 
 func (w *wards) Admit(_ context.Context, _ string, _ *ledger.Block, owed []ledger.Position) (int, error) {
 	if i := slices.Index(owed, ledger.Position(w.tooFast.Load())); i >= 0 && owed[i] > 0 {
-		return i, errors.New("it gains patients too fast")
+		return i, scope.ErrTooFast
 	}
 	return len(owed), nil
 }
 
 func (w *wards) Treats(_ context.Context, _ string, key pack.KeyHash) (bool, error) {
-	treats := w.treats.Load() && key == pack.HashKey("ann")
-	if treats && w.tooFast.Load() > 0 {
-		return true, errors.New("it gains patients too fast")
-	}
-	return treats, nil
+	return w.treats.Load() && key == pack.HashKey("ann"), nil
 }
 
 func (w *wards) CopyPatients(context.Context, *api.CopyPatientsRequest) (*api.CopyPatientsResponse, error) {
@@ -380,20 +383,20 @@ func TestAScopedLookupIsWholeOrRefused(t *testing.T) {
 	})
 }
 
-func TestAHospitalLooksUpItsOwnPatientWithNoUser(t *testing.T) {
+func TestGainingAPatientOpensNoEarlierEntryWithoutAUser(t *testing.T) {
 	atEachKindOfNode(t, func(w *wards, url string) {
 		w.treats.Store(true)
 		c := w.keyAt(url, "north", "reader,scoped")
-		res, err := patiently(c, api.LogClient.Lookup, &api.LookupRequest{Key: "ann"})
+		for _, req := range []*api.LookupRequest{{Key: "ann"}, {Key: "bob"}, {Key: "ann", User: "nurse", Purpose: "admission", OwedOnly: true}} {
+			_, err := patiently(c, api.LogClient.Lookup, req)
+			w.wantReason(err, api.Reason_REASON_OUT_OF_SCOPE)
+		}
+		res, err := patiently(c, api.LogClient.Lookup, &api.LookupRequest{Key: "ann", User: "nurse", Purpose: "admission"})
 		if w.must(err); !slices.Equal(positionsIn(res.Entries), []ledger.Position{0, 2, 4}) {
 			w.Errorf("it was given %v", positionsIn(res.Entries))
 		}
-		for _, req := range []*api.LookupRequest{{Key: "bob"}, {Key: "ann", OwedOnly: true}} {
-			_, err = patiently(c, api.LogClient.Lookup, req)
-			w.wantReason(err, api.Reason_REASON_OUT_OF_SCOPE)
-		}
 		w.tooFast.Store(4)
-		w.keyAt(w.url, "north", "reader,scoped").post("Log/Lookup", `{"key":"ann","asOf":"3"}`, 503, "too fast")
+		w.keyAt(w.url, "north", "reader,scoped").post("Log/Lookup", `{"key":"ann","from":1}`, 503, "too fast")
 	})
 }
 

@@ -1,15 +1,12 @@
 package setup
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 
-	"example.com/kestrel/internal/disclosure"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/recovery"
-	"example.com/kestrel/internal/scope"
 	"example.com/kestrel/ledger"
 )
 
@@ -24,8 +21,8 @@ func RecoverNode(plan *recovery.Plan, n *config.Node, keyDir string, history ...
 		plan = withoutEntries(plan)
 	}
 	outcome, err := plan.Apply(n.Genesis, n.Credentials.Key, n.DataDir, keyDir, history...)
-	if err == nil && outcome.SetAside != "" {
-		err = errors.Join(scope.Inherit(outcome.SetAside, n.DataDir), disclosure.Inherit(outcome.SetAside, n.DataDir))
+	if err == nil {
+		err = inherit(plan, n, history)
 	}
 	return outcome, err
 }

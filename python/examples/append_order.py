@@ -15,8 +15,6 @@ with kestrel.Client(args.profile) as client:
     writer = client.writer()
     while True:
         history = client.lookup(args.patient)
-        if history.complete_from > 0:
-            raise SystemExit("The node lacks some of the patient's history.")
         if any(receipt.entry.payload == args.order.encode() for receipt in history.receipts):
             raise SystemExit("The patient has this order already.")
         try:
