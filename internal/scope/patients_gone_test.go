@@ -67,6 +67,7 @@ func TestAnotherFoldersSetsMayOverlapANodesOwn(t *testing.T) {
 		time.Sleep(time.Second)
 		w.commit(time.Second, w.listing("north", "ann"))
 		w.grow(10)
+		w.discardSpared([]*node{n})
 		n.stop()
 		from, to := disk.Folder{FS: old.files, Dir: "/scope/" + runsDir}, disk.Folder{FS: n.files, Dir: "/scope/" + runsDir}
 		files, err := from.List(".")

@@ -10,3 +10,6 @@ Promise 75 counted any refusal of a hospital's own patient as a breach, and the 
 **The test.** `TestGainingAPatientOpensNoEarlierEntryWithoutAUser`, in place of a test that required the opposite.
 
 **The cost.** `Writer.Update`, and a lookup or a FHIR read with no user, fail for a scoped key on a patient whom another hospital treated first. Callers must name a user and a purpose.
+
+The same rule had another fault (V18): it judged the gain by the node's own head, so a lookup just after the first order was refused, and later answered.
+The refusal now rests on what was owed at each entry's block, which no later entry can change. That check's script expects an answer with no user, so it fails by design, and so does its control.

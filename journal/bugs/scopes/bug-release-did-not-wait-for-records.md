@@ -10,6 +10,6 @@ A source whose disk is full still hands over. Two hospitals' waiver gives up wha
 
 **Not chosen.** Waiting for every leaver would keep a dead one for ever. Counting silent members without the charters would do so after a newcomer died too.
 
-**The test.** `TestNewcomersHaveEveryRecordOnceTheyHaveTakenOver`, `TestAKeeperOnAnEmptyDiskHasEveryRecordOnceItHasTakenOver` and `TestATakeoverNeedsAMajorityOfTheEarlierGroupThatKnowsTheLater`.
+**The test.** `TestNoLeaverIsReleasedWhileTheNewcomersLackItsRecords` on real processes, `TestNewcomersHaveEveryRecordOnceTheyHaveTakenOver`, `TestAKeeperOnAnEmptyDiskHasEveryRecordOnceItHasTakenOver` and `TestATakeoverNeedsAMajorityOfTheEarlierGroupThatKnowsTheLater`.
 
 **The cost.** A release and a healthy status wait for the copy, which uses what appends leave of the link. A source that is paused or cut off adds two seconds.
