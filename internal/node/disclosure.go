@@ -57,7 +57,8 @@ func (n *node) succession() (s disclosure.Succession) {
 	}
 	s.Groups = []disclosure.Group{status.Charter.Acceptors.Nodes()}
 	for c := status.Charter; c.Base.Height >= since && c.Base.Height > 0 && c.Recovery == nil; {
-		if c = n.lineage.Charter(c.Base.Charter); c == nil || slices.ContainsFunc(c.Acceptors.Nodes(), unseated) {
+		c = n.lineage.Charter(c.Base.Charter)
+		if c == nil || slices.ContainsFunc(c.Acceptors.Nodes(), unseated) {
 			break
 		} else if group := c.Acceptors.Nodes(); !slices.Equal(group, s.Groups[len(s.Groups)-1]) {
 			s.Groups = append(s.Groups, group)
