@@ -30,7 +30,7 @@ func (w *worker) inherit() {
 		w.persist(first.Position, func() error {
 			later, err := w.readWaiting(first.Position, client.Query{From: first.Position + 1, Before: w.inherited.Next, Key: first.Key})
 			if err == nil {
-				w.complete(first.Key, slices.DeleteFunc(later, func(e client.Entry) bool { return e.Key != first.Key })) // the empty key filters nothing
+				w.complete(&first, later)
 			}
 			return err
 		})
@@ -46,7 +46,8 @@ func (w *worker) persist(position ledger.Position, try func() error) {
 	}
 }
 
-// readWaiting returns the chosen entries of a range, for the key that waits at a position. It passes discarded entries only if a person has said so.
+// readWaiting returns what a range has of the entry that waits at a position, and of the query's key's chosen entries.
+// It passes discarded entries only if a person has said so.
 func (w *worker) readWaiting(position ledger.Position, query client.Query) (found []client.Entry, _ error) {
 	if query.From >= query.Before {
 		return nil, nil
@@ -67,7 +68,7 @@ func (w *worker) readWaiting(position ledger.Position, query client.Query) (foun
 		if err != nil {
 			return nil, err
 		}
-		if !IsRecord(&e) && w.feed.filter.chooses(&e) {
+		if e.Position == position || e.Key == query.Key && !IsRecord(&e) && w.feed.filter.chooses(&e) {
 			e.Payload = bytes.Clone(e.Payload)
 			found = append(found, e)
 		}
@@ -87,11 +88,17 @@ func (w *worker) setKeysAside(firsts []client.Entry) bool {
 	})
 }
 
-// complete gives an inherited key the entries that follow its first.
-func (w *worker) complete(key string, later []client.Entry) {
+// complete gives an inherited key the entries that follow its first. This instance's Match may not choose the first, though the last holder's did.
+func (w *worker) complete(first *client.Entry, later []client.Entry) {
+	chosen := w.feed.filter.chooses(first)
 	w.change(func() {
-		w.waiting[key].partial = false
-		w.insert(w.waiting[key], 1, later...)
+		key := w.waiting[first.Key]
+		key.partial = false
+		w.insert(key, 1, later...)
+		if !chosen {
+			w.feed.bytes -= entryBytes + len(first.Payload)
+			w.delivered(key.entries[:1])
+		}
 	})
 }
 

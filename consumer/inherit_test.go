@@ -3,6 +3,8 @@ package consumer
 import (
 	"testing"
 	"time"
+
+	"example.com/kestrel/client"
 )
 
 // leaveWaiting has an instance stop with the entry at position 0 refused, after some load.
@@ -52,6 +54,20 @@ func TestAWaitingEntryThatIsDiscardedHoldsUpOnlyItsShard(t *testing.T) {
 		w.do(func() {
 			if w.latest["bad"] == 0 {
 				t.Error("the key's new order was not delivered")
+			}
+		})
+	})
+}
+
+func TestEntriesBehindOneThatIsNoLongerChosenAreDelivered(t *testing.T) {
+	story(t, func(t *testing.T, w *world) {
+		w.leaveWaiting(time.Second)
+		config := pharmacy
+		config.Filter.Match = func(e *client.Entry) bool { return refuseNonsense(e) == nil }
+		w.start(config)
+		w.do(func() {
+			if w.latest["bad"] == 0 {
+				t.Error("the order behind it was not delivered")
 			}
 		})
 	})
