@@ -18,11 +18,11 @@ func refuseEmptyFlags(cmd *cobra.Command, _ []string) (err error) {
 	return err
 }
 
-// refuseSecondNames makes every flag that names one thing, in cmd and below it, refuse another name.
+// refuseSecondNames makes every flag that names one thing or one position, in cmd and below it, refuse another.
 // Whoever gives two keys or two hospitals means both, and must not get only the last.
 func refuseSecondNames(cmd *cobra.Command) {
 	cmd.Flags().VisitAll(func(f *pflag.Flag) {
-		if f.Value.Type() == "string" {
+		if kind := f.Value.Type(); kind == "string" || kind == "uint64" {
 			f.Value = oneName{f.Value, f}
 		}
 	})

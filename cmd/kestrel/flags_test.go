@@ -54,3 +54,7 @@ func TestBenchRefusesARealConsortium(t *testing.T) {
 		t.Errorf("it still refuses: %s", o.stderr)
 	}
 }
+
+func TestASecondPositionIsRefused(t *testing.T) {
+	kestrel(t, "", "read", "--from", "1", "--from", "2").exits(cli.ExitUsage, "it takes one value")
+}
