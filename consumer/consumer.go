@@ -62,6 +62,8 @@ type Lag struct {
 	Shards    uint64 `json:"shards"`        // that this instance holds
 	Waiting   uint64 `json:"waiting"`       // entries that its sinks have not taken, and those behind them
 	Delivered uint64 `json:"delivered"`     // by this instance
+	// OutOfTouch says that the instance cannot reach the log. Seconds is then at least the time since it last did, as an order may be that old.
+	OutOfTouch bool `json:"out_of_touch,omitempty"`
 }
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)

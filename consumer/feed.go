@@ -137,7 +137,7 @@ func (f *feed) give(w *worker, e *client.Entry) {
 	w.wake.Raise()
 }
 
-// hold starts and ends workers, so that they are those that the record gives to the instance. It drains any beyond its share.
+// hold starts and ends workers, so that they are those that the record gives to the instance.
 func (f *feed) hold(ctx context.Context, r *record, id string, asOf ledger.Mark) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -161,9 +161,6 @@ func (f *feed) hold(ctx context.Context, r *record, id string, asOf ledger.Mark)
 	if len(gained)+len(lost) > 0 {
 		f.logger.Info("shards have changed hands", "gained", gained, "lost", lost)
 	}
-	if r.member(id) != nil {
-		f.drain(r.surplus(id))
-	}
 }
 
 func (f *feed) rewind(to ledger.Position) {
@@ -181,6 +178,8 @@ func (f *feed) rewind(to ledger.Position) {
 
 // drain sees that so many workers are stopping, each after the delivery that it has begun.
 func (f *feed) drain(count int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	var others []*worker
 	for _, w := range f.workers {
 		switch {
@@ -255,39 +254,4 @@ func (f *feed) hasWorkFor(id string) bool {
 		}
 	}
 	return false
-}
-
-func (f *feed) lag() (_ Lag, known bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	lag := Lag{Delivered: f.delivered}
-	age := func(entries []client.Entry) {
-		if len(entries) > 0 {
-			lag.Seconds = max(lag.Seconds, uint64(max(0, time.Since(entries[0].Time).Seconds())))
-		}
-	}
-	end := max(f.end, f.readTo)
-	next := end
-	for i, s := range f.record.Shards {
-		holder := f.record.member(s.Holder)
-		switch w := f.workers[i]; {
-		case w != nil:
-			s = w.place(f.readTo)
-			lag.Shards++
-			age(w.queue)
-			if w.failing || w.blind {
-				lag.Waiting += uint64(len(w.queue))
-			}
-			for _, key := range w.waiting {
-				lag.Waiting += uint64(len(key.entries))
-				age(key.entries)
-			}
-		case holder != nil && !holder.Due && f.afterChosen[i] <= s.Next: // its holder has had nothing to do since it saved
-			s.Next = max(s.Next, f.readTo)
-		}
-		next = min(next, s.first())
-	}
-	lag.Next = uint64(next)
-	lag.Entries = uint64(end - next)
-	return lag, len(f.record.Shards) > 0
 }

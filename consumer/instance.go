@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,6 +35,10 @@ const (
 	tick = 100 * time.Millisecond
 	// An instance looks for new records this often while any is due, and this often otherwise. Its reader sees most of them sooner.
 	busyPoll, idlePoll = 250 * time.Millisecond, 5 * time.Second
+	// After a peer's death an instance frees no shard for as long as another's could go unnoticed. One in a crash loop joins again and again.
+	shareAfter = deadAfter + answerWithin
+	// An instance that has made no lookup for so long cannot reach the log.
+	outOfTouchAfter = 3 * idlePoll
 	// An orderly stop waits so long for the deliveries in progress, which is what a webhook or a listener may take, and then for the last record.
 	finishWithin, leaveWithin = 30 * time.Second, 3 * time.Second
 
@@ -45,12 +50,14 @@ const (
 type instance struct {
 	Config
 	store
-	id   string
-	feed *feed
+	id    string
+	feed  *feed
+	touch atomic.Pointer[touch]
 
-	peers    map[string]peer
-	lookedAt time.Time
-	wroteAt  time.Time // when it began to append its last record that came into force
+	peers      map[string]peer
+	lostPeerAt time.Time
+	lookedAt   time.Time
+	wroteAt    time.Time // when it began to append its last record that came into force
 
 	// The revision that it last tried to write, and when it first did: any of the tries may be the one that lands.
 	tried   uint64
@@ -70,6 +77,9 @@ func run(ctx context.Context, l log, config Config, open Opener) error {
 	in := &instance{Config: config, store: newStore(l, config.Name), id: rand.Text()[:idLetters]}
 	in.Filter = in.Filter.sorted()
 	in.Logger = cmp.Or(in.Logger, slog.New(slog.DiscardHandler)).With("consumer", in.Name, "instance", in.id)
+	if in.OnLag != nil {
+		defer in.reportLag(ctx)()
+	}
 	err := retry(ctx, in.Logger, in.begin)
 	if err == nil {
 		err = in.serve(ctx, open)
@@ -107,14 +117,6 @@ func (in *instance) serve(ctx context.Context, open Opener) error {
 	})
 	group.Go(func() error { return retry(running, in.Logger, in.coordinate) })
 	group.Go(func() error { return retry(running, in.Logger, in.feed.follow) })
-	group.Go(func() error {
-		for in.OnLag != nil && await.Sleep(running, beat) {
-			if lag, known := in.feed.lag(); known {
-				in.OnLag(lag)
-			}
-		}
-		return nil
-	})
 	err := group.Wait()
 	in.feed.stop()
 	if ctx.Err() != nil {
@@ -178,8 +180,12 @@ func (in *instance) look(ctx context.Context) error {
 	}
 	r := &in.current
 	in.lookedAt = time.Now()
+	in.touch.Store(&touch{in.lookedAt, in.feed})
 	in.notePeers()
 	in.feed.hold(ctx, r, in.id, in.asOf)
+	if r.member(in.id) != nil && time.Since(in.lostPeerAt) >= shareAfter {
+		in.feed.drain(r.surplus(in.id))
+	}
 	if me := r.member(in.id); me != nil && me.Wrote == in.tried {
 		in.wroteAt = in.triedAt
 		in.feed.lease.extend(in.wroteAt.Add(leaseTime))
@@ -218,6 +224,11 @@ func (in *instance) notePeers() {
 		}
 		peers[m.ID] = p
 	}
+	for id, p := range in.peers {
+		if _, stays := peers[id]; !stays && in.lookedAt.Sub(p.wroteAt) >= deadAfter {
+			in.lostPeerAt = in.lookedAt
+		}
+	}
 	in.peers = peers
 }
 
@@ -245,6 +256,7 @@ func (in *instance) plan() *record {
 	}
 	me.Wrote = next.Revision
 	me.Due = progress.busy
+	next.rescue(me)
 	next.assign()
 	return next
 }

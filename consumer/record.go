@@ -161,11 +161,24 @@ func (r *record) assign() {
 		}
 		s.Holder = ""
 		if short := slices.IndexFunc(r.Instances, func(m member) bool { return r.surplus(m.ID) < 0 }); short >= 0 {
-			s.Holder = r.Instances[short].ID
-			s.Fence = r.Era<<eraShift + r.Revision
-			r.Instances[short].Due = true
+			r.give(s, &r.Instances[short])
 		}
 	}
+}
+
+// rescue gives the shards of the dead to the record's writer, the one member that is known to be alive.
+func (r *record) rescue(writer *member) {
+	for i := range r.Shards {
+		if s := &r.Shards[i]; s.Holder != "" && r.member(s.Holder) == nil {
+			r.give(s, writer)
+		}
+	}
+}
+
+func (r *record) give(s *Shard, to *member) {
+	s.Holder = to.ID
+	s.Fence = r.Era<<eraShift + r.Revision
+	to.Due = true
 }
 
 // first returns the position before which no shard has anything left to deliver.

@@ -36,6 +36,7 @@ SUSPECT_AFTER, NOTICE_WITHIN = 1.5, 0.5
 SAVE_EVERY, SAVE_EVERY_ENTRIES = 10, 10_000
 
 TICK, BUSY_POLL = 0.1, 0.5
+SHARE_AFTER = DEAD_AFTER + ANSWER_WITHIN  # a peer's death, since one in a crash loop joins again and again
 CALL_SECONDS = 5  # after which a call to the log is made again, unless the instance is stopping
 MAX_BACKLOG_BYTES = 64 << 20
 RECEIPT_BYTES = 2048  # in memory, beside its payload
@@ -140,6 +141,7 @@ class Instance:
         self._store = Store(client, name)
         self._writer: Writer | None = None
         self._peers: dict[str, _Peer] = {}
+        self._lost_peer_at = -math.inf
         self._era = 0
         self._tried, self._tried_at = 0, -math.inf  # the last revision that it tried to write, and when it first did
         self._stopping, self._stopped = stopping, threading.Event()
@@ -358,6 +360,8 @@ class Instance:
                 peer.member, peer.due_at = member, now
             if member.id != self._id:
                 self._peers[member.id] = peer
+        if any(id not in self._peers and now - peer.wrote_at >= DEAD_AFTER for id, peer in before.items()):
+            self._lost_peer_at = now
         with self._changed:
             self._hold(record)
             me = record.member(self._id)
@@ -379,7 +383,7 @@ class Instance:
         if needed_from < self._read_to:
             self._read_from(needed_from)
         me = record.member(self._id)
-        surplus = max(0, record.surplus(me)) if me else 0
+        surplus = max(0, record.surplus(me)) if me and time.monotonic() >= self._lost_peer_at + SHARE_AFTER else 0
         for held in sorted(self._held.values(), key=lambda held: not held.draining)[:surplus]:
             held.draining = True
 
@@ -413,6 +417,7 @@ class Instance:
                 return None
             me.wrote = record.revision
             me.due = self._bytes > 0 or self._read_to < self._store.at
+            record.rescue(me)
             record.assign()
             return record
 

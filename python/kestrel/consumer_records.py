@@ -100,9 +100,18 @@ class Record:
             shard.holder = ""
             short = next((m for m in self.instances if self.surplus(m) < 0), None)
             if short:
-                shard.holder = short.id
-                shard.fence = (self.era << ERA_SHIFT) + self.revision
-                short.due = True
+                self._give(shard, short)
+
+    def rescue(self, writer: Member) -> None:
+        """Gives the shards of the dead to the record's writer, the one member that is known to be alive."""
+        for shard in self.shards:
+            if shard.holder and not self.member(shard.holder):
+                self._give(shard, writer)
+
+    def _give(self, shard: Shard, to: Member) -> None:
+        shard.holder = to.id
+        shard.fence = (self.era << ERA_SHIFT) + self.revision
+        to.due = True
 
 
 def decode_record(payload: bytes, position: int) -> Record:

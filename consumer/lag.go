@@ -1,0 +1,80 @@
+package consumer
+
+import (
+	"context"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/await"
+)
+
+// A touch is an instance's last lookup, and the feed that it told. Before the first, it is the instance's start, with no feed.
+type touch struct {
+	at   time.Time
+	feed *feed
+}
+
+// reportLag calls OnLag once a second, until ctx ends or stop is called.
+func (in *instance) reportLag(ctx context.Context) (stop func()) {
+	in.touch.Store(&touch{at: time.Now()})
+	ctx, cancel := context.WithCancel(ctx)
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for await.Sleep(ctx, beat) {
+			if lag, known := in.touch.Load().lag(); known {
+				in.OnLag(lag)
+			}
+		}
+	}()
+	return func() {
+		cancel()
+		<-stopped
+	}
+}
+
+func (t *touch) lag() (lag Lag, known bool) {
+	if t.feed != nil {
+		lag = t.feed.lag()
+	}
+	if since := time.Since(t.at); since >= outOfTouchAfter {
+		lag.OutOfTouch = true
+		lag.Seconds = max(lag.Seconds, uint64(since.Seconds()))
+	}
+	return lag, t.feed != nil || lag.OutOfTouch
+}
+
+func (f *feed) lag() Lag {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	lag := Lag{Delivered: f.delivered}
+	age := func(entries []client.Entry) {
+		if len(entries) > 0 {
+			lag.Seconds = max(lag.Seconds, uint64(max(0, time.Since(entries[0].Time).Seconds())))
+		}
+	}
+	end := max(f.end, f.readTo)
+	next := end
+	for i, s := range f.record.Shards {
+		holder := f.record.member(s.Holder)
+		switch w := f.workers[i]; {
+		case w != nil:
+			s = w.place(f.readTo)
+			lag.Shards++
+			age(w.queue)
+			if w.failing || w.blind {
+				lag.Waiting += uint64(len(w.queue))
+			}
+			for _, key := range w.waiting {
+				lag.Waiting += uint64(len(key.entries))
+				age(key.entries)
+			}
+		case holder != nil && !holder.Due && f.afterChosen[i] <= s.Next: // its holder has had nothing to do since it saved
+			s.Next = max(s.Next, f.readTo)
+		}
+		next = min(next, s.first())
+	}
+	lag.Next = uint64(next)
+	lag.Entries = uint64(end - next)
+	return lag
+}
