@@ -7,19 +7,21 @@ import (
 )
 
 func TestAnInstanceInACrashLoopHoldsUpNoShardForLong(t *testing.T) {
-	story(t, func(t *testing.T, w *world) {
-		config := Config{Name: pharmacy.Name}
-		w.start(config)
-		for range 30 {
-			crashing := &machine{world: w}
-			time.AfterFunc(200*time.Millisecond, func() { crashing.fail(true, true) })
-			w.startOn(crashing, config)
-			w.load(time.Second / 2)
-		}
-		if w.settled(); w.slowest > 5*time.Second {
-			t.Errorf("an order waited %v", w.slowest)
-		}
-	})
+	for pause := 100 * time.Millisecond; pause < time.Second; pause += 200 * time.Millisecond {
+		story(t, func(t *testing.T, w *world) {
+			config := Config{Name: pharmacy.Name}
+			w.start(config)
+			for range 30 {
+				crashing := &machine{world: w}
+				time.AfterFunc(200*time.Millisecond, func() { crashing.fail(true, true) })
+				w.startOn(crashing, config)
+				w.load(pause)
+			}
+			if w.settled(); w.slowest > 5*time.Second {
+				t.Errorf("with a start every %v, an order waited %v", time.Second+pause, w.slowest)
+			}
+		})
+	}
 }
 
 func TestTheLagGrowsWhileTheLogIsOutOfReach(t *testing.T) {
