@@ -130,6 +130,9 @@ func join(cmd *cobra.Command, joiner *setup.Joiner, path string) error {
 	if joined.NotClosed != nil {
 		cli.Progress(cmd, "warning: the registrar may go on waiting for this member: %v", joined.NotClosed)
 	}
+	if joined.NeedsRestart {
+		cli.Progress(cmd, "The scope or a node's rights have changed: restart whatever runs with this key. Until then it uses the old certificate.")
+	}
 	next := "Use it with --profile " + filepath.Join(joiner.Dir, setup.ProfileFile)
 	if invitation.NodeConfig != "" {
 		next = "Unless it is running, start it: kestrel node run --config " + filepath.Join(joiner.Dir, setup.ConfigFile)

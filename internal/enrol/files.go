@@ -94,6 +94,11 @@ func ReadCertificate(path string) (*x509.Certificate, error) {
 	return readPEM(path, certificateBlock, x509.ParseCertificate)
 }
 
+// ParseCertificate is ReadCertificate for a file's contents.
+func ParseCertificate(data []byte) (*x509.Certificate, error) {
+	return parsePEM("the certificate", data, certificateBlock, x509.ParseCertificate)
+}
+
 // ReadEnrolment reads the JSON form of an enrolment, and does not verify it.
 func ReadEnrolment(path string) (*ledger.Enrolment, error) {
 	data, err := textfile.Read(path)
@@ -112,12 +117,16 @@ func readPEM[T any](path, kind string, parse func([]byte) (T, error)) (value T, 
 	if err != nil {
 		return value, err
 	}
+	return parsePEM(path, data, kind, parse)
+}
+
+func parsePEM[T any](name string, data []byte, kind string, parse func([]byte) (T, error)) (value T, err error) {
 	block, _ := pem.Decode(data)
 	if block == nil || block.Type != kind {
-		return value, fmt.Errorf("%s does not begin with a PEM %s", path, kind)
+		return value, fmt.Errorf("%s does not begin with a PEM %s", name, kind)
 	}
 	if value, err = parse(block.Bytes); err != nil {
-		return value, fmt.Errorf("%s: %w", path, err)
+		return value, fmt.Errorf("%s: %w", name, err)
 	}
 	return value, nil
 }

@@ -19,7 +19,7 @@ type renewal struct {
 }
 
 // RenewFrom makes the credentials use whatever sound certificate for the same
-// identity is in a file, from the moment that it is put there. [Load] calls it.
+// holder is in a file, from the moment that it is put there. [Load] calls it.
 func (c *Credentials) RenewFrom(path string) {
 	c.renewal.mu.Lock()
 	defer c.renewal.mu.Unlock()
@@ -57,10 +57,19 @@ func (c *Credentials) readRenewal(path string) (*x509.Certificate, error) {
 		return nil, err
 	}
 	id, err := c.Verify(certificate)
-	if err == nil && (id != c.Identity || certificate.PublicKeyAlgorithm != x509.Ed25519) {
+	if err == nil && (c.NeedsRestart(id) || certificate.PublicKeyAlgorithm != x509.Ed25519) {
 		err = fmt.Errorf("%s differs in key, name, hospital or rights: that takes a restart", path)
 	}
 	return certificate, err
+}
+
+// NeedsRestart reports whether a running program cannot go on under a renewed identity.
+// A client can take other rights, since the nodes judge those. A node's own rights, and any scope, decide how the program works.
+func (id Identity) NeedsRestart(renewed Identity) bool {
+	if !id.Node {
+		id.Writer, id.Reader, id.Operator, id.Monitor, id.Auditor = renewed.Writer, renewed.Reader, renewed.Operator, renewed.Monitor, renewed.Auditor
+	}
+	return id != renewed
 }
 
 func (c *Credentials) presented() (*tls.Certificate, error) {

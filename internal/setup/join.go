@@ -54,6 +54,8 @@ type Joiner struct {
 type Joined struct {
 	Key     ledger.Key
 	Genesis *ledger.Genesis
+	// NeedsRestart says that a program which runs under the old certificate will not take up the new one.
+	NeedsRestart bool
 	// NotClosed is why the registrar may not know that the member has joined. The folder is complete in any case.
 	NotClosed error
 }
@@ -84,12 +86,16 @@ func (j *Joiner) Join(ctx context.Context) (*Joined, error) {
 	if err != nil {
 		return nil, err
 	}
+	restart, err := j.checkRenewal(key, files)
+	if err != nil {
+		return nil, err
+	}
 	genesis, err := j.save(files)
 	if err != nil {
 		return nil, err
 	}
 	_, err = j.call(ctx, http.MethodDelete, nil)
-	return &Joined{Key: request.Key, Genesis: genesis, NotClosed: err}, nil
+	return &Joined{Key: request.Key, Genesis: genesis, NeedsRestart: restart, NotClosed: err}, nil
 }
 
 func (j *Joiner) makeKey() (*enrol.Request, error) {
@@ -198,6 +204,11 @@ func (j *Joiner) save(issued map[string][]byte) (*ledger.Genesis, error) {
 	}
 	if held != nil && held.ID() != genesis.ID() {
 		return nil, inputf("the registrar offers log %v, and %s has log %v: genesis never changes, so nothing was saved", genesis.ID(), j.Dir, held.ID())
+	}
+	if len(issued[ProfileFile]) > 0 && j.has(ProfileFile) {
+		if issued[ProfileFile], err = renewProfile(filepath.Join(j.Dir, ProfileFile), issued[ProfileFile]); err != nil {
+			return nil, err
+		}
 	}
 	var files []file
 	for _, name := range issuedFiles {
