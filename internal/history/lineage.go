@@ -75,10 +75,11 @@ func (f *lineageFill) step(ctx context.Context) time.Duration {
 	}
 	missing, gap := lineage.Gap(f.below, f.whole)
 	f.lineageWhole.Store(!gap)
-	if self := f.self(); self == nil || !self.HasRole() && !self.Replica {
+	self := f.self()
+	if self == nil {
 		return f.unhurried(follow.BusyRest)
 	}
-	if gap {
+	if gap { // even at a spare, which serves old receipts and answers resends
 		if f.fill(ctx, missing) != nil {
 			return follow.SlowPoll
 		}
@@ -88,6 +89,9 @@ func (f *lineageFill) step(ctx context.Context) time.Duration {
 		f.whole = head.Round
 	}
 	f.below = (ledger.Hash{})
+	if !self.HasRole() && !self.Replica {
+		return f.unhurried(follow.BusyRest)
+	}
 	if time.Since(f.askedAt) > anchorPoll && lineage.LatestAnchor().Round.Less(head.Round) {
 		f.askedAt = time.Now()
 		f.askForAnchor(ctx)
