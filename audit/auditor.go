@@ -25,6 +25,7 @@ type Auditor struct {
 	invalid    map[ledger.Hash]bool
 	waiting    map[ledger.Hash][]*ledger.Charter // by the charter of their base, which has not come yet
 	valid      []*ledger.Charter
+	rivals     []*ledger.Charter // refused, since they name a second root key for an era
 	enrolments map[enrolled]ledger.Enrolment
 
 	blocks       []*block
@@ -107,8 +108,15 @@ func (a *Auditor) AddReceipt(r *ledger.Receipt) {
 	a.AddCommit(&r.Commit)
 }
 
-// AddProofs adds proofs that someone else has made. Those that are valid are in the report.
-func (a *Auditor) AddProofs(proofs ledger.Verdict) { a.given = append(a.given, proofs...) }
+// AddProofs adds proofs that someone else has made. Those that are valid are in the report, and so is any fork that they hold.
+func (a *Auditor) AddProofs(proofs ledger.Verdict) {
+	a.given = append(a.given, proofs...)
+	for _, p := range proofs {
+		for _, r := range ForkRecords(p) {
+			a.AddRecord(r)
+		}
+	}
+}
 
 // AddCommit adds proposals and a certificate, which need not belong together.
 func (a *Auditor) AddCommit(c *ledger.Commit) {
@@ -132,6 +140,7 @@ func (a *Auditor) AddCharter(c *ledger.Charter) {
 		// The anchor is judged apart, so that a forged one cannot keep the charter out.
 		if a.lineage.Add(c) != nil {
 			a.rejected++
+			a.noteRival(c)
 		}
 		bare := *c
 		c = &bare
@@ -173,6 +182,7 @@ func (a *Auditor) validate(c *ledger.Charter) {
 	case err != nil:
 		a.rejected++
 		a.invalid[c.Hash()] = true
+		a.noteRival(c)
 		return
 	}
 	a.valid = append(a.valid, c)

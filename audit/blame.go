@@ -22,6 +22,14 @@ type inquiry struct {
 type charge struct {
 	ledger.Key
 	ledger.Offence
+	era uint64 // 0 for a lie, as in [ledger.Verdict.Covers]
+}
+
+func chargeOf(accused ledger.Key, p *ledger.Proof) charge {
+	if p.Offence.Lie() {
+		return charge{accused, p.Offence, 0}
+	}
+	return charge{accused, p.Offence, p.Era()}
 }
 
 // blame returns one proof for each culprit and offence.
@@ -62,19 +70,19 @@ func (q *inquiry) try(a, b *statement) {
 		if p := ledger.ProveWrongVouch(ledger.Enrolment{Key: a.By.Node}, a.Statement, b.Statement, slices.Concat(a.vouches, b.vouches)); p != nil {
 			q.keep(p)
 		}
-	case !q.charged[charge{a.By.Node, offence}]:
+	case !q.charged[charge{a.By.Node, offence, 0}]:
 		q.keep(ledger.ProveLie(ledger.Enrolment{Key: a.By.Node}, a.Statement, b.Statement))
 	}
 }
 
 // keep adds a proof that says something new and passes the verifier's check. It needs only the keys of accused nodes.
 func (q *inquiry) keep(p *ledger.Proof) {
-	news := slices.ContainsFunc(p.Accused, func(e ledger.Enrolment) bool { return !q.charged[charge{e.Key, p.Offence}] })
+	news := slices.ContainsFunc(p.Accused, func(e ledger.Enrolment) bool { return !q.charged[chargeOf(e.Key, p)] })
 	if !news || !q.addFork(p) || !slices.ContainsFunc(q.eras(), func(r *ledger.Recovery) bool { return q.holdsUnder(r, p) }) {
 		return
 	}
 	for _, e := range p.Accused {
-		q.charged[charge{e.Key, p.Offence}] = true
+		q.charged[chargeOf(e.Key, p)] = true
 	}
 	q.proofs = append(q.proofs, p)
 }
@@ -136,7 +144,7 @@ func (q *inquiry) compareVotes(rivals []*ledger.Certificate) {
 	for _, c := range rivals {
 		for _, vote := range c.Statements() {
 			switch earlier := first[vote.By]; {
-			case q.charged[charge{vote.By.Node, ledger.DoubleVote}] || !q.verify(&vote):
+			case q.charged[charge{vote.By.Node, ledger.DoubleVote, 0}] || !q.verify(&vote):
 			case earlier == nil:
 				first[vote.By] = &statement{Statement: &vote}
 			default:

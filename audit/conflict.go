@@ -40,6 +40,18 @@ func (c *Conflict) Brief(lineage *ledger.Lineage) []byte {
 	return exhibit(c[:], func(to ledger.Hash) []*ledger.Charter { return lineage.Path(to, sharedRound(lineage, c[:])) })
 }
 
+// Bundle returns the conflict with all the charters that an auditor needs, who has only genesis. Unlike an exhibit, it may be long.
+func (c *Conflict) Bundle(lineage *ledger.Lineage) []byte {
+	shared := sharedRound(lineage, c[:])
+	return exhibit(c[:], func(to ledger.Hash) []*ledger.Charter {
+		side := lineage.Path(to, shared)
+		if len(side) > 0 {
+			to = side[0].Base.Charter
+		}
+		return append(lineage.Anchored(to), side...)
+	})
+}
+
 // Verdict returns the proofs that the conflict holds.
 func (c *Conflict) Verdict(lineage *ledger.Lineage) ledger.Verdict {
 	a := New(lineage)

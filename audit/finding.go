@@ -16,6 +16,7 @@ type Finding struct {
 	Key      ledger.Key     `json:"key"`
 	Offence  ledger.Offence `json:"offence"`
 	Sentence string         `json:"sentence"`
+	Era      uint64         `json:"era"` // of the offence, which bears on no fork of another
 }
 
 // Findings puts a verdict that has been checked into words, in order of name.
@@ -24,7 +25,7 @@ func Findings(v ledger.Verdict) []Finding {
 	for _, p := range v {
 		for _, e := range p.Accused {
 			sentence := fmt.Sprintf("%s of %s %s.", e.Name, e.Hospital, accusation(p, &e))
-			findings = append(findings, Finding{e.Name, e.Role.Undated(), e.Hospital, e.Key, p.Offence, sentence})
+			findings = append(findings, Finding{e.Name, e.Role.Undated(), e.Hospital, e.Key, p.Offence, sentence, p.Era()})
 		}
 	}
 	slices.SortStableFunc(findings, func(x, y Finding) int {

@@ -14,6 +14,7 @@ type Fork struct {
 	// Recovered says that the recovery key has since chosen a branch, and the log has
 	// gone on from there.
 	Recovered bool
+	Era       uint64 // of the blocks that the other history leaves out
 }
 
 // A Gap is charters that the evidence lacks between two committed blocks, so that it cannot show
@@ -91,20 +92,25 @@ func (a *Auditor) parent(b *block) *block {
 	return p
 }
 
-// fork returns the earliest fork that the log has not recovered from, or else the earliest
-// that it has. There is no fork exactly when the blocks of each term can be on one chain,
-// and each term begins at the top of the one before. It returns too the gaps that keep it from telling.
-func (a *Auditor) fork(terms []*term) (first *Fork, gaps []Gap) {
+// partings returns the earliest fork of each era, in order of era. There is no fork exactly when the blocks of each term can be
+// on one chain, and each term begins at the top of the one before. It returns too the gaps that keep it from telling.
+func (a *Auditor) partings(terms []*term) (forks []Fork, gaps []Gap) {
 	found := func(in *term, height ledger.Height, position ledger.Position) {
-		recovered := in.Round.Generation.Era() < terms[len(terms)-1].Round.Generation.Era()
-		// A fork of the present era matters more than one that a recovery has left behind. Otherwise the lowest comes first.
-		supersedes := first != nil && first.Recovered && !recovered
-		lower := first != nil && first.Recovered == recovered && height < first.Height
-		if first == nil || supersedes || lower {
-			first = &Fork{height, position, recovered}
+		era := in.Round.Generation.Era()
+		fork := Fork{Height: height, Position: position, Era: era, Recovered: era < terms[len(terms)-1].Round.Generation.Era()}
+		if last := len(forks) - 1; last < 0 || forks[last].Era != era {
+			forks = append(forks, fork)
+		} else if height < forks[last].Height {
+			forks[last] = fork
 		}
 	}
 	for i, t := range terms {
+		if era := t.Round.Generation.Era(); i == 0 || terms[i-1].Round.Generation.Era() != era {
+			for _, rival := range a.certifiedRivals(era) {
+				own := a.lineage.Recovery(era)
+				found(t, min(own.Base.Height, rival.Base.Height)+1, min(own.End, rival.End))
+			}
+		}
 		for j := 1; j < len(t.blocks); j++ {
 			if low, high := t.blocks[j-1], t.blocks[j]; excludes(low, high) {
 				found(t, low.Height, min(low.First, high.First))
@@ -128,7 +134,17 @@ func (a *Auditor) fork(terms []*term) (first *Fork, gaps []Gap) {
 			found(t, min(top.Height, next.Base.Height+1), min(top.First, next.Base.End()))
 		}
 	}
-	return first, gaps
+	return forks, gaps
+}
+
+// gravest returns the fork that the log has not recovered from, or else the lowest that it has, or nil.
+func gravest(forks []Fork) (first *Fork) {
+	for i, fork := range forks {
+		if first == nil || !fork.Recovered || fork.Height < first.Height {
+			first = &forks[i]
+		}
+	}
+	return first
 }
 
 // excludes is Header.Excludes, without hashing again in the usual case.

@@ -58,14 +58,13 @@ func (q *inquiry) lostVotes(charter *ledger.Charter, promises *quorum) {
 // tryQuorums keeps the proof of lost state, if any, that two quorums make. It names no one
 // if an operator already answers for one of the nodes.
 func (q *inquiry) tryQuorums(first, second *quorum) {
-	p := &ledger.Proof{Offence: ledger.LostState}
+	p := &ledger.Proof{Offence: ledger.LostState, Quorums: [2]ledger.Quorum{first.Quorum, second.Quorum}}
 	for _, node := range ledger.Lost(&first.Quorum, &second.Quorum) {
-		if q.charged[charge{node, ledger.WrongVouch}] {
+		if q.charged[charge{node, ledger.WrongVouch, p.Era()}] {
 			return
 		}
 		p.Accused = append(p.Accused, ledger.Enrolment{Key: node})
 	}
-	p.Quorums = [2]ledger.Quorum{first.Quorum, second.Quorum}
 	p.Vouches = slices.Concat(first.vouches, second.vouches)
 	q.keep(p)
 }

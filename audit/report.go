@@ -1,12 +1,16 @@
 package audit
 
 import (
+	"slices"
+
 	"example.com/kestrel/ledger"
 )
 
 // A Report is what the evidence shows.
 type Report struct {
 	Fork *Fork // nil if all that is shown to be committed can be one history: see Decided
+	// Forks is the earliest fork of each era, in order of era. Fork is the one that has not been recovered from, or else the lowest.
+	Forks []Fork
 	// Gaps may hide a fork, or who caused one. A report with any is not a clean one.
 	Gaps []Gap
 	// Breaks may each hide a fork within one round. A report with any is not a clean one.
@@ -15,7 +19,7 @@ type Report struct {
 	// committed, and on another branch. A report with any is not a clean one.
 	Unjudged []ledger.Tip
 	// Verdict holds a proof for each culprit and offence. A lie that did not get
-	// as far as a fork is in it too.
+	// as far as a fork is in it too, and so is an offence of another era than Fork's: see VerdictOn.
 	Verdict ledger.Verdict
 	// Recoveries is the charters by which the log went on in a new era.
 	Recoveries []*ledger.Charter
@@ -32,12 +36,18 @@ func (r *Report) Decided() bool {
 	return r.Fork != nil || len(r.Gaps)+len(r.Breaks)+len(r.Unjudged) == 0
 }
 
+// VerdictOn returns the proofs of one era's offences. Only those can bear on that era's fork.
+func (r *Report) VerdictOn(era uint64) ledger.Verdict {
+	return slices.DeleteFunc(slices.Clone(r.Verdict), func(p *ledger.Proof) bool { return p.Era() != era })
+}
+
 // Report judges the evidence so far. More may be added afterwards.
 func (a *Auditor) Report() *Report {
 	a.sort()
 	terms := a.terms()
 	r := &Report{Breaks: a.breaks(), Unjudged: a.unjudged(), Verdict: a.blame(), Rejected: a.rejected}
-	r.Fork, r.Gaps = a.fork(terms)
+	r.Forks, r.Gaps = a.partings(terms)
+	r.Fork = gravest(r.Forks)
 	for _, t := range terms {
 		r.Head = t.top().Header
 		r.Committed += len(t.blocks) + t.forgotten()
@@ -47,7 +57,11 @@ func (a *Auditor) Report() *Report {
 		r.Recoveries = append(r.Recoveries, t.Charter)
 		// Evidence from an abandoned branch may show the fork and convict no one. The recovery's own proof does.
 		p := new(ledger.Proof)
-		if r.Fork != nil && ledger.Unmarshal(t.Recovery.Proof, p) == nil && a.lineage.CheckProof(p) == nil && !r.Verdict.Covers(p) {
+		if ledger.Unmarshal(t.Recovery.Proof, p) != nil {
+			continue
+		}
+		bears := slices.ContainsFunc(r.Forks, func(f Fork) bool { return f.Era == p.Era() })
+		if bears && a.lineage.CheckProof(p) == nil && !r.Verdict.Covers(p) {
 			r.Verdict = append(r.Verdict, p)
 		}
 	}

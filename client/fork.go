@@ -93,7 +93,7 @@ func (v *verifier) forked(conflict *audit.Conflict, abandoned bool) error {
 		v.kept.Teach(v.lineage)
 		v.saved.add(v.lineage, conflict[0])
 		v.saved.add(v.lineage, conflict[1])
-		e := &ForkError{Abandoned: abandoned, Evidence: audit.Exhibit(v.lineage, conflict[:]...), conflict: conflict, era: v.lineage.Latest()}
+		e := &ForkError{Abandoned: abandoned, Evidence: conflict.Bundle(v.lineage), conflict: conflict, era: v.lineage.Latest()}
 		v.onFork(e)
 		v.fork.Store(e)
 	})

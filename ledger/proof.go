@@ -53,6 +53,21 @@ func (p *Proof) Names(name string) bool {
 	return slices.ContainsFunc(p.Accused, func(e Enrolment) bool { return e.Name == name })
 }
 
+// Era returns the era in which the offence was committed. The proof bears on no fork of another era.
+func (p *Proof) Era() uint64 {
+	hiding := &p.Pair[1].Statement
+	if p.Offence == LostState && len(p.Quorums[1].Statements) > 0 {
+		hiding = &p.Quorums[1].Statements[0]
+	}
+	switch { // by the field that each kind signs
+	case hiding.Kind == KindProposal && hiding.Header != nil:
+		return hiding.Header.Round.Generation.Era()
+	case hiding.Kind == KindVote:
+		return hiding.Tip.Round.Generation.Era()
+	}
+	return hiding.Round.Generation.Era()
+}
+
 // recalled returns those of the pair that are not firm.
 func (p *Proof) recalled() (statements []*Statement) {
 	for i := range p.Pair {

@@ -13,8 +13,11 @@ const ProofFormat = "kestrel-proof-1"
 type Verdict []*Proof
 
 // Covers reports whether the verdict already has a proof of p's offence against the same accused.
+// A lie convicts a key for good. Nodes that have only lost state may be seated again, so each era needs its own proof of that.
 func (v Verdict) Covers(p *Proof) bool {
-	return slices.ContainsFunc(v, func(o *Proof) bool { return o.Offence == p.Offence && slices.Equal(o.Accused, p.Accused) })
+	return slices.ContainsFunc(v, func(o *Proof) bool {
+		return o.Offence == p.Offence && slices.Equal(o.Accused, p.Accused) && (p.Offence.Lie() || o.Era() == p.Era())
+	})
 }
 
 // CheckVerdict requires at least one proof, and no bad one.

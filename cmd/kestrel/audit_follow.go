@@ -129,7 +129,9 @@ func (f *followFlags) run(from *sources, archives []string) error {
 		status, err := watcher.Turn(ctx)
 		metrics.Note(status)
 		for _, alarm := range status.Alarms {
-			f.sound(cmd, alarm)
+			if err := f.sound(cmd, alarm); err != nil {
+				cli.Progress(cmd, "%v", err)
+			}
 		}
 		if err == nil && ctx.Err() == nil && (!status.Forked || f.keepWatching) {
 			show(status)
@@ -149,8 +151,8 @@ func (f *followFlags) run(from *sources, archives []string) error {
 	}
 }
 
-// sound prints an alarm, and runs the hook. A hook that fails changes nothing else.
-func (f *followFlags) sound(cmd *cobra.Command, a auditwatch.Alarm) {
+// sound prints an alarm, and runs the hook. If that fails, the next start tells the alarm again.
+func (f *followFlags) sound(cmd *cobra.Command, a auditwatch.Alarm) error {
 	text := fmt.Sprintf("FORK: two committed histories part at or before position %d, in block %d.", a.Position, a.Height)
 	if a.Recovered {
 		text = fmt.Sprintf("GIVEN UP: a recovery has left out blocks that were committed in era %d, from position %d or before.", a.Era, a.Position)
@@ -159,10 +161,17 @@ func (f *followFlags) sound(cmd *cobra.Command, a auditwatch.Alarm) {
 	if a.Proof != "" {
 		text += fmt.Sprintf("\nThe proof is in %s. Anyone with genesis can check it with kestrel verify.", a.Proof)
 	}
-	_ = cli.Print(cmd, map[string]any{"alarm": a}, "%s", text) // the hook must run even if nobody reads this
-	if f.hook == "" {
-		return
+	err := cli.Print(cmd, map[string]any{"alarm": a}, "%s", text)
+	if f.hook != "" { // it must run even if nobody reads the output
+		err = f.runHook(cmd, a)
 	}
+	if err != nil {
+		return err
+	}
+	return a.PassedOn()
+}
+
+func (f *followFlags) runHook(cmd *cobra.Command, a auditwatch.Alarm) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), hookTimeout)
 	defer cancel()
 	input, err := json.Marshal(a)
@@ -170,8 +179,9 @@ func (f *followFlags) sound(cmd *cobra.Command, a auditwatch.Alarm) {
 	hook.Stdin, hook.Stdout, hook.Stderr = bytes.NewReader(append(input, '\n')), cmd.ErrOrStderr(), cmd.ErrOrStderr()
 	hook.WaitDelay = time.Second
 	if err = cmp.Or(err, hook.Run()); err != nil {
-		cli.Progress(cmd, "%s failed: %v", f.hook, err)
+		return fmt.Errorf("%s failed: %w", f.hook, err)
 	}
+	return nil
 }
 
 // showWatch returns a function that prints a status if it says something new, or the last is old.

@@ -73,8 +73,13 @@ type Culprit struct {
 }
 
 // Culprits groups the findings by key.
-func (p *Page) Culprits() (culprits []Culprit) {
-	for _, f := range audit.Findings(p.Verdict) {
+func (p *Page) Culprits() []Culprit { return culpritsOf(p.Verdict) }
+
+// CulpritsOfFork is Culprits for the offences of the fork's own era.
+func (p *Page) CulpritsOfFork() []Culprit { return culpritsOf(p.VerdictOn(p.Fork.Era)) }
+
+func culpritsOf(v ledger.Verdict) (culprits []Culprit) {
+	for _, f := range audit.Findings(v) {
 		i := slices.IndexFunc(culprits, func(c Culprit) bool { return c.Key == f.Key })
 		if i < 0 {
 			i, culprits = len(culprits), append(culprits, Culprit{Finding: f})

@@ -20,6 +20,7 @@ import (
 const (
 	branchFile = "branch" + audit.BundleSuffix
 	proofFile  = "proof.json"
+	untoldFile = "untold" // is empty, and is there until the alarm has been passed on
 	alarmFile  = "alarm.json"
 )
 
@@ -36,23 +37,31 @@ type Alarm struct {
 	Dir   string `json:"dir,omitempty"`   // the alarm's folder
 	Proof string `json:"proof,omitempty"` // the proof's file, if anyone is named
 
-	told bool
+	told     bool // by this process
+	passedOn bool // by an earlier one
 }
 
-// raise judges and saves a conflict between a block of the copy and another branch. It drops one that adds no culprit to its era's alarms.
+// raise judges and saves a conflict between a block of the copy and another branch. It drops one that adds nothing to its era's alarms.
 func (w *Watcher) raise(ours *ledger.Proposal, branch *ledger.Commit) {
 	theirs := lastOf(branch)
 	report := w.judge(branch, ours.Height, theirs.Height)
-	a := &Alarm{Era: min(eraOf(ours), eraOf(theirs)), Height: ours.Height, Position: ours.First, Named: audit.Findings(report.Verdict), Found: time.Now().UTC()}
+	a := &Alarm{Era: min(eraOf(ours), eraOf(theirs)), Height: ours.Height, Position: ours.First, Found: time.Now().UTC()}
 	a.Recovered = a.Era < w.lineage.Latest()
-	if report.Fork != nil {
-		a.Height, a.Position = report.Fork.Height, report.Fork.Position
+	verdict := report.VerdictOn(a.Era)
+	a.Named = audit.Findings(verdict)
+	for _, fork := range report.Forks {
+		if fork.Era == a.Era {
+			a.Height, a.Position = fork.Height, fork.Position
+		}
+	}
+	if r := w.lineage.Overrider(&ours.Header); r != nil && r.Base.Height < a.Height { // the copy may have no block of the new era yet
+		a.Height, a.Position = r.Base.Height+1, min(a.Position, r.End)
 	}
 	if slices.ContainsFunc(w.alarms, func(earlier *Alarm) bool { return earlier.covers(a) }) {
 		return
 	}
-	name := fmt.Sprintf("era-%d-%v", a.Era, ledger.Hash(sha256.Sum256(fmt.Append(nil, theirs.Hash(), a.Named))))
-	w.err = cmp.Or(w.err, w.save(a, filepath.Join(alarmsFolder, name), branch, report.Verdict))
+	name := fmt.Sprintf("era-%d-%v", a.Era, ledger.Hash(sha256.Sum256(fmt.Append(nil, theirs.Hash(), a.Named, a.Position))))
+	w.err = cmp.Or(w.err, w.save(a, filepath.Join(alarmsFolder, name), branch, verdict))
 	w.adopt(a, name)
 }
 
@@ -76,11 +85,13 @@ func (w *Watcher) judge(branch *ledger.Commit, heights ...ledger.Height) *audit.
 	return auditor.Report()
 }
 
+// covers reports whether a later alarm names no new culprit, and tells of no recovery that has gone back further.
 func (a *Alarm) covers(later *Alarm) bool {
 	isNew := func(f audit.Finding) bool {
 		return !slices.ContainsFunc(a.Named, func(old audit.Finding) bool { return old.Key == f.Key })
 	}
-	return a.Era == later.Era && !slices.ContainsFunc(later.Named, isNew)
+	losesMore := later.Recovered && later.Position < a.Position
+	return a.Era == later.Era && !losesMore && !slices.ContainsFunc(later.Named, isNew)
 }
 
 func (w *Watcher) save(a *Alarm, dir string, branch *ledger.Commit, verdict ledger.Verdict) error {
@@ -100,6 +111,9 @@ func (w *Watcher) save(a *Alarm, dir string, branch *ledger.Commit, verdict ledg
 		err = saveJSON(proofFile, verdict)
 	}
 	if err == nil {
+		err = folder.Replace(filepath.Join(dir, untoldFile), nil)
+	}
+	if err == nil {
 		err = saveJSON(alarmFile, a)
 	}
 	return err
@@ -113,7 +127,7 @@ func (w *Watcher) adopt(a *Alarm, name string) {
 	w.alarms = append(w.alarms, a)
 }
 
-// loadAlarms reads the alarms of earlier processes. Each is told again unless the log has been recovered from it.
+// loadAlarms reads the alarms of earlier processes. Each is told again, unless it was passed on and the log has been recovered from it.
 func (w *Watcher) loadAlarms() error {
 	entries, err := os.ReadDir(filepath.Join(w.config.Dir, alarmsFolder))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -130,6 +144,8 @@ func (w *Watcher) loadAlarms() error {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		w.adopt(a, entry.Name())
+		_, err = os.Stat(filepath.Join(a.Dir, untoldFile))
+		a.passedOn = errors.Is(err, fs.ErrNotExist)
 	}
 	w.inherited = len(w.alarms)
 	return nil
@@ -142,12 +158,17 @@ func (w *Watcher) hasNews() bool {
 
 // untold returns the alarms that are due, and marks them as told.
 func (w *Watcher) untold() (due []Alarm) {
-	for i, a := range w.alarms {
+	for _, a := range w.alarms {
 		a.Recovered = a.Era < w.lineage.Latest()
-		if !a.told && (i >= w.inherited || !a.Recovered) {
+		if !a.told && (!a.passedOn || !a.Recovered) {
 			due = append(due, *a)
 		}
 		a.told = true
 	}
 	return due
+}
+
+// PassedOn records that an alarm has reached whoever must act on it. Until then, each process that opens the copy tells it.
+func (a *Alarm) PassedOn() error {
+	return os.RemoveAll(filepath.Join(a.Dir, untoldFile))
 }

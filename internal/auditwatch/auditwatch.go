@@ -72,13 +72,16 @@ func Open(config Config) (*Watcher, error) {
 }
 
 func (w *Watcher) load() (err error) {
+	if w.runs, err = readRuns(w.config.Dir); err == nil && len(w.runs) == 0 { // the whole copy is then checked
+		_, err = mendBundle(w.pages.folder, charterstore.BundleFile, charterstore.IndexFile)
+	}
+	if err != nil {
+		return err
+	}
 	if w.charters, err = charterstore.Open(vfs.OS{}, w.config.Dir, w.lineage.ID()); err != nil {
 		return err
 	}
 	w.lineage.Recall(w.charters, w.charters.Links()...)
-	if w.runs, err = readRuns(w.config.Dir); err != nil {
-		return err
-	}
 	for _, r := range w.runs {
 		if signed := r.high.Statement(); signed.Verify(w.lineage.ID()) != nil {
 			return fmt.Errorf("%s has the evidence of another log: give each log a folder of its own", w.config.Dir)

@@ -62,17 +62,27 @@ type pages struct {
 	err    error
 }
 
-// records reads the page that has a height. It takes torn bytes out of the file, since they would leave an audit undecided for ever.
+// records reads the page that has a height.
 func (s *pages) records(h ledger.Height) (records []audit.Record) {
-	if s.err != nil {
-		return nil
-	}
-	var skipped int64
-	records, skipped, s.err = readBundle(s.folder.Path(pageFile(h)))
-	if s.err == nil && skipped > 0 {
-		s.err = s.folder.Replace(pageFile(h), bundleOf(records))
+	if s.err == nil {
+		records, s.err = mendBundle(s.folder, pageFile(h))
 	}
 	return records
+}
+
+// mendBundle reads a bundle, and takes torn bytes out of it, since they would leave an audit undecided for ever.
+// That moves its records, so it first removes any files that index them.
+func mendBundle(folder disk.Folder, name string, indexes ...string) ([]audit.Record, error) {
+	records, skipped, err := readBundle(folder.Path(name))
+	if err != nil || skipped == 0 {
+		return records, err
+	}
+	for _, index := range indexes {
+		if err := errors.Join(folder.Remove(index), folder.FS.SyncDir(folder.Dir)); err != nil {
+			return records, err
+		}
+	}
+	return records, folder.Replace(name, bundleOf(records))
 }
 
 func (s *pages) page(h ledger.Height) *page {

@@ -1,6 +1,7 @@
 package auditwatch
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -111,7 +112,7 @@ func (w *Watcher) fetchBelow(ctx context.Context, r *run) bool {
 	for _, n := range nodes {
 		began := time.Now()
 		got := w.fetch(ctx, n.Evidence, wanted, w.config.Timeout)
-		for p := got.proposals[r.low.Parent]; p != nil && w.learn(ctx, n, p.Charter) == nil; {
+		for p := &r.low; p != nil && w.learn(ctx, n, p.Charter) == nil; {
 			p = got.proposals[p.Parent]
 		}
 		grew := w.extend(r, got)
@@ -181,6 +182,27 @@ func (w *Watcher) learn(ctx context.Context, from *node, charter ledger.Hash) er
 		}
 	}
 	return nil
+}
+
+// learnLeftOut fetches the charters that an exhibit rests on and does not hold, since it leaves out any long stretch of them.
+func (w *Watcher) learnLeftOut(ctx context.Context, from *node, exhibit []byte) {
+	ctx, cancel := context.WithTimeout(ctx, w.config.Timeout)
+	defer cancel()
+	tried := map[ledger.Hash]bool{}
+	need := func(charter ledger.Hash) {
+		if !tried[charter] && ctx.Err() == nil {
+			tried[charter] = true
+			w.fetchErr = cmp.Or(w.learn(ctx, from, charter), w.fetchErr)
+		}
+	}
+	_, _ = audit.ReadBundle(bytes.NewReader(exhibit), func(r audit.Record) { // the exhibit is judged afterwards
+		if r.Charter != nil {
+			need(r.Charter.Base.Charter)
+			tried[r.Charter.Hash()] = true
+		} else if r.Commit != nil && len(r.Commit.Proposals) > 0 {
+			need(lastOf(r.Commit).Charter)
+		}
+	})
 }
 
 // addCharters verifies and keeps a page of a line, and returns the round of its last charter.

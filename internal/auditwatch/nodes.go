@@ -141,6 +141,10 @@ func (w *Watcher) verifyNew(ctx context.Context) map[*node][]*ledger.Commit {
 func (w *Watcher) verify(ctx context.Context, n *node) ([]*ledger.Commit, error) {
 	if exhibit := n.answer.GetExhibit(); len(exhibit) > 0 {
 		commits, err := audit.ReadExhibit(w.lineage, exhibit)
+		if errors.Is(err, ledger.ErrUnknownCharter) {
+			w.learnLeftOut(ctx, n, exhibit)
+			commits, err = audit.ReadExhibit(w.lineage, exhibit)
+		}
 		if err != nil || len(commits) > 0 {
 			return commits, err
 		}

@@ -128,6 +128,9 @@ func (w *world) turn() Status {
 	w.Helper()
 	s, err := w.watcher.Turn(w.Context())
 	w.must(err)
+	for _, a := range s.Alarms {
+		w.must(a.PassedOn())
+	}
 	return s
 }
 

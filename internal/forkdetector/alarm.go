@@ -83,7 +83,8 @@ func (w *Detector) Report(exhibit []byte, proofs ledger.Verdict) error {
 func (w *Detector) report(exhibit []byte, proofs ledger.Verdict, descent []*ledger.Header) error {
 	var fresh ledger.Verdict
 	for _, p := range proofs {
-		if w.Alarm().Verdict.Covers(p) || fresh.Covers(p) {
+		mayHalt := p.Fork != nil && w.Alarm().Fork == nil // even if the node has a proof against the same nodes
+		if !mayHalt && w.Alarm().Verdict.Covers(p) || fresh.Covers(p) {
 			continue
 		} else if err := w.lineage.CheckProof(p); err != nil {
 			return err
@@ -94,11 +95,30 @@ func (w *Detector) report(exhibit []byte, proofs ledger.Verdict, descent []*ledg
 	if err != nil {
 		return err
 	}
+	for _, p := range fresh {
+		branches, err := w.branchesIn(p)
+		if err != nil {
+			return err
+		}
+		theirs = append(theirs, branches...)
+	}
 	w.judge(theirs, nil, fresh, descent)
 	if w.Alarm().Fork == nil && !w.compareCommitsLater(theirs) {
 		return ErrBusy
 	}
 	return nil
+}
+
+// branchesIn returns the commits of a proof's fork, and learns their charters, unless a recovery has dealt with that fork.
+func (w *Detector) branchesIn(p *ledger.Proof) ([]*ledger.Commit, error) {
+	if p.Fork == nil || (&audit.Conflict{&p.Fork.Dropped, &p.Fork.Kept}).Era() < w.era() {
+		return nil, nil
+	}
+	var exhibit []byte
+	for _, r := range audit.ForkRecords(p) {
+		exhibit = audit.AppendRecord(exhibit, r)
+	}
+	return audit.ReadExhibit(w.lineage, exhibit)
 }
 
 // judge changes the alarm by verified evidence. Any sealed commits are the log's own, and are not on this disk.

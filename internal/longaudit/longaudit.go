@@ -91,9 +91,9 @@ func (a *Audit) Run(extent Extent) (_ *audit.Report, whole bool, _ error) {
 	return r, true, err
 }
 
-// namesLiar reports whether the report has a fork and a lie. Lost state is not enough, since what is unread may show who lied.
+// namesLiar reports whether the report has a fork, and a lie of its era. Lost state is not enough, since what is unread may show who lied.
 func namesLiar(r *audit.Report) bool {
-	return r.Fork != nil && slices.ContainsFunc(r.Verdict, func(p *ledger.Proof) bool { return p.Offence.Lie() })
+	return r.Fork != nil && slices.ContainsFunc(r.VerdictOn(r.Fork.Era), func(p *ledger.Proof) bool { return p.Offence.Lie() })
 }
 
 // Report judges the evidence so far. It leaves out the break that Heights has made: that below a charter's base which is above them.
