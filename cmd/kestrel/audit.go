@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
@@ -47,6 +49,9 @@ func auditCommand() *cobra.Command {
 			genesis, err := config.ReadGenesis(genesisPath)
 			if err != nil {
 				return cli.Exit(cli.ExitUsage, err)
+			}
+			if err := checkProofPath(out); err != nil {
+				return err
 			}
 			lineage := ledger.NewLineage(genesis)
 			auditor := audit.New(lineage)
@@ -131,22 +136,16 @@ func conclude(cmd *cobra.Command, r *audit.Report, whole bool, out string, unrea
 	}
 	if r.Fork != nil {
 		result["position"], result["height"], result["recovered"] = r.Fork.Position, r.Fork.Height, r.Fork.Recovered
+		result["era"] = r.Fork.Era
 	}
-	if err := cli.Print(cmd, result, "%s", describeReport(r, named, decided, whole)); err != nil {
-		return err
-	}
-	if len(named) > 0 && out != "" {
-		proof, err := encodeProof(r.Verdict)
-		if err = cmp.Or(err, saveFile(out, proof, 0o644)); err != nil { // a proof is for all to see
-			return fmt.Errorf("the proof was not saved: %w", err)
-		}
-		cli.Progress(cmd, "The proof is in %s. Anyone with genesis can check it with kestrel verify.", out)
-	}
+	unsaid := errors.Join(cli.Print(cmd, result, "%s", describeReport(r, named, decided, whole)), saveProof(cmd, out, r.Verdict))
 	switch {
 	case r.Fork != nil:
-		return cli.Exit(cli.ExitFork, errors.New("the log has forked"))
+		return cli.Exit(cli.ExitFork, errors.Join(errors.New("the log has forked"), unsaid))
 	case len(named) > 0:
-		return cli.Exit(cli.ExitFork, errors.New("there is proof of an offence, though this evidence shows no fork"))
+		return cli.Exit(cli.ExitFork, errors.Join(errors.New("there is proof of an offence, though this evidence shows no fork"), unsaid))
+	case unsaid != nil:
+		return unsaid
 	case unread == nil && r.Committed == 0:
 		return cli.Usagef("the sources show no committed block of this log: are they and the genesis the right ones?")
 	case len(r.Gaps)+len(r.Unjudged) > 0:
@@ -155,6 +154,30 @@ func conclude(cmd *cobra.Command, r *audit.Report, whole bool, out string, unrea
 		return errors.New("the evidence lacks headers, so it cannot show that there is no fork: add a node, its data folder or the archive")
 	}
 	return unread
+}
+
+// checkProofPath keeps a slip from writing the proof over a key, or over other evidence.
+func checkProofPath(path string) error {
+	if !hasContent(path) {
+		return nil
+	}
+	data, err := textfile.Read(path)
+	if err == nil && formatOf(data) != ledger.ProofFormat {
+		err = fmt.Errorf("--out would overwrite %s, which is no proof: choose another name", path)
+	}
+	return cli.Exit(cli.ExitUsage, err)
+}
+
+func saveProof(cmd *cobra.Command, path string, v ledger.Verdict) error {
+	if len(v) == 0 || path == "" {
+		return nil
+	}
+	proof, err := encodeProof(v)
+	if err = cmp.Or(err, saveFile(path, proof, 0o644)); err != nil { // a proof is for all to see
+		return fmt.Errorf("the proof was not saved: %w", err)
+	}
+	cli.Progress(cmd, "The proof is in %s. Anyone with genesis can check it with kestrel verify.", path)
+	return nil
 }
 
 func isDecided(r *audit.Report, unread error) bool {
@@ -188,11 +211,8 @@ func describeReport(r *audit.Report, named []audit.Finding, decided, whole bool)
 		if r.Fork.Recovered {
 			say(" The log has since been recovered.")
 		}
-		if len(named) == 0 {
-			say("\nThis evidence convicts no one. Add whole receipts from both sides, or the nodes' data folders.")
-		}
 	}
-	say("%s", describeFindings(named))
+	say("%s", describeBlame(r))
 	for _, gap := range r.Gaps {
 		say("\nMissing: the charters after round %v, through round %v (%v). Add the published lineage, the archive or a node.",
 			gap.After, gap.Through, gap.Charter)
@@ -218,6 +238,27 @@ func describeReport(r *audit.Report, named []audit.Finding, decided, whole bool)
 		say("\nNot read: all of the log that the given commits did not need. --whole looks for forks there too.")
 	}
 	return text.String()
+}
+
+// describeBlame puts each finding under the fork that it bears on, if there is one.
+func describeBlame(r *audit.Report) (text string) {
+	if r.Fork == nil {
+		return describeFindings(audit.Findings(r.Verdict))
+	}
+	text = cmp.Or(describeFindings(audit.Findings(r.VerdictOn(r.Fork.Era))),
+		"\nThis evidence convicts no one of it. Add whole receipts from both sides, or the nodes' data folders.")
+	others := slices.Clone(r.Verdict)
+	for _, fork := range r.Forks {
+		others = slices.DeleteFunc(others, func(p *ledger.Proof) bool { return p.Era() == fork.Era })
+		if fork != *r.Fork {
+			text += fmt.Sprintf("\nTwo histories part in era %d too, at position %d, in block %d.", fork.Era, fork.Position, fork.Height)
+			text += describeFindings(audit.Findings(r.VerdictOn(fork.Era)))
+		}
+	}
+	if len(others) > 0 {
+		text += "\nThese offences are of other eras, and had no part in that:" + describeFindings(audit.Findings(others))
+	}
+	return text
 }
 
 func describeFindings(named []audit.Finding) (text string) {

@@ -13,7 +13,7 @@ import (
 // complete returns the last report. If r leaves something open, and there is a profile, it asks the cluster for
 // what is missing and judges again. Nobody named the cluster as a source, so it is no failure if that does not help.
 func (s *sources) complete(r *audit.Report, judge func() *audit.Report) *audit.Report {
-	if len(r.Verdict) > 0 || len(r.Gaps)+len(r.Breaks) == 0 {
+	if r.Fork != nil && len(r.VerdictOn(r.Fork.Era)) > 0 || len(r.Gaps)+len(r.Breaks) == 0 {
 		return r
 	}
 	profile, err := s.flags.profile()

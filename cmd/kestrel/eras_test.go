@@ -147,7 +147,7 @@ func TestOrphansPassesOverASavedRefusal(t *testing.T) {
 	l, _ := ledgertest.RecoveredFork(false)
 	dir := t.TempDir()
 	saveJSON(t, dir+"/refused-writer-2.json", &ledger.Refusal{Reason: ledger.Conflict, Listing: *l.Receipt(1)})
-	check(t, addReceipt(nil, dir+"/refused-writer-2.json"))
+	kestrel(t, "", "orphans", "--genesis", saveJSON(t, t.TempDir()+"/genesis.json", l.Genesis), "--out", t.TempDir()+"/lists", dir).exits(cli.ExitDone).prints("")
 }
 
 func TestAppendSaysHowToGoOnIfAReceiptCannotBeSaved(t *testing.T) {

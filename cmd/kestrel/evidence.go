@@ -3,6 +3,8 @@ package main
 import (
 	"bufio"
 	"cmp"
+	"errors"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -68,14 +70,31 @@ func export(from *sources, names []string, path string) error {
 		_, _ = out.Write(audit.AppendRecord(nil, r)) // Flush reports the error
 	}
 	from.read(names)
+	if from.damaged != nil {
+		_, _ = out.WriteString(damageMark) // Flush reports the error
+	}
 	if err := cmp.Or(out.Flush(), closeSaved(file), from.failed); err != nil {
 		return err
+	} else if from.damaged != nil {
+		return fmt.Errorf("%w. All else is in %s, with a mark of the damage", from.damaged, path)
 	}
 	return cli.Print(from.cmd, map[string]any{"blocks": blocks}, "Added the evidence of %d blocks to %s.", blocks, path)
 }
 
-// openBundle opens a bundle for appending, so that a mistyped name overwrites no evidence.
+// damageMark is no record, so a bundle that has it is as damaged to an audit as its source was.
+const damageMark = "\nA source of this bundle had damaged bytes.\n"
+
+// openBundle opens a bundle for appending. It refuses any other file, so that a mistyped name spoils no key and no evidence.
 func openBundle(path string) (*os.File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644) //nolint:gosec // it holds no patient data
+	if err == nil && hasContent(path) && !isBundle(path, bufio.NewReader(file)) {
+		err = errors.Join(fmt.Errorf("--out would add to %s, which is no evidence bundle: choose another name", path), file.Close())
+	}
 	return file, cli.Exit(cli.ExitUsage, err)
+}
+
+// hasContent reports whether a path names a regular file that is not empty.
+func hasContent(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular() && info.Size() > 0
 }

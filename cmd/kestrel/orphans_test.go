@@ -24,7 +24,7 @@ func TestOrphansPassesOverNoSourceInSilence(t *testing.T) {
 		return d.run("", "orphans --out "+filepath.Join(t.TempDir(), "lists")+" "+source)
 	}
 	list(t.TempDir()).exits(cli.ExitUsage, "no data folder and no receipt")
-	list(strings.TrimPrefix(d.options.Archive, "file://")).exits(cli.ExitUsage)
+	list(strings.TrimPrefix(d.options.Archive, "file://")).exits(cli.ExitDone)
 
 	check(t, os.WriteFile(filepath.Join(gathered, "n2.tar"), nil, 0o600))
 	list(gathered).exits(cli.ExitDone, "passed over", "n2.tar")

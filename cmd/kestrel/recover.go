@@ -134,6 +134,9 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		text += "\nThe log has had a second branch. Entries that only that has are lost, at whatever position: `kestrel orphans` lists them."
 	}
 	text += "\nAny later revocation or change of members is undone too. Name such keys with --revoke, or revoke them again once the log goes on."
+	for _, era := range r.Forgotten {
+		text += fmt.Sprintf("\nTHE EVIDENCE SHOWS ERA %d, OF WHICH THIS FOLDER HAS NO RECORD. Which keys that era revoked is not known: find out, and revoke them again.", era)
+	}
 	if r.Unlinked > 0 {
 		text += fmt.Sprintf("\nThe survivors end too far below the base of era %d to show that they are of the branch that it kept. "+
 			"If the log ever forked, have the hospitals check their receipts.", r.Unlinked)
@@ -196,7 +199,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	}
 	if r.ScopedFile != "" {
 		result["scoped_recovery"] = r.ScopedFile
-		text += fmt.Sprintf("\nA scoped hospital must be sent only %s, which has no entries.", r.ScopedFile)
+		text += fmt.Sprintf("\nFor a scoped node, send only %s, which has no entries. Every other node needs the whole, whatever its hospital.", r.ScopedFile)
 	}
 	if r.NewRoot && r.Plan != nil {
 		text += "\nThe root key is new. First send every node and client the files in its issued folder."

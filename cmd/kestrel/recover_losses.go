@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
@@ -33,18 +32,7 @@ func (f *lossFlags) readEvidence(cmd *cobra.Command, log ledger.Hash) error {
 	if f.r.GiveUp < 0 {
 		return cli.Usagef("--give-up must not be negative")
 	}
-	for _, name := range f.evidence {
-		records := 0
-		s := &sources{cmd: cmd, flags: new(clientFlags), log: log, each: func(r audit.Record) {
-			records++
-			f.r.Evidence.Add(r)
-		}}
-		s.read([]string{name})
-		if s.failed != nil {
-			return s.failed
-		} else if records == 0 {
-			return cli.Usagef("%s holds no evidence: see that it is mounted, or leave it out", name)
-		}
-	}
-	return nil
+	s := &sources{cmd: cmd, flags: new(clientFlags), log: log, each: f.r.Evidence.Add}
+	s.read(f.evidence)
+	return s.failed
 }

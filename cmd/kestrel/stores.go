@@ -31,11 +31,20 @@ type stores struct {
 
 // take leaves a store to the audit, if this is one, and otherwise reads it whole.
 func (s *sources) take(store *longaudit.Store) error {
+	s.found++
 	if s.stores == nil {
 		return store.Read(nil, s.add)
 	}
 	s.stores.all = append(s.stores.all, store)
 	return nil
+}
+
+func (s *sources) takeArchive(address string) error {
+	if s.orphans == nil {
+		return s.take(s.archiveStore(address))
+	}
+	s.found++
+	return s.orphans.AddArchive(s.cmd.Context(), address)
 }
 
 // asRecords returns a visitor that hands each the records of some evidence.

@@ -16,9 +16,10 @@ import (
 
 // ReadEvidence hands visit the evidence of each segment, by era and height, of every branch. It does the same
 // with sealed headers, and with what else the outlines prove, since a reader would take those too. It reads no entries, and hands on nothing
-// of any patient. No signature is checked, and an object that is damaged is left out.
+// of any patient. No signature is checked.
 //
-// If the store withholds an object, the rest are visited. The error is then ErrWithheld, or ErrOutlinesUnread if nothing else is amiss.
+// If the store withholds an object, or one has rotted, the rest are visited. The error is then ErrWithheld or
+// ErrEvidenceRotten, or ErrOutlinesUnread if nothing else is amiss.
 func ReadEvidence(ctx context.Context, address string, log ledger.Hash, visit func(*blockstore.Evidence) error) error {
 	a, err := Open(address, log)
 	if err != nil {
@@ -89,6 +90,8 @@ type evidenceRead struct {
 	end     ledger.Height
 	visited []ledger.Hash // of the proposals and certificates of each object that ends there
 
+	rot rotInAudit
+
 	stopped           error // by the visitor
 	found             bool
 	withheld, refused error // why the store has not given some evidence, and something of another kind
@@ -114,7 +117,7 @@ func (r *evidenceRead) read(ctx context.Context) error {
 		c := slices.MinFunc(cursors, func(x, y *cursor) int {
 			return cmp.Or(cmp.Compare(x.name.Era, y.name.Era), cmp.Compare(x.name.High, y.name.High))
 		})
-		more, err := false, r.take(ctx, c.kind, c.name)
+		more, err := false, r.take(ctx, c)
 		if r.stopped != nil {
 			return r.stopped
 		} else if err == nil {
@@ -125,6 +128,7 @@ func (r *evidenceRead) read(ctx context.Context) error {
 			cursors = slices.DeleteFunc(cursors, func(other *cursor) bool { return other == c })
 		}
 	}
+	failed = cmp.Or(failed, r.rot.unexplained(ctx, r.archive))
 	if failed == nil && r.withheld == nil && r.refused != nil {
 		return fmt.Errorf("%w: %w", ErrOutlinesUnread, r.refused)
 	}
@@ -153,7 +157,7 @@ func (r *evidenceRead) advance(ctx context.Context, c *cursor) (bool, error) {
 			c.leave(n.Era)
 		case n.High < r.heights[next].Low:
 			c.skipTo(heightPath(c.kind, n.Era, r.heights[next].Low))
-		case r.heights.Overlaps(n.Range) && int64(n.Bytes) == c.bytes: //nolint:gosec // bounded
+		case r.heights.Overlaps(n.Range):
 			return true, nil
 		}
 	}
@@ -169,10 +173,18 @@ func (c *cursor) skipTo(name string) {
 	c.limit = firstListed
 }
 
-// take visits an object, unless it is damaged or withheld.
-func (r *evidenceRead) take(ctx context.Context, kind Kind, n Name) error {
-	p, err := r.get(ctx, kind, n)
+// take visits a cursor's object, unless it is damaged or withheld.
+func (r *evidenceRead) take(ctx context.Context, c *cursor) error {
+	kind, n := c.kind, c.name
+	var p *Segment
+	err := explain(kind, n, errDiffers)
+	if int64(n.Bytes) == c.bytes { //nolint:gosec // bounded
+		p, err = r.get(ctx, kind, n)
+	}
 	switch {
+	case errors.Is(err, errDiffers) && kind != Outlines: // those repeat the evidence, and an auditor need not have them
+		r.rot.note(kind, n)
+		return nil
 	case errors.Is(err, ErrWithheld) && kind == Evidence:
 		r.withheld = err
 		return nil
@@ -185,6 +197,7 @@ func (r *evidenceRead) take(ctx context.Context, kind Kind, n Name) error {
 		return err
 	}
 	r.found = true
+	r.rot.noteSound(p)
 	r.stopped = r.hand(ctx, kind, p)
 	return nil
 }

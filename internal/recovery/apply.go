@@ -44,7 +44,9 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir, keyDir strin
 	if err != nil {
 		return Outcome{}, fmt.Errorf("the recovery is damaged, or of another log: %w", err)
 	}
-	dir = filepath.Clean(dir)
+	if dir, err = followLinks(dir); err != nil {
+		return Outcome{}, err
+	}
 	mark := func(in, kind string) string { return filepath.Join(in, fmt.Sprintf("era-%d.%s", p.Era(), kind)) }
 	m := marks{tried: mark(keyDir, "tried"), begun: mark(keyDir, "begun"), unused: mark(dir, "unused")}
 	seat, named := p.Recovery.Signed.Matchmakers.SeatOf(node)
@@ -481,6 +483,30 @@ func setAside(dir string, era uint64, log ledger.Hash) error {
 		return err
 	}
 	return shareBodies(aside, dir, log)
+}
+
+// maxLinks is as many symbolic links as Linux follows.
+const maxLinks = 40
+
+// followLinks returns the folder that a symbolic link names, so that the folder is set aside on its own volume, and the link stays.
+// The folder may be missing, if an attempt was cut short.
+func followLinks(dir string) (string, error) {
+	for range maxLinks {
+		dir = filepath.Clean(dir)
+		target, _ := os.Readlink(dir)
+		if target == "" {
+			return dir, nil
+		}
+		if !filepath.IsAbs(target) {
+			parent, err := filepath.EvalSymlinks(filepath.Dir(dir))
+			if err != nil {
+				return "", err
+			}
+			target = filepath.Join(parent, target)
+		}
+		dir = target
+	}
+	return "", fmt.Errorf("%s is a link that leads to no folder", dir)
 }
 
 // exists fails if it cannot tell.

@@ -195,8 +195,8 @@ func wantFound(t *testing.T, o *Orphans, l *ledgertest.Log, low, high ledger.Hei
 			t.Errorf("the entry at position %d is not saved", position)
 		}
 	}
-	if len(got) != len(want) || len(o.Gaps) > 0 {
-		t.Errorf("it has positions %v, and not %v; its gaps are %q", got, want, o.Gaps)
+	if len(got) != len(want) || len(o.Gaps()) > 0 {
+		t.Errorf("it has positions %v, and not %v; its gaps are %q", got, want, o.Gaps())
 	}
 }
 

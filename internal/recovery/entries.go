@@ -55,37 +55,36 @@ func ArchiveEntries(ctx context.Context, address string, genesis *ledger.Genesis
 func visitSpan(lineage *ledger.Lineage, span *ledger.Span, packs *packstore.Store, visit EntryVisitor) error {
 	err := lineage.CheckSpan(span)
 	for i := 0; i < len(span.Blocks) && err == nil; i++ {
-		_, err = visitBlock(span.Blocks[i], packs, visit)
+		err = visitBlock(span.Blocks[i], packs, visit)
 	}
 	return err
 }
 
-// visitBlock visits the entries of the packs whose bodies the block or the store has, and counts the others.
-func visitBlock(b *ledger.Block, packs *packstore.Store, visit EntryVisitor) (missing uint64, err error) {
+// visitBlock visits the entries of the packs whose bodies the block or the store has.
+func visitBlock(b *ledger.Block, packs *packstore.Store, visit EntryVisitor) (err error) {
 	end := b.First
 	for _, l := range b.Packs {
 		first := end
 		end += ledger.Position(l.Taken())
 		if l.Body == nil {
 			if l.Body, err = packs.Body(&l.PackHeader); errors.Is(err, packstore.ErrMissing) {
-				missing += l.Taken()
 				continue
 			} else if err != nil {
-				return 0, err
+				return err
 			}
 		}
 		entries, _, err := pack.Open(&l.Pack)
 		if err != nil {
-			return 0, err
+			return err
 		}
 		for offset := range l.Taken() {
 			e := new(ledger.Entry)
 			if err := e.Decode(entries[l.Skips.Index(offset)]); err != nil {
-				return 0, err
+				return err
 			} else if err := visit(&b.Header, first+ledger.Position(offset), e); err != nil {
-				return 0, err
+				return err
 			}
 		}
 	}
-	return missing, nil
+	return nil
 }

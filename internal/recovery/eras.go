@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"example.com/kestrel/internal/consensus/chain"
@@ -39,6 +41,37 @@ func (s *Survivors) Latest() *ledger.Recovery {
 		}
 	}
 	return latest
+}
+
+// A ShownEra is one that has reached some node, whether or not the folders and the registrar remember it.
+type ShownEra struct {
+	Recovery *ledger.Recovery
+	First    *ledger.Charter // goes on from the recovery's base; nil if only an anchor shows the era
+}
+
+// ErasInEvidence returns those that the given evidence and the folders' own show, in order. It verifies only their recoveries.
+func (s *Survivors) ErasInEvidence() ([]ShownEra, error) {
+	if err := s.gatherEvidence(); err != nil {
+		return nil, err
+	}
+	eras := map[ledger.Signature]ShownEra{}
+	for _, e := range []*Evidence{&s.held, &s.Given} {
+		for _, c := range e.charters {
+			r := c.Recovery
+			if r == nil && c.Anchor != nil {
+				r = c.Anchor.Recovery
+			}
+			if r == nil || s.lineage.CheckRecovery(r) != nil {
+				continue
+			}
+			first := eras[r.Signature].First
+			if c.Base.Tip() == r.Base && (first == nil || s.judge.Has(c.Link())) {
+				first = c
+			}
+			eras[r.Signature] = ShownEra{r, first}
+		}
+	}
+	return slices.SortedFunc(maps.Values(eras), func(a, b ShownEra) int { return cmp.Compare(a.Recovery.Era(), b.Recovery.Era()) }), nil
 }
 
 // Shows reports whether the survivors show that an era has reached some node.

@@ -30,6 +30,7 @@ type Evidence struct {
 	// These go by the hash of all their bytes, so that a false copy displaces no true one.
 	charters map[ledger.Hash]*ledger.Charter
 	commits  map[ledger.Hash]*ledger.Commit
+	loose    looseParts
 }
 
 // Add takes one record.
@@ -38,10 +39,23 @@ func (e *Evidence) Add(r audit.Record) {
 		e.charters = map[ledger.Hash]*ledger.Charter{}
 		e.commits = map[ledger.Hash]*ledger.Commit{}
 	}
-	if r.Charter != nil {
+	switch {
+	case r.Charter != nil:
 		e.charters[sha256.Sum256(ledger.Marshal(r.Charter))] = r.Charter
-	} else if kept.IsWhole(r.Commit) {
+	case kept.IsWhole(r.Commit):
 		e.commits[sha256.Sum256(ledger.Marshal(r.Commit))] = r.Commit
+		e.loose.addProposals(r.Commit.Proposals)
+	case r.Commit != nil:
+		e.loose.add(r.Commit)
+	}
+}
+
+// addBases takes the certified blocks from which the verified charters go on. A published lineage proves no others.
+func (e *Evidence) addBases(lineage *ledger.Lineage) {
+	for _, c := range e.charters {
+		if len(c.BaseVotes) > 0 && lineage.Has(c.Link()) && lineage.Has(ledger.Link{Hash: c.Base.Charter}) {
+			e.Add(audit.Record{Commit: &ledger.Commit{Proposals: []ledger.Proposal{c.Base}, Certificate: *c.BaseCertificate()}})
+		}
 	}
 }
 
@@ -77,13 +91,18 @@ func (e *Evidence) addBundles(dir string) error {
 	return nil
 }
 
-// teachEvidence adds to a lineage the charters of some evidence that pass its check.
+// teachEvidence adds to a lineage the charters of some evidence that pass its check, and makes commits of the evidence's loose parts.
 func teachEvidence(lineage *ledger.Lineage, all ...*Evidence) {
 	var charters []*ledger.Charter
 	for _, e := range all {
 		charters = slices.AppendSeq(charters, maps.Values(e.charters))
 	}
 	learn(lineage, charters)
+	for _, e := range all {
+		for _, commit := range e.loose.join(lineage) {
+			e.commits[sha256.Sum256(ledger.Marshal(commit))] = commit
+		}
+	}
 }
 
 // sorted returns the commits, lowest first.
@@ -104,14 +123,17 @@ func (s *Survivors) gatherEvidence() error {
 	}
 	s.judge = s.lineage.Branch() // the evidence's charters must not change what the folders show
 	teachEvidence(s.judge, &s.held, &s.Given)
+	s.Given.addBases(s.judge)
 	return nil
 }
 
 // weighEvidence finds how far the evidence shows the log to have gone, and whether it shows a second branch.
-// It verifies only the commits that would change either.
+// Only a commit that is shown to be of the branch that the operator has chosen against is not counted. It verifies only those that would change either.
 func (s *Survivors) weighEvidence(ctx context.Context, d *Draft) error {
 	base := d.Base()
 	d.Proved = *base
+	var claimed ledger.Position // by the furthest commit that was given and fails its check
+	var failure error
 	for _, e := range []*Evidence{&s.held, &s.Given} {
 		for _, commit := range slices.Backward(e.sorted()) {
 			block := lastOf(commit)
@@ -120,9 +142,9 @@ func (s *Survivors) weighEvidence(ctx context.Context, d *Draft) error {
 			}
 			beyond := block.End() > d.Proved.End()
 			rival := false
-			if !d.Forked {
+			if beyond || !d.Forked {
 				var err error
-				if rival, err = s.isRival(ctx, block, base); err != nil {
+				if rival, err = s.isRival(ctx, commit, base); err != nil {
 					return err
 				}
 			}
@@ -135,24 +157,30 @@ func (s *Survivors) weighEvidence(ctx context.Context, d *Draft) error {
 				d.Forked = true
 			case err == nil:
 				d.Proved = *block
-			case beyond && e == &s.Given && !errors.Is(err, ledger.ErrOverridden):
-				return fmt.Errorf("the evidence claims that the log went on to position %d, and cannot be verified: %w. "+
-					"Add the published lineage. If that source is damaged or of another log, leave it out", block.End(), err)
+			case beyond && e == &s.Given && !errors.Is(err, ledger.ErrOverridden) && block.End() > claimed:
+				claimed, failure = block.End(), err
 			}
 		}
 	}
-	if d.Forked { // a block that goes further may be of the branch that the operator has chosen against
-		d.Proved = *base
+	if claimed > d.Proved.End() {
+		return fmt.Errorf("the evidence claims that the log went on to position %d, and cannot be verified: %w. "+
+			"Add the published lineage. If that source is damaged or of another log, leave it out", claimed, failure)
+	}
+	for _, tip := range s.Given.loose.headless() {
+		if tip.Above(d.Proved.Tip()) && !s.wasGivenUp(tip) {
+			return fmt.Errorf("the evidence has votes for block %d, and not its header: get a whole copy of that bundle, or leave it out", tip.Height)
+		}
 	}
 	return nil
 }
 
-// isRival reports whether a block is shown not to be in one log with the base.
-func (s *Survivors) isRival(ctx context.Context, block, base *ledger.Header) (bool, error) {
+// isRival reports whether a commit is shown not to be in one log with the base.
+func (s *Survivors) isRival(ctx context.Context, commit *ledger.Commit, base *ledger.Header) (bool, error) {
+	block := lastOf(commit)
 	if *block == *base || s.judge.Charter(block.Charter) == nil {
 		return false, nil
 	} else if block.Height > s.last.Height {
-		return s.judge.Diverge(block, base), nil
+		return slices.ContainsFunc(commit.Proposals, func(p ledger.Proposal) bool { return s.judge.Diverge(&p.Header, base) }), nil
 	}
 	apart, err := s.apart(ctx, block)
 	if archive.Unusable(err) { // headers that the store withholds show nothing

@@ -142,8 +142,8 @@ func TestABlockThatAForkSupersededIsFoundInTheJournal(t *testing.T) {
 		o := orphansOf(t, other, planFrom(t, other, dir))
 		give(o, dir, l.Commit(12, 12))
 		check(t, errors.Join(o.AddFolder(dir), o.addProved()))
-		if len(o.found) != 2 || len(o.Gaps) > 0 || o.from != l.Block(11).First {
-			t.Errorf("given %s, it finds %d entries from position %d, and the gaps %q", name, len(o.found), o.from, o.Gaps)
+		if len(o.found) != 2 || len(o.Gaps()) > 0 || o.from != l.Block(11).First {
+			t.Errorf("given %s, it finds %d entries from position %d, and the gaps %q", name, len(o.found), o.from, o.Gaps())
 		}
 		wantFates(t, o, Lost, Lost)
 	}
@@ -169,8 +169,8 @@ func TestACommittedBlockThatNoSourceHasIsNamed(t *testing.T) {
 	o := orphansOf(t, l, planFrom(t, l, dir))
 	o.AddRecord(audit.Record{Commit: l.Commit(9, 10)})
 	check(t, o.AddFolder(dir))
-	if _, err := o.List(t.Context()); err != nil || len(o.Gaps) != 1 || !strings.Contains(o.Gaps[0], "10") {
-		t.Errorf("the gaps are %q: %v", o.Gaps, err)
+	if _, err := o.List(t.Context()); err != nil || len(o.Gaps()) != 1 || !strings.Contains(o.Gaps()[0], "10") {
+		t.Errorf("the gaps are %q: %v", o.Gaps(), err)
 	}
 }
 

@@ -27,7 +27,8 @@ type folder struct {
 	era   uint64        // the latest that the node has taken part in
 	view  *vfs.ReadOnly // nil if it is open for writing
 
-	pending []*ledger.Block // above its last commit when it was opened, and not verified
+	excerpts *packstore.Store // nil unless it is a scoped node's, and is only read
+	pending  []*ledger.Block  // above its last commit when it was opened, and not verified
 }
 
 // openFolder opens a data folder for writing. It may be missing or empty.
@@ -47,11 +48,16 @@ func openExisting(dir string, log ledger.Hash) (*folder, error) {
 		return nil, err
 	}
 	view := vfs.NewReadOnly(disks)
-	f, err := openStores(dir, disk.Options{FS: view, Log: log, ReadOnly: true})
-	if err == nil {
-		f.view = view
+	options := disk.Options{FS: view, Log: log, ReadOnly: true}
+	f, err := openStores(dir, options)
+	if err != nil {
+		return nil, err
 	}
-	return f, err
+	f.view = view
+	if err := f.openExcerpts(options); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
 }
 
 // readFolder opens a node's folder for as long as read runs. A failure to read the disk outweighs whatever read made of it.
@@ -83,6 +89,9 @@ func openStores(dir string, o disk.Options) (*folder, error) {
 // Close fails if any read of an existing folder did, so that what could not be read never passes for lost.
 func (f *folder) Close() error {
 	err := errors.Join(f.packs.Close(), f.Store.Close())
+	if f.excerpts != nil {
+		err = errors.Join(err, f.excerpts.Close())
+	}
 	if f.view != nil && f.view.Err() != nil {
 		return fmt.Errorf("%s could not all be read: %w. Try again. If that lasts, give a copy of it, with zeros for what cannot be read", f.dir, f.view.Err())
 	}

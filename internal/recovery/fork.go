@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/archive"
@@ -17,6 +18,25 @@ import (
 // unprovedFork stands in a recovery for a proof that is missing or too long. With nothing there, readers take it that the
 // log had one branch, and that all below the base's end is kept. To refuse instead would stop the log for good if no one can be blamed.
 const unprovedFork = "fork"
+
+// Unmended leaves out the proofs of eras before the base's. A node keeps those for good, but a recovery has dealt with their forks.
+func (d *Draft) Unmended(v ledger.Verdict) ledger.Verdict {
+	return slices.DeleteFunc(slices.Clone(v), func(p *ledger.Proof) bool { return p.Era() < d.Base().Round.Generation.Era() })
+}
+
+// proofToCarry returns what the recovery says of a fork, which is nothing if none is known since the last recovery.
+func (d *Draft) proofToCarry(v ledger.Verdict) (carried []byte) {
+	v = d.Unmended(v)
+	for _, proof := range v {
+		if carried == nil && ledger.Size(proof) <= maxProofBytes || proof.Offence.Lie() {
+			carried = ledger.Marshal(proof)
+		}
+	}
+	if carried == nil && (d.Forked || len(v) > 0) {
+		return []byte(unprovedFork)
+	}
+	return carried
+}
 
 // showFork reports whether the survivors show a second branch, or that a fork has halted a node in the base's era.
 func (s *Survivors) showFork(ctx context.Context, base *ledger.Header) (bool, error) {

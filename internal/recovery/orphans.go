@@ -15,7 +15,6 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/store/blockstore"
-	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -68,11 +67,15 @@ type Orphans struct {
 	evidence, receipts Evidence
 	listed             map[ledger.Hash]uint64 // the eras of the entries of earlier lists, by leaf; nil if no list was given
 
+	lacks        []lack                 // of each source by itself
+	wholeAt      map[ledger.Height]bool // where some abandoned block has given all its entries
+	keptReceipts []*Orphan              // the entries of receipts whose blocks were kept
+
 	pendingFrom ledger.Position // from, for the blocks that have no certificate
 	lostPending []ledger.Header // of those that a folder names, and cannot read
 
-	// Gaps says, in sentences, where a source shows abandoned blocks but lacks their entries.
-	Gaps []string
+	gaps []string // that no other source can fill
+
 	// Beyond is what would be in Gaps of the other entries that receipts prove committed, if only receipts were given.
 	Beyond []string
 }
@@ -87,7 +90,7 @@ type placed struct {
 func NewRemains(genesis *ledger.Genesis) *Orphans {
 	return &Orphans{
 		lineage: ledger.NewLineage(genesis), kept: map[ledger.Hash]bool{}, found: map[placed]*Orphan{}, from: math.MaxUint64, pendingFrom: math.MaxUint64,
-		taken: map[ledger.Hash]bool{}, positions: map[ledger.Hash]map[ledger.Position]bool{},
+		taken: map[ledger.Hash]bool{}, positions: map[ledger.Hash]map[ledger.Position]bool{}, wholeAt: map[ledger.Height]bool{},
 	}
 }
 
@@ -136,8 +139,10 @@ func (o *Orphans) AddReceipt(r *ledger.Receipt) error {
 	if block := &r.Commit.Proposals[0].Header; !o.kept[block.Hash()] {
 		o.noteParting(block)
 		o.addOf(block.Hash(), r.Position, r.Entry, Lost, block.Round)
-		o.receipts.Add(audit.Record{Commit: &r.Commit})
+	} else {
+		o.keptReceipts = append(o.keptReceipts, &Orphan{Position: r.Position, Entry: r.Entry, round: block.Round})
 	}
+	o.receipts.Add(audit.Record{Commit: &r.Commit})
 	return nil
 }
 
@@ -193,7 +198,12 @@ func (o *Orphans) lastCopies() map[ledger.Hash]*Orphan {
 }
 
 // AddFolder takes a data folder that is not in use. It fails with blockstore.ErrNoData for any other folder.
-func (o *Orphans) AddFolder(dir string) error { return readFolder(dir, o.lineage.ID(), o.addFolder) }
+func (o *Orphans) AddFolder(dir string) error {
+	if slices.ContainsFunc(o.dirs, func(taken string) bool { return sameFolder(taken, dir) }) {
+		return nil
+	}
+	return readFolder(dir, o.lineage.ID(), o.addFolder)
+}
 
 func (o *Orphans) addFolder(f *folder) error {
 	if err := teach(o.lineage, f); err != nil {
@@ -256,15 +266,14 @@ func (o *Orphans) AddArchive(ctx context.Context, address string) error {
 		if !o.taken[b.Parent] {
 			o.noteParting(&b.Header)
 		}
-		_, err := o.addBlock(b, nil, Lost) // it is whole
-		return err
+		return o.addBlock(b, new(folder), Lost) // it is whole
 	}
 	lacking, err := abandoned.Read(ctx, cmp.Or(o.era, math.MaxUint64))
 	for _, hole := range lacking {
-		o.Gaps = append(o.Gaps, fmt.Sprintf("the archive does not give the entries of %v, which may be abandoned", hole))
+		o.lacks = append(o.lacks, lack{source: "the archive", heights: hole})
 	}
 	if cutOff > 0 {
-		o.Gaps = append(o.Gaps, fmt.Sprintf("a gap in the archive cuts off blocks up to %d, which were taken to be kept", cutOff))
+		o.gaps = append(o.gaps, fmt.Sprintf("a gap in the archive cuts off blocks up to %d, which were taken to be kept", cutOff))
 	}
 	return err
 }
@@ -297,42 +306,43 @@ func (o *Orphans) abandoned(f *folder, run blockstore.Range) (blockstore.Range, 
 	return run, nil
 }
 
-// addBlocks takes the entries at some heights. Each block either gives them all, or is named among the gaps.
+// addBlocks takes the entries at some heights, and notes the blocks that do not give them all.
 func (o *Orphans) addBlocks(f *folder, heights blockstore.Range) error {
-	var lacking blockstore.Ranges
 	for found, err := range walk(context.Background(), f, heights) {
 		if err != nil {
 			return err
 		} else if found.span == nil {
-			lacking = lacking.With(found.Range)
+			o.noteHole(f, found.Range)
 			continue
 		} else if err := o.lineage.CheckSpan(found.span); err != nil {
 			return fmt.Errorf("block %d: %w", found.Low, err)
 		}
 		for _, b := range found.span.Blocks {
-			if missing, err := o.addBlock(b, f.packs, Lost); err != nil {
+			if err := o.addBlock(b, f, Lost); err != nil {
 				return fmt.Errorf("block %d: %w", b.Height, err)
-			} else if missing > 0 {
-				o.Gaps = append(o.Gaps, fmt.Sprintf("%s lacks %d entries of the abandoned block %d", f.dir, missing, b.Height))
+			} else if o.unlisted(&b.Header) > 0 {
+				o.lacks = append(o.lacks, lack{f.dir, blockstore.Range{Low: b.Height, High: b.Height}, new(b.Header)})
 			}
 		}
-	}
-	for _, hole := range lacking {
-		o.Gaps = append(o.Gaps, fmt.Sprintf("%s lacks the entries of the abandoned %v, or their proof", f.dir, hole))
 	}
 	return nil
 }
 
-// addBlock takes the entries of the packs whose bodies a folder has, and counts the others.
-func (o *Orphans) addBlock(b *ledger.Block, packs *packstore.Store, fate Fate) (missing uint64, err error) {
+// addBlock takes those of a block's entries that ride in it, or that a folder has.
+func (o *Orphans) addBlock(b *ledger.Block, f *folder, fate Fate) error {
 	hash := b.Hash()
-	if fate == Lost {
-		o.taken[hash] = true
-	}
-	return visitBlock(b, packs, func(_ *ledger.Header, position ledger.Position, e *ledger.Entry) error {
+	take := func(_ *ledger.Header, position ledger.Position, e *ledger.Entry) error {
 		o.addOf(hash, position, *e, fate, b.Round)
 		return nil
-	})
+	}
+	err := errors.Join(visitBlock(b, f.packs, take), f.visitExcerpts(b, take))
+	if fate == Lost {
+		o.taken[hash] = true
+		if o.unlisted(&b.Header) == 0 {
+			o.wholeAt[b.Height] = true
+		}
+	}
+	return err
 }
 
 // List looks for each append in the log as it is now, and returns the orphans
@@ -343,6 +353,9 @@ func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
 		return nil, err
 	}
 	o.notePendingGaps()
+	if err := o.addUnreadable(ctx); err != nil {
+		return nil, err
+	}
 	o.noteEras()
 	o.dropProposedAgain()
 	if len(o.found) == 0 {
@@ -371,7 +384,7 @@ func (o *Orphans) doubtUnowed() {
 		}
 	}
 	if doubted > 0 {
-		o.Gaps = append(o.Gaps, fmt.Sprintf("the key is scoped, so the fates of %d entries of other hospitals are unknown: use a key that may read the whole log", doubted))
+		o.gaps = append(o.gaps, fmt.Sprintf("the key is scoped, so the fates of %d entries of other hospitals are unknown: use a key that may read the whole log", doubted))
 	}
 }
 
@@ -392,6 +405,9 @@ func (o *Orphans) findFates(ctx context.Context) error {
 		byLeaf[at.leaf] = append(byLeaf[at.leaf], orphan)
 	}
 	from := min(o.from, o.pendingFrom)
+	if from == math.MaxUint64 { // no block is abandoned
+		return nil
+	}
 	err := o.search(ctx, from, byLeaf)
 	for gone := new(client.GoneError); errors.As(err, &gone) && gone.First > from; {
 		doubt(gone.First > o.from) // an old pending block casts no doubt on later entries
@@ -402,7 +418,7 @@ func (o *Orphans) findFates(ctx context.Context) error {
 		return err
 	}
 	// One old source, as from below a gap in the archive, must not keep all the others off the lists.
-	o.Gaps = append(o.Gaps, fmt.Sprintf("the log could not be read from position %d, so fates are unknown; the later sources alone may tell more: %v", from, err))
+	o.gaps = append(o.gaps, fmt.Sprintf("the log could not be read from position %d, so fates are unknown; the later sources alone may tell more: %v", from, err))
 	doubt(true)
 	return o.search(ctx, o.base.End(), byLeaf)
 }

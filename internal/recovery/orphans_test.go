@@ -76,8 +76,8 @@ func TestOrphansAreFoundOnEitherSideOfRot(t *testing.T) {
 	eachRot(t, l, snapshot, func(t *testing.T, rotten func() string) {
 		o := NewRemains(l.Genesis)
 		check(t, o.AddFolder(rotten()))
-		if len(o.found) < 7 || len(o.found)+len(o.Gaps) != 8 {
-			t.Errorf("it finds %d of the 8 entries, and its gaps are %q", len(o.found), o.Gaps)
+		if len(o.found) < 7 || len(o.found)+len(o.Gaps()) != 8 {
+			t.Errorf("it finds %d of the 8 entries, and its gaps are %q", len(o.found), o.Gaps())
 		}
 	})
 }
@@ -145,8 +145,8 @@ func TestOrphansNamesWhatTheArchiveHasLost(t *testing.T) {
 		}
 		o := orphansAfter(t, l, plan)
 		check(t, errors.Join(err, o.AddArchive(t.Context(), address)))
-		if want := fmt.Sprint(blockstore.Range{Low: c.height, High: c.height}); len(o.found) != 2 || len(o.Gaps) != 1 || !strings.Contains(o.Gaps[0], want) {
-			t.Errorf("case %d: it finds %d entries, and its gaps are %q", i, len(o.found), o.Gaps)
+		if want := fmt.Sprint(blockstore.Range{Low: c.height, High: c.height}); len(o.found) != 2 || len(o.Gaps()) != 1 || !strings.Contains(o.Gaps()[0], want) {
+			t.Errorf("case %d: it finds %d entries, and its gaps are %q", i, len(o.found), o.Gaps())
 		}
 	}
 }
@@ -162,8 +162,8 @@ func TestAListOfALogThatCannotGoOnNamesALostSegment(t *testing.T) {
 		}
 		_, address := newArchive(t, l, l.Span(1, 5), l.Span(8, 10))
 		check(t, o.AddArchive(t.Context(), address))
-		if want := fmt.Sprint(blockstore.Range{Low: 6, High: 7}); len(o.Gaps) != 1 || !strings.Contains(o.Gaps[0], want) {
-			t.Errorf("recovered %t: its gaps are %q", recovered, o.Gaps)
+		if want := fmt.Sprint(blockstore.Range{Low: 6, High: 7}); len(o.Gaps()) != 1 || !strings.Contains(o.Gaps()[0], want) {
+			t.Errorf("recovered %t: its gaps are %q", recovered, o.Gaps())
 		}
 	}
 }
@@ -175,8 +175,8 @@ func TestOrphansSaysThatAGapCutsOffOldBlocks(t *testing.T) {
 	_, address := newArchive(t, l, l.Span(1, 5), l.Span(8, 10))
 	o := orphansAfter(t, l, planFrom(t, l, survivor{top: 9}.write(t, l, snapshot)))
 	check(t, o.AddArchive(t.Context(), address))
-	if len(o.found) != 1 || o.from != l.Block(10).First || len(o.Gaps) != 1 || !strings.Contains(o.Gaps[0], "up to 5") {
-		t.Errorf("it finds %d entries, from position %d, and its gaps are %q", len(o.found), o.from, o.Gaps)
+	if len(o.found) != 1 || o.from != l.Block(10).First || len(o.Gaps()) != 1 || !strings.Contains(o.Gaps()[0], "up to 5") {
+		t.Errorf("it finds %d entries, from position %d, and its gaps are %q", len(o.found), o.from, o.Gaps())
 	}
 }
 
@@ -197,8 +197,8 @@ func TestAReceiptFromBelowAGapKeepsNoOrphanOffTheLists(t *testing.T) {
 		check(t, o.AddReceipt(l.Receipt(position)))
 	}
 	list, err := o.List(t.Context())
-	if check(t, err); len(list) != 3 || len(o.Gaps) != 1 {
-		t.Errorf("it lists %d entries, and its gaps are %q", len(list), o.Gaps)
+	if check(t, err); len(list) != 3 || len(o.Gaps()) != 1 {
+		t.Errorf("it lists %d entries, and its gaps are %q", len(list), o.Gaps())
 	}
 	wantFates(t, o, Moved, Unknown, Unknown)
 }
@@ -223,8 +223,8 @@ func TestAForgedAbandonedSegmentGivesNoOrphans(t *testing.T) {
 		_, address := newArchive(t, l, l.Span(1, 10), forged)
 		o := orphansAfter(t, l, plan)
 		check(t, o.AddArchive(t.Context(), address))
-		if len(o.found) > 0 || len(o.Gaps) == 0 {
-			t.Errorf("%s: it has found %d entries, and its gaps are %q", name, len(o.found), o.Gaps)
+		if len(o.found) > 0 || len(o.Gaps()) == 0 {
+			t.Errorf("%s: it has found %d entries, and its gaps are %q", name, len(o.found), o.Gaps())
 		}
 	}
 }

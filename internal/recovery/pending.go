@@ -51,7 +51,7 @@ func (o *Orphans) addSaved(dir string) error {
 		}
 		saved := filepath.Join(dir, entry.Name())
 		if err := o.AddFolder(saved); errors.Is(err, blockstore.ErrNoData) {
-			o.Gaps = append(o.Gaps, saved+" has no blocks")
+			o.gaps = append(o.gaps, saved+" has no blocks")
 		} else if err != nil {
 			return err
 		}
@@ -83,10 +83,10 @@ func (o *Orphans) addPending(f *folder) {
 		}
 		err := cmp.Or(o.lineage.CheckProposal(&b.Proposal), b.CheckBody())
 		if err == nil {
-			_, err = o.addBlock(b, f.packs, Uncertified)
+			err = o.addBlock(b, f, Uncertified)
 		}
 		if err != nil {
-			o.Gaps = append(o.Gaps, fmt.Sprintf("%s has a pending block %d that cannot be read: %v", f.dir, b.Height, err))
+			o.gaps = append(o.gaps, fmt.Sprintf("%s has a pending block %d that cannot be read: %v", f.dir, b.Height, err))
 			continue
 		}
 		o.pending = append(o.pending, b.Header)

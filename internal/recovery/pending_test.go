@@ -72,7 +72,7 @@ func TestAPendingBlockThatGivesNoEntriesIsNamed(t *testing.T) {
 		}
 		_, err := o.List(t.Context())
 		check(t, err)
-		return strings.Join(o.Gaps, "\n")
+		return strings.Join(o.Gaps(), "\n")
 	}
 	for _, b := range []*ledger.Block{l.Block(10).Outline(), &forged} {
 		if said := gaps(b); !strings.Contains(said, "pending block 10") {
@@ -197,13 +197,13 @@ func TestAPendingBlockThatHasRottedIsNamed(t *testing.T) {
 	dir := withPending(t, l, survivor{top: 9}.write(t, l, snapshot), l.Block(10).Block)
 	rot(t, filepath.Join(dir, disk.SegmentsDir), l.Block(10).Signature[:])
 	check(t, o.AddFolder(dir))
-	if _, err := o.List(t.Context()); err != nil || len(o.Gaps) != 1 || !strings.Contains(o.Gaps[0], "pending block 10 is damaged") {
-		t.Errorf("its gaps are %q: %v", o.Gaps, err)
+	if _, err := o.List(t.Context()); err != nil || len(o.Gaps()) != 1 || !strings.Contains(o.Gaps()[0], "pending block 10 is damaged") {
+		t.Errorf("its gaps are %q: %v", o.Gaps(), err)
 	}
-	o.Gaps = nil
+	o.gaps = nil
 	check(t, o.AddFolder(survivor{top: 10}.write(t, l, snapshot)))
-	if _, err := o.List(t.Context()); err != nil || len(o.Gaps) > 0 {
-		t.Errorf("another folder has the block, and its gaps are %q: %v", o.Gaps, err)
+	if _, err := o.List(t.Context()); err != nil || len(o.Gaps()) > 0 {
+		t.Errorf("another folder has the block, and its gaps are %q: %v", o.Gaps(), err)
 	}
 }
 

@@ -136,9 +136,7 @@ func (d *Draft) Sign(key ed25519.PrivateKey, choice Choice) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.Proof == nil && (d.Forked || len(choice.Verdict) > 0) {
-		r.Proof = []byte(unprovedFork)
-	}
+	r.Proof = d.proofToCarry(choice.Verdict)
 	if d.Lost.High >= d.Membership.KeepFrom {
 		changes = append(changes, state.Change{Kind: state.Trim, KeepFrom: d.Lost.High + 1})
 	}
@@ -147,7 +145,7 @@ func (d *Draft) Sign(key ed25519.PrivateKey, choice Choice) (*Plan, error) {
 	return &p, p.checkRecovery(d.lineage.Branch(), d.Membership)
 }
 
-// changes seats the nodes in the recovery, gives it a proof if there is one, and returns the changes that begin its era.
+// changes seats the nodes in the recovery, and returns the changes that begin its era.
 func (c *Choice) changes(r *ledger.Recovery, membership *state.Membership) (changes []state.Change, _ error) {
 	var seats []ledger.Seat
 	for _, nodeInfo := range c.Nodes {
@@ -170,9 +168,6 @@ func (c *Choice) changes(r *ledger.Recovery, membership *state.Membership) (chan
 	changes = append(changes, state.Change{Kind: state.Recover, Matchmakers: r.Matchmakers})
 	revoked := slices.Clone(c.Revoke)
 	for _, proof := range c.Verdict {
-		if r.Proof == nil && ledger.Size(proof) <= maxProofBytes || proof.Offence.Lie() {
-			r.Proof = ledger.Marshal(proof)
-		}
 		if !proof.Offence.Lie() {
 			continue
 		}
@@ -210,6 +205,26 @@ func (p *Plan) Check(genesis *ledger.Genesis) (*ledger.Lineage, error) {
 		return nil, err
 	}
 	return lineage, nil
+}
+
+// IsOutlinesOnly reports whether a sound plan has no entries, though the log must keep some of its blocks' entries. It is then the copy for scoped nodes.
+func (p *Plan) IsOutlinesOnly(genesis *ledger.Genesis) bool {
+	var last ledger.Height // with entries
+	for _, span := range slices.Concat(p.Earlier, p.Spans) {
+		for _, b := range span.Blocks {
+			if slices.ContainsFunc(b.Packs, func(l ledger.Listing) bool { return l.Body != nil }) {
+				return false
+			} else if b.Count > 0 {
+				last = max(last, b.Height)
+			}
+		}
+	}
+	lineage := ledger.NewLineage(genesis)
+	membership, err := p.check(lineage)
+	if err == nil {
+		membership, err = p.Recovery.Membership(membership, lineage)
+	}
+	return err == nil && last >= max(membership.KeepFrom, 1)
 }
 
 // check returns the membership at the base.

@@ -41,6 +41,12 @@ func (f *folder) forgotten() (blocks []*ledger.Block, _ error) {
 // AddRecord takes one record of a client's kept folder, of an alarm, or of any other evidence bundle.
 func (o *Orphans) AddRecord(r audit.Record) { o.evidence.Add(r) }
 
+// AddRefusal takes what a writer saved in place of a receipt. Its entry had no position, but its block was committed.
+func (o *Orphans) AddRefusal(r *ledger.Refusal) {
+	learn(o.lineage, r.Listing.Lineage)
+	o.receipts.Add(audit.Record{Commit: &r.Listing.Commit})
+}
+
 // proved returns the blocks of earlier eras that some evidence proves committed, and that are neither kept nor taken already.
 func (o *Orphans) proved(e *Evidence) (blocks []*ledger.Header) {
 	open := func(p ledger.Proposal) bool {
@@ -71,6 +77,11 @@ func (o *Orphans) isAbandoned(block *ledger.Header) bool {
 // addProved takes the entries of the blocks that only the evidence proves committed, from whichever folders hold them.
 func (o *Orphans) addProved() error {
 	teachEvidence(o.lineage, &o.evidence)
+	for _, tip := range o.evidence.loose.headless() {
+		if !o.kept[tip.Hash] && !o.taken[tip.Hash] && tip.Height >= o.keptFrom && (o.era == 0 || tip.Round.Generation.Era() < o.era) {
+			o.noteGap("a bundle has votes for block %d, and no source has its header", tip.Height)
+		}
+	}
 	wanted := slices.Concat(o.proved(&o.evidence), o.proved(&o.receipts))
 	if len(wanted) == 0 {
 		return nil
@@ -104,7 +115,7 @@ func (o *Orphans) addProved() error {
 	if len(found) > 0 {
 		err = o.eachFolder(func(f *folder) error { // each acceptor has only its share of the bodies
 			for _, b := range found {
-				if _, err := o.addBlock(b, f.packs, Lost); err != nil {
+				if err := o.addBlock(b, f, Lost); err != nil {
 					return fmt.Errorf("block %d: %w", b.Height, err)
 				}
 			}
@@ -117,7 +128,7 @@ func (o *Orphans) addProved() error {
 	if unlisted := o.describeUnlisted(wanted); o.onlyReceipts() {
 		o.Beyond = unlisted
 	} else {
-		o.Gaps = append(o.Gaps, unlisted...)
+		o.gaps = append(o.gaps, unlisted...)
 	}
 	return err
 }
@@ -181,8 +192,8 @@ func (o *Orphans) unlisted(block *ledger.Header) int {
 }
 
 func (o *Orphans) noteGap(format string, args ...any) {
-	if gap := fmt.Sprintf(format, args...); !slices.Contains(o.Gaps, gap) {
-		o.Gaps = append(o.Gaps, gap)
+	if gap := fmt.Sprintf(format, args...); !slices.Contains(o.gaps, gap) {
+		o.gaps = append(o.gaps, gap)
 	}
 }
 

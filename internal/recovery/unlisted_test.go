@@ -31,8 +31,8 @@ func TestTheAncestorsOfAnAbandonedBranchAreNamedIfNoSourceHasThem(t *testing.T) 
 		}
 		list, err := o.List(t.Context())
 		check(t, err)
-		if named := strings.Contains(strings.Join(o.Gaps, ""), "block 11"); named == folderGiven || len(list)+len(o.Gaps) != 1 {
-			t.Errorf("given the folder (%v), it lists %d entries, and the gaps are %q", folderGiven, len(list), o.Gaps)
+		if named := strings.Contains(strings.Join(o.Gaps(), ""), "block 11"); named == folderGiven || len(list)+len(o.Gaps()) != 1 {
+			t.Errorf("given the folder (%v), it lists %d entries, and the gaps are %q", folderGiven, len(list), o.Gaps())
 		}
 	}
 }

@@ -37,8 +37,15 @@ func Found(dir, name string) (*Consortium, error) {
 	if name == "" {
 		return nil, inputf("a consortium needs a name")
 	}
-	if err := refuseToOverwrite(filepath.Join(dir, rootKeyFile)); err != nil {
+	lock, err := lockFolder(dir)
+	if err != nil {
 		return nil, err
+	}
+	defer lock.Close()
+	for _, name := range []string{rootKeyFile, RecoveryKeyFile, recoveryPublicFile, rootFile} { // either private key may be kept elsewhere
+		if err := refuseToOverwrite(filepath.Join(dir, name)); err != nil {
+			return nil, err
+		}
 	}
 	authority, err := enrol.NewAuthority(name, enrol.NewKey())
 	if err != nil {

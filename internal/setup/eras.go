@@ -62,7 +62,7 @@ func (r *signedEra) follows(block *ledger.Header) bool {
 
 // reaches reports whether the record says which block the era kept at a height that is not above its base.
 func (r *signedEra) reaches(h ledger.Height) bool {
-	return h+ledger.Height(len(r.ancestors)) >= r.base.Height
+	return h+ledger.Height(len(r.ancestors)) >= r.Signed.Base.Height
 }
 
 // givesUp reports whether a block is shown to lie beyond the era's base, or on another branch below it.
@@ -70,10 +70,10 @@ func (r *signedEra) givesUp(block *ledger.Header) bool {
 	switch {
 	case r.Signed.Overrides(block.Tip()):
 		return true
-	case !r.follows(block) || block.Height == r.base.Height:
+	case !r.follows(block) || block.Height == r.Signed.Base.Height:
 		return false
 	case r.reaches(block.Height):
-		return r.ancestors[r.base.Height-1-block.Height] != block.Hash()
+		return r.ancestors[r.Signed.Base.Height-1-block.Height] != block.Hash()
 	}
 	return block.Excludes(&r.base)
 }
@@ -159,6 +159,8 @@ func (eras signedEras) goBack(survivors *recovery.Survivors, era uint64) error {
 		return inputf("this consortium has no era %d in force", era)
 	case survivors.Top.Round.Generation.Era() >= era:
 		return inputf("the survivors have blocks of era %d or a later one: leave out --back-to", era)
+	case eras[i].certificate.Tip != eras[i].Signed.Base:
+		return inputf("the evidence shows era %d, and not its base: add the published lineage, or a client's kept folder", era)
 	}
 	survivors.Ceiling = &eras[i].certificate
 	return nil

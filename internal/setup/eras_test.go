@@ -175,7 +175,7 @@ func TestARecoveryTellsItsCallerOfAFork(t *testing.T) {
 		forked bool
 	}{
 		"one branch":    {Restoration{Archive: w.archived(kept)}, false},
-		"a proof":       {Restoration{Archive: w.archived(kept), Verdict: make(ledger.Verdict, 1)}, true},
+		"a proof":       {Restoration{Archive: w.archived(kept), Verdict: ledger.Verdict{lieOf(kept, abandoned)}}, true},
 		"both branches": {Restoration{Archive: both}, true},
 	} {
 		c.Profile, c.DryRun = new(client.Profile), true

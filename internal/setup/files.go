@@ -3,6 +3,8 @@ package setup
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -61,6 +63,18 @@ func readFolder(dir string) (map[string][]byte, error) {
 		}
 	}
 	return contents, nil
+}
+
+// lockFolder makes dir if need be, and keeps other commands that lock it out until the result is closed.
+func lockFolder(dir string) (io.Closer, error) {
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return nil, err
+	}
+	lock, err := vfs.OS{}.Lock(dir)
+	if errors.Is(err, vfs.ErrLocked) {
+		return nil, fmt.Errorf("another command is at work in %s: see what it does before you run this one again", dir)
+	}
+	return lock, err
 }
 
 // writeFiles makes dir if need be. A crash leaves each file old or new, never partial.

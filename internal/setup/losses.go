@@ -3,35 +3,47 @@ package setup
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/recovery"
+	"example.com/kestrel/ledger"
 )
 
 // weigh notes what the draft's evidence and pending blocks show.
 func (r *Restored) weigh(draft *recovery.Draft) {
-	if draft.Proved.End() > r.Top.End() && !r.Forked {
+	proofs := draft.Unmended(r.Verdict)
+	r.Forked = draft.Forked || len(proofs) > 0
+	if draft.Proved.End() > r.Top.End() {
 		r.Top = draft.Proved
 	}
-	r.Startable = draft.Startable && !r.Forked
+	// A lie may have forked nothing, and a plain start is then still a way on.
+	r.Startable = draft.Startable && !slices.ContainsFunc(proofs, func(p *ledger.Proof) bool { return p.Fork != nil })
 }
 
 // checkLosses refuses to give up what a plain start would keep, or what is known to have been committed, unless the operator has chosen to.
-func (r *Restored) checkLosses(draft *recovery.Draft) error {
+// The base was proposed no sooner than earliest.
+func (r *Restored) checkLosses(draft *recovery.Draft, earliest time.Time) error {
 	if r.Startable && !r.GiveUpPending {
 		return errors.New("these are the folders of most acceptors, and they hold pending entries that may have been acknowledged. " +
 			"A plain start commits those, and a recovery would give them up: start the nodes, as in \"A lost quorum\" in the runbook. " +
 			"If the log cannot go on that way, or the folders are old backups, add --give-up-pending")
 	}
-	lost := time.Duration(r.Top.Time-r.Base.Time) * time.Millisecond
+	top := recovery.TimeOf(&r.Top)
+	lost := max(top.Sub(r.BaseTime()), min(top.Sub(earliest), time.Since(earliest)))
 	if r.Top.End() <= r.Base.End() || draft.AtCeiling || r.GiveUp > 0 && lost <= r.GiveUp {
 		return nil
 	}
 	advice := "or keep what survives beyond the hole with --declare-lost"
 	if r.Rival != nil {
 		advice = "if they are of the archive's branch, which is another than the folders'"
+	} else if r.Forked {
+		advice = "or add the receipts or bundles that show them to be of the other branch"
 	} else if r.DeclareLost {
 		advice = "since --declare-lost cannot keep them"
+	}
+	if lost > top.Sub(r.BaseTime()) {
+		advice += ". A fast clock may have dated that block, so the time is counted from the last block that is dated soundly"
 	}
 	return fmt.Errorf("the survivors give the log only as far as block %d, of %s, so the log would go back by %v, to position %d of at least %d. "+
 		"Add other folders or the archive. Failing that, give up those entries with --give-up %v, %s",
@@ -39,4 +51,4 @@ func (r *Restored) checkLosses(draft *recovery.Draft) error {
 }
 
 // BaseTime returns when the last block that is kept was proposed.
-func (r *Restored) BaseTime() time.Time { return time.UnixMilli(int64(r.Base.Time)).UTC() } //nolint:gosec // a time
+func (r *Restored) BaseTime() time.Time { return recovery.TimeOf(&r.Base) }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
@@ -59,6 +60,7 @@ type Restored struct {
 	Startable bool           // see [recovery.Draft]
 	Lost      disk.Range     // the blocks among which entries are declared lost, or zero
 	Unlinked  uint64         // an earlier era that may have kept another branch than the base's, or 0
+	Forgotten []uint64       // the eras after the base that only the evidence shows, and whose revocations are not known
 	Damage    recovery.Damage
 	Answered  []string       // the nodes of the old log that are still running
 	Plan      *recovery.Plan // nil after a dry run
@@ -87,6 +89,13 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	case c.authority.PrivateKey == nil && !r.NewRoot:
 		return nil, inputf("%s cannot be read: restore it, or ask for a new root key", filepath.Join(c.dir, rootKeyFile))
 	}
+	if !r.DryRun {
+		lock, err := lockFolder(c.dir) // or two runs could each take the next era's number
+		if err != nil {
+			return nil, err
+		}
+		defer lock.Close()
+	}
 	eras, err := c.signedEras(genesis)
 	if err != nil {
 		return nil, err
@@ -96,15 +105,28 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		return nil, inputError{err}
 	}
 	survivors.Given = r.Evidence
-	if r.BackTo > 0 {
-		if err := eras.inForce(r.Unused).goBack(survivors, r.BackTo); err != nil {
-			return nil, errors.Join(err, survivors.Close())
+	for _, proof := range r.Verdict {
+		for _, record := range audit.ForkRecords(proof) {
+			survivors.Given.Add(record)
 		}
+	}
+	var forgotten signedEras
+	shown, err := survivors.ErasInEvidence()
+	if err == nil {
+		eras, forgotten, err = eras.with(shown, r.Unused)
+	}
+	if err == nil && r.BackTo > 0 {
+		err = eras.inForce(r.Unused).goBack(survivors, r.BackTo)
+	}
+	if err != nil {
+		return nil, errors.Join(err, survivors.Close())
 	}
 	draft, err := survivors.Draft(ctx, r.DeclareLost)
 	var members []state.Member
 	var ancestors []ledger.Hash
+	var earliest time.Time
 	if err == nil {
+		earliest = survivors.EarliestBaseTime(ctx, draft, time.Now())
 		ancestors = survivors.Ancestors(draft)
 		members, err = survivors.Members(ctx, draft)
 	}
@@ -124,14 +146,14 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		return nil, err
 	}
 	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost, Damage: draft.Damage}
-	restored.Forked = draft.Forked || len(r.Verdict) > 0
+	restored.Forgotten = forgotten.after(draft.Base())
 	restored.weigh(draft)
 	restored.ArchiveLeftOut = r.Archive == "" && draft.Membership.HasArchive()
 	eras.inForce(r.Unused).addLosses(restored)
 	if restored.Answered, err = c.probe(ctx, r, members, survivors.Top.Height); err != nil || r.DryRun {
 		return restored, err
 	}
-	if err := restored.checkLosses(draft); err != nil {
+	if err := restored.checkLosses(draft, earliest); err != nil {
 		return nil, err
 	}
 	if len(r.Nodes) == 0 {
@@ -232,6 +254,9 @@ func (c *Consortium) signEra(genesis *ledger.Genesis, eras signedEras, draft *re
 	}
 	for _, earlier := range eras {
 		choice.LeastEra = max(choice.LeastEra, earlier.Signed.Era()+1)
+	}
+	if _, era, err := enrol.NamedRoot(c.authority.Root, ledger.NewLineage(genesis)); err == nil {
+		choice.LeastEra = max(choice.LeastEra, era+1)
 	}
 	choice.Revoke = append(choice.Revoke, eras.inForce(r.Unused).revokedSince(draft.Base())...)
 	plan, err := draft.Sign(key, choice)

@@ -10,7 +10,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// scopedRecoveryFile is a recovery with no entries in it, which is all that a scoped hospital may be sent.
+// scopedRecoveryFile is a recovery with no entries in it, which is all that a scoped node may be sent.
 const scopedRecoveryFile = "scoped-" + recoveryFile
 
 // RecoverNode applies a recovery to a stopped node, whose key is in keyDir. No entry of the recovery reaches a scoped node's folder.
@@ -19,6 +19,8 @@ func RecoverNode(plan *recovery.Plan, n *config.Node, keyDir string, history ...
 		return recovery.Outcome{}, inputf("%s is scoped, so it takes no other node's history: leave out --history", n.Name)
 	} else if n.Credentials.Scoped {
 		plan = withoutEntries(plan)
+	} else if !n.GatewayOnly && plan.IsOutlinesOnly(n.Genesis) {
+		return recovery.Outcome{}, inputf("this is the copy for scoped nodes, which has no entries, and %s is not scoped: ask the registrar for "+recoveryFile, n.Name, plan.Era())
 	}
 	outcome, err := plan.Apply(n.Genesis, n.Credentials.Key, n.DataDir, keyDir, history...)
 	if err == nil {
