@@ -156,7 +156,7 @@ func (f *folder) getPart(ctx context.Context, name string, p part) ([]byte, erro
 
 func (f *folder) fetch(ctx context.Context, read func(*os.Root) ([]byte, error)) ([]byte, error) {
 	data, err := within(ctx, f, false, read)
-	if errors.Is(err, fs.ErrPermission) {
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EIO) {
 		return nil, fmt.Errorf("%w: %w", ErrWithheld, err)
 	}
 	return data, err

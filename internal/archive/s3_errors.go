@@ -61,6 +61,14 @@ func isPassing(err error) bool {
 	return broken || slices.Contains(passingStatuses, answer.StatusCode) || slices.Contains(passingCodes, answer.Code)
 }
 
+// mayBeRot reports whether a get has failed as it does when the store cannot read its own copy. MinIO then answers 503 SlowDownRead,
+// or breaks off if it has begun to send.
+func mayBeRot(err error) bool {
+	answer := answerOf(err)
+	unreadable := answer.StatusCode == http.StatusInternalServerError || answer.StatusCode == http.StatusServiceUnavailable && answer.Code != "SlowDown"
+	return unreadable || errors.Is(err, errCutOff)
+}
+
 // isRefusal reports whether the store has judged a request, and will not do it.
 func isRefusal(err error) bool {
 	answer := answerOf(err)

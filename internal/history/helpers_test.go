@@ -50,6 +50,7 @@ type historyNode struct {
 	*History
 	cluster   *historyCluster
 	key       ledger.Key
+	seat      ledger.Seat // zero unless the test has it restock
 	fs        *vfs.Mem
 	faultyFS  vfs.FS // if set, the block store has this in place of fs
 	committed atomic.Pointer[ledger.Header]
@@ -151,6 +152,7 @@ func (n *historyNode) status() *paxos.Status {
 	status := &paxos.Status{Following: true, Relayed: membership.Member(n.key).Relayed(), Membership: &membership, Committed: *n.committed.Load()}
 	if membership.HasArchive() { // restocking asks who is seated
 		status.Charter = n.cluster.log.Charter()
+		status.Seat = n.seat
 	}
 	return status
 }

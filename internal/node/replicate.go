@@ -131,8 +131,9 @@ func (n *node) holding() paxos.Holding {
 	progress := n.replicator.BodyFetcher.Progress()
 	h := n.withArchive(n.replicator.History.Holding())
 	if n.replicator.History.RestocksAtLeisure(h.ArchiveFault) {
-		h.Restocking, h.Lacking = h.Lacking, 0
+		h.Lacking = n.replicator.History.Rotten()
 	}
+	h.Restocking = n.replicator.History.Restocking()
 	h.Inheriting = n.inheriting()
 	outlines := h.Through
 	h.Reach = n.replicator.BodyFetcher.Reach()
@@ -142,13 +143,16 @@ func (n *node) holding() paxos.Holding {
 	h.From, h.Through = n.replicator.BodyFetcher.Whole()
 	h.Through = min(h.Through, outlines)
 	h.Synced = outlines
-	if n.config.Archive == "" && h.Through >= n.Status().Membership.KeepFrom {
+	// A former acceptor keeps its old bodies, and fetches no new ones.
+	membership := n.Status().Membership
+	self := membership.Member(n.seat.Node)
+	if n.config.Archive == "" && h.Through >= membership.KeepFrom && (self == nil || self.Acceptor || !self.Matchmaker) {
 		h.Synced = h.Through
 	}
 	h.Due = min(progress.Due, outlines)
 	h.Behind = progress.Behind
 	h.CopyTime = progress.Left
-	if h.Restocking == 0 {
+	if h.Lacking > 0 {
 		h.CopyTime += n.replicator.History.RestockTime() // they share the background rate
 	}
 	return h

@@ -6,11 +6,11 @@ import (
 	"example.com/kestrel/internal/consensus/paxos"
 )
 
-// restockingNotes names the acceptors that are copying old blocks at leisure. Nothing waits for that, so it is no problem.
+// restockingNotes names the acceptors that are copying old blocks at leisure. Other nodes have them too, so it is no problem.
 func restockingNotes(status *paxos.Status) (notes []string) {
 	for _, m := range status.Membership.Acceptors() {
-		if p := status.Peers[m.Key()]; p.Alive && p.Holding.Restocking > 0 {
-			notes = append(notes, fmt.Sprintf("%s is restocking old blocks that the archive has; nothing waits for that", m.Name()))
+		if p := status.Peers[m.Key()]; p.Alive && p.Holding.Restocking > 0 && p.Holding.Lacking == 0 {
+			notes = append(notes, fmt.Sprintf("%s is restocking old blocks that the archive has; a later release may wait for that", m.Name()))
 		}
 	}
 	return notes

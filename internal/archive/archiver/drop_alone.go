@@ -2,15 +2,17 @@ package archiver
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
 
-// At protocol version 6, and with too few hospitals to share the work, each node reads back all that it drops.
+// A node with a seat reads back all that it drops. So does every node at protocol version 6, and with too few hospitals to share the work.
 
 // readsAlone is what such a node remembers between drops.
 type readsAlone struct {
@@ -18,7 +20,8 @@ type readsAlone struct {
 	inspectedAt   time.Time     // when it last listed all that was due
 	inspectedFrom ledger.Height // and where that began
 	read          disk.Ranges   // it has read these blocks back, or has noted their gaps
-	readAt        time.Time     // when it last read any
+	lately        []dated       // its readings within freshFor, oldest first
+	going         disk.Ranges   // the blocks whose files were last due
 	asked         ledger.Height // the last block that was last due
 	heldUpAt      ledger.Height // the first block that damage keeps it from dropping; 0 if there is none
 	heldUpSince   time.Time
@@ -42,15 +45,23 @@ func (s *readsAlone) followDamage(g grounds) (forgot bool) {
 	return forgot
 }
 
+// forgetStale forgets the old readings of the blocks that have just come due, or whose files have. They may have rotted since.
+// A segment is read whole, and a file goes only once all its blocks are due. On a quiet log days can lie between.
+func (s *readsAlone) forgetStale(due disk.Range, going disk.Ranges) {
+	stale := without(going, s.going).With(disk.Range{Low: s.asked + 1, High: due.High})
+	s.lately = slices.DeleteFunc(s.lately, func(d dated) bool { return time.Since(d.at) > freshFor })
+	for _, d := range s.lately {
+		stale = stale.Without(d.Blocks)
+	}
+	s.read = without(s.read, stale)
+	s.going, s.asked = going, due.High
+}
+
 // lookAlone reads the marker, and reads back and lists the blocks that are due.
 func (k *Keeper) lookAlone(ctx context.Context, status *paxos.Status, g *grounds) {
 	s := &k.drops.alone
 	owed := k.owed(status, archive.Evidence).Overlap(g.due)
-	// A segment is read whole, and on a quiet log its later blocks come due long after. It may have rotted by then.
-	if time.Since(s.readAt) > listingLasts {
-		s.read = within(s.read, disk.Range{Low: 1, High: s.asked})
-	}
-	s.asked = g.due.High
+	s.forgetStale(g.due, k.config.Going(g.due.High+1))
 	switch {
 	case g.due.High == s.cleared && len(without(g.held, s.read)) == 0 && len(k.Problems()) == 0:
 		k.noteUnread(nil)
@@ -114,8 +125,9 @@ func (k *Keeper) readBack(ctx context.Context, status *paxos.Status, held disk.R
 		if err != nil {
 			return err
 		}
-		s.read = s.read.With(disk.Range{Low: rest[0].Low, High: next - 1})
-		s.readAt = time.Now()
+		read := disk.Range{Low: rest[0].Low, High: next - 1}
+		s.read = s.read.With(read)
+		s.lately = append(s.lately, dated{state.Finding{Blocks: read}, time.Now()})
 	}
 	return nil
 }

@@ -1,8 +1,10 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,7 +15,10 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-var errNotLinked = errors.New("the archive has no sound copy that this node can link to its chain")
+var (
+	errNotLinked = errors.New("the archive has no sound copy that this node can link to its chain")
+	errNotTaken  = errors.New("write nothing off: nodes hold lost blocks, and the archive is failing to take them")
+)
 
 // mend closes each gap that the archive no longer has, and uploads again what the nodes still hold of the others.
 // A node that is no acceptor mends too, since no acceptor may know of the gap that keeps it from dropping.
@@ -26,23 +31,48 @@ func (k *Keeper) mend(ctx context.Context) time.Duration {
 	gaps := k.gaps(status)
 	if len(gaps) == 0 {
 		s.since = time.Time{}
+		k.report(unmended, nil)
 		return max(k.rest(status), choreEvery/4)
 	} else if s.since.IsZero() {
 		s.since = time.Now()
 	}
+	var refusal error
 	for _, gap := range slices.Backward(gaps) {
-		// The newest blocks are the likeliest to be on nodes, so it goes down until it meets one that is not.
-		for gap.Len() > 0 && ctx.Err() == nil {
-			sound, err := k.mendAt(ctx, status, gap)
-			if err != nil {
-				break
-			}
-			k.setGaps(status, func(gaps disk.Ranges) disk.Ranges { return gaps.Without(sound) })
-			gap.High = sound.Low - 1
-		}
+		refusal = cmp.Or(k.mendDown(ctx, status, gap), refusal)
+	}
+	if refusal != nil {
+		k.report(unmended, refusal)
+	} else if k.hasTurnToMend() && time.Now().After(s.sweepAt) {
+		began := time.Now()
+		k.report(unmended, k.sweep(ctx, status))
+		s.sweepAt = time.Now().Add(min(max(leastSweepRest, restFactor*time.Since(began)), longestSweepRest))
 	}
 	s.lookedAt.Store(uint64(status.Committed.Height))
 	return choreEvery
+}
+
+// mendDown mends a gap from its top, whose blocks are the likeliest to be on nodes, until it meets one that is not.
+// It fails only if the nodes have blocks that the store will not take.
+func (k *Keeper) mendDown(ctx context.Context, status *paxos.Status, gap disk.Range) error {
+	for gap.Len() > 0 && ctx.Err() == nil {
+		sound, err := k.mendAt(ctx, status, gap)
+		if errors.Is(err, errNotTaken) {
+			return err
+		} else if err != nil {
+			break
+		}
+		k.closeGap(status, sound)
+		gap.High = sound.Low - 1
+	}
+	return nil
+}
+
+func (k *Keeper) closeGap(status *paxos.Status, sound disk.Range) {
+	k.setGaps(status, func(gaps disk.Ranges) disk.Ranges { return gaps.Without(sound) })
+}
+
+func (k *Keeper) hasTurnToMend() bool {
+	return time.Since(k.damage.since) >= time.Duration(k.placeToMend())*choreEvery
 }
 
 // placeToMend has the nodes come to a gap one after another, so that the later ones find it mended. The acceptors are first.
@@ -59,13 +89,10 @@ func (k *Keeper) placeToMend() int {
 func (k *Keeper) mendAt(ctx context.Context, status *paxos.Status, gap disk.Range) (disk.Range, error) {
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
-	p, err := k.find(ctx, k.reader, status, gap.High)
-	if isRefusal(err) {
-		p, err = k.findCutOff(ctx, status, gap.High)
-	}
+	p, err := k.findMended(ctx, status, gap.High)
 	if err == nil {
 		k.damage.since = time.Now() // another node is at work, so this one waits its turn again
-	} else if archive.Unusable(err) && time.Since(k.damage.since) >= time.Duration(k.placeToMend())*choreEvery {
+	} else if archive.Unusable(err) && k.hasTurnToMend() {
 		// It tries a whole segment, and then ever fewer blocks, down to the oldest that any node holds.
 		for heights := k.topSegment(gap); heights.Len() > 0 && ctx.Err() == nil; heights = heights.Top(heights.Len() / 2) {
 			if _, err = k.upload(ctx, status.Membership.Archive, heights); !errors.Is(err, errUnreadable) {
@@ -74,6 +101,8 @@ func (k *Keeper) mendAt(ctx context.Context, status *paxos.Status, gap disk.Rang
 		}
 		if errors.Is(err, errUnreadable) {
 			err = k.salvage(ctx, status.Membership.Archive, gap.High)
+		} else if err != nil && ctx.Err() == nil {
+			return disk.Range{}, fmt.Errorf("%w: %w", errNotTaken, err)
 		}
 		if archive.Unusable(err) && gap.High < status.Membership.Custody.ExpiredBelow { // only the evidence is owed
 			_, err = k.putEvidence(ctx, status, gap.Top(segmentBlocks))
@@ -89,6 +118,15 @@ func (k *Keeper) mendAt(ctx context.Context, status *paxos.Status, gap disk.Rang
 		return disk.Range{}, err
 	}
 	return p.Name.Range, nil
+}
+
+// findMended returns a segment that ends the gap at a block.
+func (k *Keeper) findMended(ctx context.Context, status *paxos.Status, h ledger.Height) (*archive.Segment, error) {
+	p, err := k.find(ctx, k.reader, status, h)
+	if isRefusal(err) {
+		return k.findCutOff(ctx, status, h)
+	}
+	return p, err
 }
 
 // findCutOff is find for a segment that cannot be linked, as when a backup has put back one that a gap cuts off.

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -70,6 +71,9 @@ func TestNothingMoreIsDroppedToAnArchiveThatAllowsDeletes(t *testing.T) {
 	})
 }
 
+// statusOf has the codes that are no refusals.
+var statusOf = map[string]int{"SlowDown": http.StatusServiceUnavailable, "SlowDownRead": http.StatusServiceUnavailable, "InternalError": http.StatusInternalServerError}
+
 // inBucket returns a keeper whose log has been trimmed to a bucket. refusal may give the code of an error to answer with.
 func inBucket(t *testing.T, refusal func(*http.Request) string) (*cluster, *Keeper) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
@@ -84,7 +88,7 @@ func inBucket(t *testing.T, refusal func(*http.Request) string) (*cluster, *Keep
 	store := gofakes3.New(backend).Server()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if code := refusal(r); code != "" {
-			w.WriteHeader(http.StatusForbidden)
+			w.WriteHeader(cmp.Or(statusOf[code], http.StatusForbidden))
 			_, _ = w.Write([]byte("<Error><Code>" + code + "</Code></Error>"))
 			return
 		}
@@ -93,7 +97,7 @@ func inBucket(t *testing.T, refusal func(*http.Request) string) (*cluster, *Keep
 	t.Cleanup(server.Close)
 	config := c.keeper(0).config
 	var err error
-	config.Archive, err = archive.Open("s3://orders/log?region=test&endpoint="+server.URL, c.log.ID)
+	config.Archive, err = archive.OpenThrough(nil, "s3://orders/log?region=test&endpoint="+server.URL, c.log.ID)
 	c.must(err)
 	c.must(config.Archive.Mark(t.Context(), marker))
 	k := New(config)

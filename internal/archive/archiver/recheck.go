@@ -14,7 +14,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// Before blocks are dropped, one archiver reads them back for all. The rota goes by lots of heights, at whose ends
+// Before replicas drop blocks, one archiver reads them back for all. The rota goes by lots of heights, at whose ends
 // segments are always cut. A lot's number alone gives its order, so no node can choose its turns, and no segment is read twice.
 //
 // Each acceptor follows the turns for itself, and believes only a node that it has asked.

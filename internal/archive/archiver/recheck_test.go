@@ -136,7 +136,7 @@ func TestAnotherNodeReadsBackForOneThatDoesNot(t *testing.T) {
 				if name == "idle" {
 					c.lie(c.inTurn(0), func() []word { return nil })
 				}
-				took := c.await("an acceptor may drop", func() bool { return c.releases(1, c.top()) })
+				took := c.await("a replica may drop", func() bool { return c.releases(c.inTurn(2), c.top()) })
 				if got := readers(); took > within || !slices.Equal(got, []int{c.inTurn(1)}) {
 					c.Errorf("it took %v, and nodes %v read the blocks back", took, got)
 				}
@@ -193,10 +193,10 @@ func TestAnOldCheckIsMadeAgain(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulateAt(t, ledger.Protocol7, 3, 1, func(c *cluster) {
+			simulateAt(t, ledger.Protocol7, 3, 2, func(c *cluster) {
 				c.archiveQuietly(10)
 				c.startWithNoScrub()
-				if !c.releases(0, c.top()) {
+				if !c.releases(4, c.top()) {
 					c.Fatal("a sound archive lets nothing go")
 				}
 				c.flipBit(c.objects(archive.Bodies)[0])
@@ -216,11 +216,11 @@ func TestAFreshCheckSparesNoNodeItsOwnLook(t *testing.T) {
 		"the marker is gone":   func(c *cluster) error { return os.Remove(fmt.Sprintf("%s/%x/marker", c.dir, c.log.ID[:])) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulateAt(t, ledger.Protocol7, 3, 1, func(c *cluster) {
+			simulateAt(t, ledger.Protocol7, 3, 3, func(c *cluster) {
 				c.archiveQuietly(10)
 				c.start()
 				all := disk.Range{Low: 1, High: c.top()}
-				if !c.releases(0, all.High) || c.nodes[1].Release(c.Context(), all) <= all.High {
+				if !c.releases(4, all.High) || c.nodes[5].Release(c.Context(), all) <= all.High {
 					c.Fatal("one node's check does not serve another")
 				}
 				c.must(harm(c))
@@ -334,7 +334,14 @@ func TestAGapIsDeclaredByAMajorityOrNotAtAll(t *testing.T) {
 }
 
 // At the peak a segment has 16 blocks. Each archiver here has room on its link for a quarter of the log.
+// An acceptor reads back all that it drops, so it has room for the log and a quarter.
 func TestDropsKeepUpWithSixteenSegmentsASecond(t *testing.T) {
+	for name, dropper := range map[string]int{"an acceptor": 1, "a replica": 3} {
+		t.Run(name, func(t *testing.T) { keepUpWithDrops(t, dropper) })
+	}
+}
+
+func keepUpWithDrops(t *testing.T, dropper int) {
 	const blocksEach, perSecond, seconds = 16, 16, 32
 	const most = 20 * time.Second
 	log := oldLog().Fork()
@@ -349,6 +356,9 @@ func TestDropsKeepUpWithSixteenSegmentsASecond(t *testing.T) {
 		c.prepare = func(k *Keeper) {
 			holdScrub(k)
 			link := rate.NewLimiter(perSecond/4, 1)
+			if k.self == c.key(dropper) && dropper < c.acceptors {
+				link.SetLimit(perSecond * 5 / 4)
+			}
 			k.reader.Accept = func(ctx context.Context, _ *archive.Segment) error {
 				segmentsRead.Add(1)
 				return link.Wait(ctx)
@@ -362,14 +372,14 @@ func TestDropsKeepUpWithSixteenSegmentsASecond(t *testing.T) {
 		var longest time.Duration
 		for began, dropped := time.Now(), ledger.Height(0); dropped < all; time.Sleep(idleTick) {
 			due := disk.Range{Low: dropped + 1, High: min(all, ledger.Height(time.Since(began)/blockTime))}
-			dropped = max(dropped+1, c.nodes[1].Release(c.Context(), due)) - 1
+			dropped = max(dropped+1, c.nodes[dropper].Release(c.Context(), due)) - 1
 			if longest = max(longest, time.Since(began)-time.Duration(dropped)*blockTime); longest > most {
 				c.Fatalf("block %d has been due for %v", dropped+1, longest)
 			}
 		}
 		c.Logf("the longest wait was %v, and %d segments were read", longest, segmentsRead.Load())
-		if segmentsRead.Load() > perSecond*seconds*5/4 || len(c.nodes[1].Problems()) > 0 {
-			c.Errorf("too many were read, or the node says %v", c.nodes[1].Problems())
+		if segmentsRead.Load() > perSecond*seconds*5/4 || len(c.nodes[dropper].Problems()) > 0 {
+			c.Errorf("too many were read, or the node says %v", c.nodes[dropper].Problems())
 		}
 	})
 }

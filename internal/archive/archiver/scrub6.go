@@ -48,6 +48,7 @@ func (k *Keeper) readAlone(ctx context.Context, status *paxos.Status) time.Durat
 	at := max(s.readNext, owed.Low)
 	next, bytes, _, err := k.lookAt(ctx, status, at)
 	s.readNext = next
+	k.noteScrubbed(err)
 	if err != nil {
 		return disk.LeastScrubPause
 	} else if next > owed.High {

@@ -19,7 +19,7 @@ func TestWhatIsLostWhileItsDropWaitsIsNotDropped(t *testing.T) {
 		"deletion": func(c *cluster, path string) { c.must(os.Remove(path)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, 3, 1, func(c *cluster) {
+			simulate(t, 3, 2, func(c *cluster) {
 				c.grow(3)
 				c.archiveWithRot()
 				third := c.objects(archive.Bodies)[1]
@@ -29,8 +29,8 @@ func TestWhatIsLostWhileItsDropWaitsIsNotDropped(t *testing.T) {
 					k.scrub.heldUntil.Store(new(time.Now().Add(time.Hour)))
 				}
 				if c.start(3); inCustody(c.status(3)) {
-					c.start(0, 1, 2)
-					c.await("an acceptor may drop", func() bool { return c.releases(0, c.top()) })
+					c.start(0, 1, 2, 4)
+					c.await("another replica may drop", func() bool { return c.releases(4, c.top()) })
 				}
 				c.must(os.Remove(third))
 				for began := time.Now(); time.Since(began) < 2*freshFor; time.Sleep(choreEvery / 2) {

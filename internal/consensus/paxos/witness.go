@@ -3,6 +3,7 @@ package paxos
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -57,7 +58,10 @@ func (w *witness) findsTrue(deed state.Deed) bool {
 	case deed.Kind == state.Attest:
 		return w.findings.Cover(deed.Finding)
 	case deed.Kind == state.Release:
-		return w.takesOver() && !w.holding.holdsUp(w.membership(), w.membership().Member(deed.Node))
+		if w.holding.Restocking > 0 {
+			w.view.sendHeartbeat(deed.Node) // its answer says how far back its copies go
+		}
+		return w.takesOver() && !w.holding.holdsUp(w.view, w.membership().Member(deed.Node))
 	default:
 		return w.findsFailed(deed.Node) && w.view.alive(deed.Spare)
 	}
@@ -70,10 +74,16 @@ func (w *witness) takesOver() bool {
 	return w.stays(w.seat.Node) && !w.holding.Inheriting && w.holding.synced() > last && w.holding.Covers(w.membership(), last)
 }
 
-// holdsUp reports whether an acceptor must keep a leaver waiting. While the archive is failing, the leaver's
-// copy of an old block may be the last. So the acceptor first copies all that its own retention covers.
-func (h Holding) holdsUp(membership *state.Membership, leaver *state.Member) bool {
-	return h.ArchiveFault && h.Lacking > 0 && !membership.Waived(leaver)
+// holdsUp reports whether an acceptor must keep a leaver waiting, whose copy of an old block may be the last on any node.
+// Witnesses that each have their share of all that they retain have every such block between them.
+// While the archive is failing a share is not enough, and nor is the retention: the leaver may have kept more.
+func (h Holding) holdsUp(v *view, leaver *state.Member) bool {
+	var leaverFrom ledger.Position // unless it says otherwise, it may have every entry
+	if p := v.peer(leaver.Key()); p != nil && p.Holding.Oldest != math.MaxUint64 {
+		leaverFrom = p.Holding.Oldest
+	}
+	needsLeaver := h.Restocking > 0 && (leaverFrom == 0 || leaverFrom < h.Oldest) || h.Unsure || h.ArchiveFault && h.Lacking > 0
+	return needsLeaver && !v.membership().Waived(leaver)
 }
 
 // watchFor is how long an acceptor goes on watching a member after the leader last asked about it.

@@ -91,6 +91,24 @@ func (s *Store) largestSegment() (bytes uint64) {
 	return bytes
 }
 
+// Due returns the blocks that [Store.Drop] would take off the disk.
+func (s *Store) Due(below ledger.Height) (heights Ranges) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, segment := range s.Segments {
+		if s.passed(segment, below) && segment.Heights.High > 0 {
+			heights = heights.With(segment.Heights)
+		}
+	}
+	return heights
+}
+
+// passed reports, under the store's lock, whether a segment's blocks are all below a height, and the next start can do without it.
+func (s *Store) passed(g segment, below ledger.Height) bool {
+	replayed := g.ID.Journal == disk.LiveJournal && g.ID.Number >= s.saved.Cursors[disk.LiveJournal].Segment.Number
+	return !replayed && g.Heights.High < min(below, s.start)
+}
+
 // forgetSegments returns the segments that it took out of the catalog, and the heights that they span.
 func (s *Store) forgetSegments(below ledger.Height) (dropped map[disk.SegmentID]segment, heights Range) {
 	s.mu.Lock()
@@ -98,8 +116,7 @@ func (s *Store) forgetSegments(below ledger.Height) (dropped map[disk.SegmentID]
 	dropped = map[disk.SegmentID]segment{}
 	heights.Low = below
 	s.Segments = slices.DeleteFunc(s.Segments, func(segment segment) bool {
-		replayed := segment.ID.Journal == disk.LiveJournal && segment.ID.Number >= s.saved.Cursors[disk.LiveJournal].Segment.Number
-		if replayed || segment.Heights.High >= min(below, s.start) {
+		if !s.passed(segment, below) {
 			return false
 		}
 		dropped[segment.ID] = segment

@@ -291,7 +291,7 @@ func (s *Store) rebuild(g *segment, scanned []scannedBody) {
 func (s *Store) loseBuckets(g *segment) {
 	s.logger.Warn("damage found on the disk", "what", "packs", "file", g.ID.File())
 	for _, b := range g.Buckets {
-		s.doubt(listable(b.heights()))
+		s.noteDamage(listable(b.heights()))
 	}
 	s.edited(g)
 }

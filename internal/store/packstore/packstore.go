@@ -60,6 +60,7 @@ type Store struct {
 	listings listings
 	top      ledger.Height // the highest block that Listed has been given
 	whole    disk.Ranges
+	damaged  disk.Ranges
 	losses   uint64 // counts the cuts in whole
 	changed  bool   // since the catalog was saved
 

@@ -153,7 +153,7 @@ func (s *Store) lose(g *segment, damaged indexRow, unreadable bool) error {
 				g.unread[damaged.id] = at
 			}
 			s.edited(g)
-			s.doubt(listable(disk.Range{Low: at.Keep, High: at.Keep}))
+			s.noteDamage(listable(disk.Range{Low: at.Keep, High: at.Keep}))
 		}
 	})
 }

@@ -107,6 +107,18 @@ func (s *Store) doubt(heights disk.Range) {
 	s.losses++
 }
 
+// Damaged returns the committed blocks that may have lost a body to damage since the store was opened. Those that are mended are in Whole again.
+func (s *Store) Damaged() disk.Ranges {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.damaged
+}
+
+func (s *Store) noteDamage(heights disk.Range) {
+	s.doubt(heights)
+	s.damaged = s.damaged.With(heights.Overlap(disk.Range{Low: 1, High: s.top}))
+}
+
 // Extents describes the segments, for retention.
 func (s *Store) Extents() []disk.Extent {
 	s.mu.Lock()

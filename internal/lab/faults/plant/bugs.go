@@ -141,7 +141,7 @@ var bugs = []Bug{
 		Name:     "archive-unwatched",
 		Breaks:   "nodes drop entries that the archive has lost",
 		Exposure: "delete, cut and spoil objects whose entries the nodes still hold, and then write more than they retain",
-		edits:    []Edit{{"internal/archive/archiver/declared.go", "case k.config.Discard || !membership", "case true || !membership"}},
+		edits:    []Edit{{"internal/archive/archiver/declared.go", "case excused || !membership", "case true || excused || !membership"}},
 	},
 	{
 		Name:     "no-election",

@@ -45,11 +45,11 @@ var fixes = []fix{
 	{"links-in-append", commands, "TestNoLineLandsWithoutTheLineBeforeIt", "exit code 0, want 2", noLinks},
 	{
 		"restocking", commands, "TestReplacementsNeverLeaveTheArchiveAsTheOnlyCopy", "0 of 50 orders can be read",
-		edit(history+"restock.go", "High: status.Membership.KeepFrom - 1}", "High: 0}"),
+		edit(history+"restock.go", "Low: max(1, ledger.Height(h.stock.from.Load())),", "Low: status.Membership.KeepFrom,"),
 	},
 	{
 		"kept-leaver", commands, "TestALeaverIsKeptWhileTheArchiveFailsUntilItsCopiesAreMade", "of 400 orders can be read",
-		edit("internal/consensus/paxos/witness.go", "return h.ArchiveFault &&", "return false &&"),
+		edit("internal/consensus/paxos/witness.go", "return needsLeaver &&", "return false && needsLeaver &&"),
 	},
 	{
 		"status-of-copies", commands, "TestTheStatusSaysWhatOnlyTheArchiveHasUntilNodesHaveCopiedIt", "the status owns up",

@@ -24,8 +24,9 @@ import (
 const custody promise = "custody"
 
 const (
-	// mostSent is what the archive may send out for each byte that it is given.
-	mostSent = 2.5
+	// mostSent is what the archive may send out for each byte that it is given: to the checker, to one reader for all the replicas,
+	// to the scrub, and to each acceptor.
+	mostSent = 2.5 + acceptors
 	// mostKept is what a disk may hold with keepLittle: the retention, the slack of its files, and what waits for the archive and for a check.
 	mostKept = 48 * mb
 )
@@ -117,6 +118,7 @@ func (m *member) kept() (bytes int) {
 // A vault is a store whose objects a story can spoil. The nodes use it in place of the cluster's bucket.
 type vault struct {
 	*cluster
+	machine *Machine
 	guarded bool // it refuses deletes and overwrites
 
 	mu      sync.Mutex
@@ -129,6 +131,7 @@ type vault struct {
 func inVault(adjust, trouble func(*vault)) story {
 	var v *vault
 	play := func(*cluster) {
+		v.bucket = v.machine // so that its traffic is judged as the archive's
 		trouble(v)
 		if len(v.rotten) > 0 {
 			panic(cutShort{}) // the bounds on costs are for a sound archive: while it is damaged, every acceptor fetches every pack
@@ -150,7 +153,8 @@ func inVault(adjust, trouble func(*vault)) story {
 func (v *vault) serve() {
 	backend := s3mem.New()
 	v.must(backend.CreateBucket("kestrel"))
-	listener, err := v.network.Add("vault").Listen("vault:" + bucketPort)
+	v.machine = v.network.Add("vault")
+	listener, err := v.machine.Listen("vault:" + bucketPort)
 	v.must(err)
 	s3 := gofakes3.New(backend).Server()
 	server := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -161,6 +165,7 @@ func (v *vault) serve() {
 			s3.ServeHTTP(zeroed{w}, r)
 		default:
 			s3.ServeHTTP(w, r)
+			v.rereads.note(r, w.Header())
 		}
 	})}
 	context.AfterFunc(v.ctx, func() { server.Close() })

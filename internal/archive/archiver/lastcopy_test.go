@@ -1,0 +1,175 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/ledger"
+)
+
+// Another node has just had the blocks read back, and has dropped them. Then the store loses them.
+func TestNoSeatedNodeDropsOnAnotherNodesCheck(t *testing.T) {
+	harms := map[string]func(*cluster){
+		"rotten":    func(c *cluster) { c.flipBit(c.objects(archive.Bodies)[0]) },
+		"deleted":   func(c *cluster) { c.must(os.Remove(c.objects(archive.Bodies)[0])) },
+		"unmounted": func(c *cluster) { c.must(os.Rename(c.dir, c.dir+".away")) },
+	}
+	roles := map[string]func(*state.Member){
+		"acceptor":   func(*state.Member) {},
+		"matchmaker": func(m *state.Member) { m.Acceptor, m.Matchmaker = false, true },
+		"leaver":     func(m *state.Member) { m.Acceptor, m.Matchmaker, m.Standing = false, false, state.Leaving },
+	}
+	for store, harm := range harms {
+		for role, assign := range roles {
+			for _, discard := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s/%s/discard=%v", store, role, discard), func(t *testing.T) {
+					simulateAt(t, ledger.Protocol7, 3, 1, func(c *cluster) {
+						c.archiveQuietly(10)
+						assign(c.member(2))
+						c.startWithNoScrub(0, 1, 3)
+						c.discard = discard
+						c.startWithNoScrub(2)
+						c.await("the replica may drop", func() bool { return c.releases(3, c.top()) })
+						harm(c)
+						if below := c.nodes[2].Release(c.Context(), disk.Range{Low: 1, High: c.top()}); below > 1 && c.firstLost(1) != 0 {
+							c.Errorf("it may drop the blocks below %d", below)
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+// A block comes due with the first of its files, and its bodies may stay for days in another.
+func TestBlocksAreReadAgainWhenTheirFileGoesMuchLater(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.archiveQuietly(10)
+		all := disk.Range{Low: 1, High: c.top()}
+		k := c.keeper(0)
+		if below := k.Release(c.Context(), all); below <= all.High {
+			c.Fatalf("it may drop only the blocks below %d", below)
+		}
+		c.flipBit(c.objects(archive.Bodies)[0])
+		time.Sleep(2 * freshFor)
+		k.config.Going = func(ledger.Height) disk.Ranges { return disk.Ranges{all} }
+		if below := k.Release(c.Context(), all); below > 1 {
+			c.Errorf("it may drop the blocks below %d", below)
+		}
+	})
+}
+
+func TestAnObjectThatTheStoreKeepsFailingToGiveIsStoredAgain(t *testing.T) {
+	for code, isDamage := range map[string]bool{"SlowDownRead": true, "InternalError": true, "SlowDown": false} {
+		t.Run(code, func(t *testing.T) {
+			var rotten atomic.Pointer[string]
+			c, k := inBucket(t, func(r *http.Request) string {
+				if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/bodies/") {
+					rotten.CompareAndSwap(nil, new(r.URL.Path))
+				} else if path := rotten.Load(); path != nil && r.URL.Path == *path {
+					return code
+				}
+				return refuseChanges(r)
+			})
+			_, _, _, err := k.lookAt(t.Context(), c.status(0), 1)
+			gaps := k.gaps(c.status(0))
+			if len(gaps) > 0 != isDamage || (err == nil) != isDamage || strings.Contains(fmt.Sprint(k.Problems()), "has lost") {
+				t.Fatalf("the scrub ends with %v, finds the gaps %v, and says %v", err, gaps, k.Problems())
+			}
+			for _, gap := range gaps {
+				c.must(k.mendDown(t.Context(), c.status(0), gap))
+			}
+			if below := k.Release(t.Context(), disk.Range{Low: 1, High: c.top()}); below > c.top() != isDamage {
+				t.Errorf("it may drop the blocks below %d, and says %v", below, k.Problems())
+			}
+		})
+	}
+}
+
+func TestAScrubThatGetsNowhereIsReported(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.archiveQuietly(10)
+		var mended atomic.Bool
+		c.prepare = func(k *Keeper) {
+			k.reader.Accept = func(context.Context, *archive.Segment) error {
+				if mended.Load() {
+					return nil
+				}
+				return errors.New("the store hangs up")
+			}
+			k.unlinked.Accept = k.reader.Accept
+		}
+		c.start()
+		c.await("a node says so, and counts on no block", func() bool { return c.nodes[0].says("the store hangs up") && c.nodes[0].Doubted().Has(10) })
+		mended.Store(true)
+		c.await("the report ends", func() bool { return len(c.nodes[0].Problems())+len(c.nodes[0].Doubted()) == 0 })
+	})
+}
+
+func TestANodeDoubtsTheArchiveUntilItHasLooked(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.grow(3)
+		c.archiveWithGap()
+		c.bodiesDropped = 100
+		if got := c.keeper(0).Doubted(); !slices.Equal(got, disk.Ranges{{Low: 1, High: c.top()}}) {
+			c.Errorf("before its first look it doubts %v", got)
+		}
+		c.start()
+		c.await("it doubts only the gap", func() bool { return slices.Equal(c.nodes[0].Doubted(), disk.Ranges{{Low: 4, High: 6}}) })
+	})
+}
+
+// holdOnly leaves a node with the bodies of some blocks, which its peers cannot get from it.
+func (c *cluster) holdOnly(k *Keeper, held disk.Range) {
+	k.config.HasEntries = func(h ledger.Height) (some, all bool) {
+		some, _ = c.hasEntries(h)
+		return some, held.Has(h)
+	}
+	k.config.Read = func(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
+		if !held.Has(from) {
+			return nil, errMissing
+		}
+		return c.read(ctx, from, maxBytes)
+	}
+}
+
+func TestANodeUploadsWhatItHoldsInTheMiddleOfAGap(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.grow(6)
+		c.record()
+		c.bodiesDropped = 100
+		c.start(0, 1)
+		c.await("the loss is known", func() bool { return c.nodes[0].says("has lost blocks 1 to") })
+		c.prepare = func(k *Keeper) { c.holdOnly(k, disk.Range{Low: 5, High: 10}) }
+		c.start(2)
+		want := disk.Ranges{{Low: 1, High: 4}, {Low: 11, High: c.top()}}
+		for i, n := range c.nodes {
+			c.await("each node calls only the rest lost", func() bool { return slices.Equal(n.gaps(c.status(i)), want) })
+		}
+	})
+}
+
+func TestAStoreThatTakesNoUploadIsNotTakenForALoss(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.grow(3)
+		c.record()
+		obstacle := filepath.Join(c.dir, fmt.Sprintf("%x", c.log.ID[:]), string(archive.Bodies), "000000")
+		c.must(errors.Join(os.MkdirAll(filepath.Dir(obstacle), 0o700), os.WriteFile(obstacle, nil, 0o600)))
+		c.start()
+		c.await("a node warns against writing the blocks off", func() bool { return c.nodes[0].says("write nothing off") })
+		c.must(os.Remove(obstacle))
+		c.await("they are mended", func() bool { return c.firstLost(1) == 0 && len(c.nodes[0].Problems()) == 0 })
+	})
+}

@@ -1,0 +1,107 @@
+package history
+
+import (
+	"slices"
+
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/ledger"
+)
+
+// The packs of a round are on a majority of its seats. So an acceptor with a limit on retention makes do with its
+// share of the rounds in which it has had its seat, for as long as the archive is sound: any majority of those seats has every pack.
+
+// A share is the rounds of which an acceptor has its part.
+type share struct {
+	after   ledger.Height // the base of the first
+	through ledger.Round
+}
+
+// sharesAfter returns the height above which this node has had an acceptor's seat in every round. It is cheap.
+func (h *History) sharesAfter(status *paxos.Status) (after ledger.Height, seated bool) {
+	if !status.Membership.HasArchive() || !status.Charter.Acceptors.Has(status.Seat) {
+		h.stock.share.Store(nil)
+		return 0, false
+	}
+	known, c := h.stock.share.Load(), status.Charter
+	if known != nil && known.through == c.Round {
+		return known.after, true
+	}
+	for known != nil && c.Base.Height > known.after {
+		// A majority of a smaller group may have none of the seats that held a pack.
+		earlier := h.config.Lineage.Charter(c.Base.Charter)
+		if earlier == nil || !earlier.Acceptors.Has(status.Seat) || len(earlier.Acceptors)-earlier.Acceptors.Majority() >= status.Charter.Acceptors.Majority() {
+			break
+		}
+		c = earlier
+	}
+	h.stock.share.Store(&share{c.Base.Height, status.Charter.Round})
+	return c.Base.Height, true
+}
+
+// wanted returns the blocks below KeepFrom that an acceptor should hold whole, even if its disk is sound.
+func (h *History) wanted(status *paxos.Status, archiveFailing bool) disk.Range {
+	wanted := h.retained(status)
+	if after, seated := h.sharesAfter(status); seated && h.limited() && !archiveFailing {
+		wanted.High = min(wanted.High, after)
+	}
+	return wanted
+}
+
+// rotten returns the retained blocks that may have lost a body to damage here. The node cannot tell what its share of them was.
+func (h *History) rotten(status *paxos.Status) (blocks disk.Ranges) {
+	for _, run := range h.packs.Damaged() {
+		blocks = blocks.With(run.Overlap(h.retained(status)))
+	}
+	return blocks
+}
+
+// missing returns those of some blocks that are not whole here, and have not been given up.
+func (h *History) missing(blocks disk.Ranges) disk.Ranges {
+	if len(blocks) == 0 {
+		return nil
+	}
+	return blocks.Minus(*h.stock.forgone.Load()).Minus(h.whole())
+}
+
+// Lacks reports whether any of some blocks is not whole here. It is cheap.
+func (h *History) Lacks(blocks disk.Ranges) bool { return len(h.missing(blocks)) > 0 }
+
+// Lacking counts the blocks below KeepFrom that an acceptor has yet to copy, of earlier rounds or after damage. It is cheap.
+func (h *History) Lacking(archiveFailing bool) uint64 {
+	return h.lacking(h.config.Status(), archiveFailing).Count()
+}
+
+func (h *History) lacking(status *paxos.Status, archiveFailing bool) disk.Ranges {
+	earlier := h.wanted(status, archiveFailing)
+	if earlier.Len() > 0 {
+		earlier.High = min(earlier.High, status.Charter.Base.Height)
+	}
+	return h.missing(h.rotten(status).With(earlier))
+}
+
+// Rotten counts the blocks that the node is [History.Lacking] after damage to its disk. It is cheap.
+func (h *History) Rotten() uint64 { return h.missing(h.rotten(h.config.Status())).Count() }
+
+// Restocking counts the blocks within an acceptor's retention of which it has not even a share. It is cheap.
+// It counts those from KeepFrom up too, since KeepFrom may pass them before the count is used.
+func (h *History) Restocking() uint64 {
+	status := h.config.Status()
+	if self := status.Membership.Member(h.config.Self); self == nil || !self.Acceptor || !status.Membership.HasArchive() {
+		return 0
+	}
+	after, seated := h.sharesAfter(status)
+	if !seated {
+		after = status.Committed.Height
+	}
+	return h.missing(h.rotten(status).With(disk.Range{Low: h.retained(status).Low, High: after})).Count()
+}
+
+// HasEntries reports whether a block has packs, and whether all their bodies are on this disk.
+func (h *History) HasEntries(height ledger.Height) (some, all bool) {
+	b, err := h.store.ReadBlock(height)
+	if err != nil {
+		return false, false
+	}
+	return len(b.Packs) > 0, !slices.ContainsFunc(b.Packs, func(l ledger.Listing) bool { return l.Body == nil && !h.packs.Has(&l.PackHeader) })
+}

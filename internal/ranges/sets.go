@@ -1,0 +1,25 @@
+package ranges
+
+// Union returns the heights that are in either set.
+func (rs Ranges) Union(other Ranges) Ranges {
+	for _, run := range other {
+		rs = rs.With(run)
+	}
+	return rs
+}
+
+// Minus returns the heights that are not in the other set.
+func (rs Ranges) Minus(other Ranges) (rest Ranges) {
+	for _, run := range rs {
+		rest = append(rest, other.Holes(run)...)
+	}
+	return rest
+}
+
+// Count returns how many heights the set has.
+func (rs Ranges) Count() (heights uint64) {
+	for _, run := range rs {
+		heights += uint64(run.Len()) //nolint:gosec // not negative
+	}
+	return heights
+}

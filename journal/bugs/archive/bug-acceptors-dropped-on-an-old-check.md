@@ -1,0 +1,16 @@
+# Acceptors dropped on a check that was made for another node
+
+**Who found it.** An independent check of storage (S09). It had been noted as a limit.
+
+**How it showed.** One acceptor's drop had an object read back. The object then rotted, the other two dropped its entries on that check, and they were lost. The status said `Healthy`.
+
+**Cause.** [A check was shared](../../design/read-back-for-all.md), and stayed fresh for a sixteenth of the time that a block had been held. A node that read for itself kept that reading until the block's file went, however much later.
+
+**Fix.** A node with a seat, and a leaver, reads back all that it drops. It reads a block again when its file comes due, unless it has done so within 30 s.
+
+**Left.** Replicas still share checks: sixty readings of the peak are 9 GB/s. So a replica that retains more than every acceptor can still drop the last sound copy of an object that rots after its check.
+
+**Cost.** In the story `full-retentions`, with seven acceptors and four replicas all dropping, the archive sent 7.99 bytes for each that it took, against 2.00. That story's bound rose by one for each acceptor.
+An acceptor needs a link to the store that carries the whole log. With a quarter of that, as `TestDropsKeepUpWithSixteenSegmentsASecond` gave it, its drops fall behind.
+
+**Tests.** `TestNoSeatedNodeDropsOnAnotherNodesCheck` crosses the store's state with roles and settings. `TestBlocksAreReadAgainWhenTheirFileGoesMuchLater` has the late file.
