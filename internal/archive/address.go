@@ -14,7 +14,6 @@ import (
 	"github.com/minio/minio-go/v7/pkg/encrypt"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
-	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -32,9 +31,8 @@ type Address struct {
 	region     string
 	encryption encrypt.ServerSide // may be nil
 
-	expire time.Duration
-	from   ledger.Height
-	lost   disk.Ranges
+	expire    time.Duration
+	writeOffs []writeOff
 }
 
 // IsFolder reports whether the archive is in a file system.
@@ -96,20 +94,14 @@ func (a *Address) setCommon(query url.Values) (err error) {
 			return errors.New("expire must be a length of time, such as 720h")
 		}
 	}
-	if query.Has("from") {
-		from, err := strconv.ParseUint(query.Get("from"), 10, 64)
-		if err != nil || from > maxHeight {
-			return errors.New("from must be the height of a block, in digits alone, such as 12000")
+	for _, name := range []string{"from", "lost"} {
+		for _, value := range query[name] {
+			w, err := parseWriteOff(name, value)
+			if err != nil {
+				return err
+			}
+			a.writeOffs = append(a.writeOffs, w)
 		}
-		a.from = ledger.Height(from)
-	}
-	for _, text := range query["lost"] {
-		var lost disk.Range
-		_, _ = fmt.Sscanf(text, "%d-%d", &lost.Low, &lost.High) // what does not parse does not print the same
-		if text != fmt.Sprintf("%d-%d", lost.Low, lost.High) || lost.High > maxHeight || lost.Len() == 0 {
-			return errors.New("lost must be the heights of the first block and the last, such as 1200-1350")
-		}
-		a.lost = a.lost.With(lost)
 	}
 	return nil
 }
@@ -167,7 +159,7 @@ func open(dial Dial, tries int, text string, log ledger.Hash) (*Archive, error) 
 	if err != nil {
 		return nil, fmt.Errorf("the archive's address: %w", err)
 	}
-	a := &Archive{Expire: address.expire, From: address.from, Lost: address.lost, log: log}
+	a := &Archive{Expire: address.expire, writeOffs: address.writeOffs, log: log}
 	dir := fmt.Sprintf("%x", log[:])
 	if address.IsFolder() {
 		a.bucket = newFolder(address.path + "/" + dir)

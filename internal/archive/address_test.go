@@ -19,7 +19,7 @@ func TestBadAddressesAreRefused(t *testing.T) {
 		"", "/path", "file://relative/path", "s3://", "s3://orders?endpoint=host:9000", "ftp://x", "s3://me:hunter2@orders",
 		"s3://orders?sse=yes", "s3://orders?kms_key=k", "s3://orders?see=s3", "file:///a?sse=s3", "file:///a?expire=30d", "file:///a?from=x",
 		"file:///a?lost=5", "file:///a?lost=9-5", "file:///a?lost=1-2,4-5",
-		"file:///a?from=12,000", "file:///a?from=0x10", "file:///a?from=1&from=2", "file:///a#b?expire=1h", "s3://orders/log&sse=s3",
+		"file:///a?from=12,000", "file:///a?from=0x10", "file:///a?lost=1-2@", "file:///a?from=1&from=2", "file:///a#b?expire=1h", "s3://orders/log&sse=s3",
 		store + "/tenant", store + "?sse=s3", store + "9999999", store + "&region=north?sse=s3", store + "&secret=hunter2",
 		"s3://orders?endpoint=http://me:hunter2@127.0.0.1", "s3://orders?endpoint=", "s3://127.0.0.1:9000/orders", "s3://b",
 	} {
@@ -27,7 +27,7 @@ func TestBadAddressesAreRefused(t *testing.T) {
 			t.Errorf("%q: %v", address, err)
 		}
 	}
-	if a, err := ParseAddress(store + "/&from=010&lost=1-2&lost=4-5"); err != nil || a.from != 10 || len(a.lost) != 2 {
+	if a, err := ParseAddress(store + "/&from=010&lost=1-2&lost=4-5"); err != nil || len(a.writeOffs) != 3 || a.writeOffs[0].blocks.High != 9 {
 		t.Errorf("got %+v, %v", a, err)
 	}
 }

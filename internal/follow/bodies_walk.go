@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -216,13 +217,21 @@ func (k *walk) reap() {
 		switch {
 		case k.config.Packs.MarkWhole(s.block):
 			k.made++
-		case s.failed.Load() || time.Since(s.cameAt) > syncWithin:
+		case s.failed.Load() || k.dropped(s.block) || time.Since(s.cameAt) > syncWithin:
 			k.failed = s.block.Height
 		default:
 			return
 		}
 		k.steps[0], k.steps = nil, k.steps[1:]
 	}
+}
+
+// dropped reports whether retention may have taken a body of a block since the walk counted it, so that no sync will make the block whole.
+func (k *walk) dropped(b *ledger.Block) bool {
+	return b.Height < k.config.View().Membership.KeepFrom &&
+		slices.ContainsFunc(b.Packs, func(l ledger.Listing) bool {
+			return l.Body == nil && !k.config.Packs.Holds(packstore.KeyOf(&l.PackHeader))
+		})
 }
 
 // A liveWalk is the walk along the end of the log. A replica asks at once for

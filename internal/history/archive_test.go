@@ -55,7 +55,7 @@ func (c *historyCluster) archived(address string, through ledger.Height) Config 
 	if c.log.Protocol >= ledger.Protocol7 && through > 0 {
 		c.log.State.Membership.Archive = marker
 		c.record(func(custody *state.Custody) {
-			custody.Lost = a.Lost.With(blockstore.Range{Low: 1, High: max(a.From, 1) - 1})
+			custody.Lost = a.AllWrittenOff(c.log.Lineage)
 			if a.Expire > 0 {
 				custody.ExpiredBelow = through + 1
 			}

@@ -108,7 +108,7 @@ func (h *History) findCutOff(ctx context.Context) time.Duration {
 			if err != nil {
 				return h.unhurried(follow.SlowPoll) // nothing has been learnt
 			} else if run.Len() > 0 {
-				settings = append(settings, fmt.Sprintf("lost=%d-%d", run.Low, run.High))
+				settings = append(settings, archive.LostSetting(run, h.config.Lineage.Latest()))
 			}
 		}
 	}

@@ -32,7 +32,9 @@ func TestAnAcceptorWithALimitFetchesARottenBodyAgain(t *testing.T) {
 		n.rot("packs/segments", []byte(mark(30)))
 		c.await("it owns up to the rot", func() bool { return n.Rotten() > 0 && n.Restocking() > 0 && n.Oldest() >= c.log.Block(30).End() })
 		c.must(os.Rename(dir+".away", dir))
-		c.await("it has the body again", func() bool { return n.packs.Has(&c.log.Block(30).Packs[0].PackHeader) && n.Rotten() == 0 && n.Oldest() == 0 })
+		c.await("it has the body again", func() bool {
+			return n.packs.Has(&c.log.Block(30).Packs[0].PackHeader) && n.Rotten() == 0 && n.Oldest() == 0
+		})
 	})
 }
 

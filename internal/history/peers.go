@@ -180,57 +180,6 @@ func (h *History) awaitedLeaver(node ledger.Key) bool {
 	return m != nil && m.IsLeaver() && !membership.Waived(m)
 }
 
-// peersOrArchive returns the first answer of either, so that neither a dead peer nor a hung archive holds up what the other has.
-// The peers get a start of hedgeTime, unless the archive gave the last answer. If both fail, the error is the archive's.
-func peersOrArchive[T any](ctx context.Context, h *History, fromPeers, fromArchive func(context.Context) (T, error)) (T, error) {
-	if h.archive == nil {
-		return fromPeers(ctx)
-	}
-	var sources sync.WaitGroup
-	defer sources.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type result struct {
-		value T
-		err   error
-	}
-	start := func(source func(context.Context) (T, error)) <-chan result {
-		done := make(chan result, 1)
-		sources.Go(func() {
-			value, err := source(ctx)
-			done <- result{value, err}
-		})
-		return done
-	}
-	hedge := time.NewTimer(hedgeTime)
-	defer hedge.Stop()
-	if h.archiveWon.Load() {
-		hedge.Reset(0)
-	}
-	var archived result
-	var archive <-chan result
-	for peers, due := start(fromPeers), hedge.C; peers != nil || due != nil || archive != nil; {
-		select {
-		case <-due:
-			due, archive = nil, start(fromArchive)
-		case r := <-peers:
-			if r.err == nil {
-				h.archiveWon.Store(false)
-				return r.value, nil
-			}
-			peers = nil
-			hedge.Reset(0)
-		case archived = <-archive:
-			if archived.err == nil {
-				h.archiveWon.Store(true)
-				return archived.value, nil
-			}
-			archive = nil
-		}
-	}
-	return archived.value, archived.err
-}
-
 // awaitAnswer returns an answer from one of the given peers, or nil when the timer fires.
 func awaitAnswer(ctx context.Context, timer *time.Timer, answers <-chan answer, from []ledger.Key) (*answer, error) {
 	for {

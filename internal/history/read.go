@@ -89,13 +89,9 @@ func (h *History) fillPage(ctx context.Context, span *ledger.Span, maxBytes int,
 	// It takes seconds to learn that no peer has a body, so peers come second for what they are likely to have dropped.
 	archiveFirst := h.archive != nil && uint64(from) < h.peersLackBelow.Load() && h.lacksBody(span, needed)
 	if archiveFirst {
-		archived, err := h.readArchive(ctx, from, maxBytes, needed)
-		if err == nil {
-			return archived, nil
-		} else if span, peersErr := h.withBodies(ctx, span, needed); peersErr == nil {
-			return span, nil
-		}
-		return nil, err
+		return archiveOrPeers(ctx, h,
+			func(ctx context.Context) (*ledger.Span, error) { return h.readArchive(ctx, from, maxBytes, needed) },
+			func(ctx context.Context) (*ledger.Span, error) { return h.withBodies(ctx, span, needed) })
 	}
 	if span, err = h.withBodies(ctx, span, needed); err != nil && h.archive != nil && ctx.Err() == nil {
 		h.notePeersLack(min(from+lackMarginBlocks, h.keepFrom()))
@@ -162,23 +158,15 @@ func (h *History) readAnywhere(ctx context.Context, from ledger.Height, maxBytes
 		return span, err
 	}
 	// Peers need not keep what is below KeepFrom, and have appends to serve, so try the archive first for that.
-	var archiveErr error
-	archiveFirst := h.archive != nil && from < h.keepFrom()
-	if archiveFirst {
-		span, archiveErr = h.readArchive(ctx, from, maxBytes, needed)
-		if archiveErr == nil {
-			return span, nil
-		}
+	if h.archive != nil && from < h.keepFrom() {
+		return archiveOrPeers(ctx, h,
+			func(ctx context.Context) (*ledger.Span, error) { return h.readArchive(ctx, from, maxBytes, needed) },
+			func(ctx context.Context) (*ledger.Span, error) { return h.askSpan(ctx, m, from, maxBytes) })
 	}
-	span, err = h.askSpan(ctx, m, from, maxBytes)
-	switch {
-	case err == nil || h.archive == nil:
+	if span, err = h.askSpan(ctx, m, from, maxBytes); err == nil || h.archive == nil {
 		return span, err
-	case archiveFirst:
-		return nil, archiveErr
-	default:
-		return h.readArchive(ctx, from, maxBytes, needed)
 	}
+	return h.readArchive(ctx, from, maxBytes, needed)
 }
 
 // Blocks come from three places, by way of readOwn, askSpan and readArchive. Each returns only what is linked.

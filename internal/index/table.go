@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -101,6 +102,13 @@ func openTable(fs vfs.FS, dir string) (_ *table, err error) {
 	options.Levels[0].BlockSize = blockBytes // the other levels inherit both sizes
 	options.Levels[0].IndexBlockSize = indexBlockBytes
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // hashes do not compress
+
+	// Pebble makes a folder that is open to all users, and one that it has made may be here.
+	if fs == vfs.Default {
+		if err := cmp.Or(os.MkdirAll(dir, 0o700), os.Chmod(dir, 0o700)); err != nil { //nolint:gosec // a folder
+			return nil, err
+		}
+	}
 	if t.db, err = pebble.Open(dir, options); err != nil {
 		return nil, cmp.Or(context.Cause(t.failed), err)
 	}

@@ -29,7 +29,8 @@ func (k *Keeper) lost(status *paxos.Status) disk.Ranges {
 	if inCustody(status) {
 		return status.Membership.Custody.Lost
 	}
-	return k.archive.Lost
+	_, lost := k.archive.WrittenOff(k.config.Lineage)
+	return lost
 }
 
 // owedFrom returns the first block that was left to the archive, and that it is still to look after.
@@ -37,7 +38,8 @@ func (k *Keeper) owedFrom(status *paxos.Status) ledger.Height {
 	if inCustody(status) {
 		return max(status.Membership.ArchivedFrom, 1)
 	}
-	return max(status.Membership.ArchivedFrom, k.archive.From, 1)
+	from, _ := k.archive.WrittenOff(k.config.Lineage)
+	return max(status.Membership.ArchivedFrom, from)
 }
 
 // owed returns the blocks that the archive must have objects of a kind for, unless they are lost.
@@ -72,20 +74,24 @@ func (k *Keeper) expired(status *paxos.Status, block *ledger.Header) bool {
 // expiry is the heights below which this acceptor has found that entries may have expired.
 type expiry struct {
 	latest ledger.Height
+	newest *ledger.Header // of the block below latest, if its age is the ground
 	// pending is the first such height that the log has yet to record. A leader whose clock is fast would never find witnesses for its latest.
 	pending ledger.Height
 }
 
 // declarations returns this node's settings as findings.
 func (k *Keeper) declarations(status *paxos.Status) (found state.Findings) {
-	for _, run := range within(k.archive.Lost.With(disk.Range{Low: 1, High: max(k.archive.From, 1) - 1}), trimmed(status)) {
+	for _, run := range within(k.archive.AllWrittenOff(k.config.Lineage), trimmed(status)) {
 		found = append(found, state.Finding{Fact: state.Lost, Blocks: run})
 	}
 	e := &k.expiry
+	if e.newest != nil && !k.archive.MayHaveExpired(e.newest) { // the clock has been set back
+		*e = expiry{}
+	}
 	if k.config.Discard {
 		e.latest = status.Membership.KeepFrom
 	}
-	if e.pending <= status.Membership.Custody.ExpiredBelow {
+	if e.pending <= status.Membership.Custody.ExpiredBelow || e.pending > e.latest {
 		e.pending = e.latest
 	}
 	for _, below := range slices.Compact([]ledger.Height{e.latest, e.pending}) {
@@ -109,6 +115,7 @@ func (k *Keeper) findExpired(ctx context.Context) time.Duration {
 	heights := trimmed(status)
 	heights.Low = status.Membership.Custody.ExpiredBelow
 	sure := true
+	var newest *ledger.Header
 	young := func(i int) bool {
 		h := heights.Low + ledger.Height(i)          //nolint:gosec // not negative
 		if run, ok := k.lost(status).Around(h); ok { // its header may be lost, and the next block is no older
@@ -116,12 +123,16 @@ func (k *Keeper) findExpired(ctx context.Context) time.Duration {
 		}
 		header, err := k.dated(ctx, h)
 		sure = sure && err == nil
-		return err != nil || !k.archive.MayHaveExpired(header)
+		if err != nil || !k.archive.MayHaveExpired(header) {
+			return true
+		}
+		newest = header // the search only goes up from here
+		return false
 	}
 	below := heights.Low + ledger.Height(sort.Search(heights.Len(), young)) //nolint:gosec // not negative
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.expiry.latest = below
+	k.expiry.latest, k.expiry.newest = below, newest
 	// Entries are declared a tenth of their time before they expire. If all have, this node may still be catching up.
 	pause := min(k.archive.Expire/50, cursorEvery)
 	if !sure || below > heights.High {

@@ -27,7 +27,7 @@ func (c *cluster) archiveWithGap() {
 // declareLost has the log record the settings' gaps, as running acceptors would from version 7.
 func (c *cluster) declareLost() {
 	if c.membership.Protocol >= ledger.Protocol7 {
-		c.membership.Custody.Lost = c.open().Lost
+		c.membership.Custody.Lost = c.open().AllWrittenOff(c.log.Lineage)
 	}
 }
 

@@ -71,6 +71,21 @@ func TestBlocksAreReadAgainWhenTheirFileGoesMuchLater(t *testing.T) {
 	})
 }
 
+func TestSealedHeadersAreReadBackBeforeTheyGoThoughEvidenceShouldHaveThemToo(t *testing.T) {
+	simulateOld(t, func(c *cluster) {
+		c.startWithNoScrub()
+		c.awaitSealed()
+		for _, n := range slices.Clone(c.nodes) {
+			n.stop()
+		}
+		c.locked(func() { c.membership.ArchivedFrom = 1 })
+		c.flipBit(c.objects(archive.Headers)[0])
+		if below := c.keeper(0).ReleaseEvidence(c.Context(), firstTile); below > 1 {
+			c.Errorf("it may drop the headers below %d, and those of %v are in no sound object", below, c.unsealed())
+		}
+	})
+}
+
 func TestAnObjectThatTheStoreKeepsFailingToGiveIsStoredAgain(t *testing.T) {
 	for code, isDamage := range map[string]bool{"SlowDownRead": true, "InternalError": true, "SlowDown": false} {
 		t.Run(code, func(t *testing.T) {

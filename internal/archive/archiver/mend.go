@@ -23,7 +23,7 @@ var (
 // mend closes each gap that the archive no longer has, and uploads again what the nodes still hold of the others.
 // A node that is no acceptor mends too, since no acceptor may know of the gap that keeps it from dropping.
 func (k *Keeper) mend(ctx context.Context) time.Duration {
-	status, watching := k.watching()
+	status, watching := k.tending()
 	s := &k.damage
 	if !watching && k.isAcceptor(status) {
 		return max(k.rest(status), choreEvery)

@@ -94,6 +94,21 @@ func (k *Keeper) workFrom(status *paxos.Status) ledger.Height {
 	return max(status.Membership.KeepFrom, ledger.Height(k.protection.copiedBelow.Load()))
 }
 
+// tending is [Keeper.watching] for the scrub and for mending. The log records nothing of a backup, so each acceptor looks after that
+// by itself, as at protocol version 6. For that it returns a status in which the log has left to the store all that has been copied.
+func (k *Keeper) tending() (*paxos.Status, bool) {
+	status, watching := k.watching()
+	marker := k.foundMarker(status)
+	if status.Membership.HasArchive() || !k.onlyBackup() || !k.isAcceptor(status) || marker == (ledger.Hash{}) {
+		return status, watching
+	}
+	copied, membership := *status, *status.Membership
+	membership.Protocol, membership.Archive = ledger.FirstProtocol, marker
+	membership.ArchivedFrom, membership.KeepFrom = status.Membership.KeepFrom, k.workFrom(status)
+	copied.Membership = &membership
+	return &copied, true
+}
+
 // followBackup finds how far a backup has got. A store that becomes protected is given everything again, and has it checked.
 func (k *Keeper) followBackup(ctx context.Context) time.Duration {
 	status := k.config.Status()

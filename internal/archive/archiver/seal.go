@@ -36,7 +36,7 @@ func (k *Keeper) checkGuarded(ctx context.Context, status *paxos.Status) error {
 }
 
 // ReleaseEvidence returns the height below which this node may drop headers, given those that it has and would drop.
-// EvidenceFrom passed them when they were sealed, perhaps long ago, so it looks at the marker and the listing. One goroutine may call it.
+// EvidenceFrom passed them when they were sealed, perhaps long ago, so it reads them back. One goroutine may call it.
 func (k *Keeper) ReleaseEvidence(ctx context.Context, heights disk.Range) ledger.Height {
 	status := k.config.Status()
 	custody := &status.Membership.Custody
@@ -46,23 +46,22 @@ func (k *Keeper) ReleaseEvidence(ctx context.Context, heights disk.Range) ledger
 	}
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
-	g := grounds{due: heights, held: disk.Ranges{heights}, checked: disk.Ranges{heights}, damaged: custody.Damaged}
+	g := grounds{due: heights, held: disk.Ranges{heights}, damaged: custody.Damaged}
 	if k.checkGuarded(ctx, status) == nil {
 		holes, err := k.listSealed(ctx, status, heights)
 		g.present = err == nil
 		g.listed = without(g.held, holes)
 		g.held = without(g.held, without(k.lost(status), k.config.Proven()))
 		g.gaps = k.brokenSeals(status)
-		// No one need have read back a gap's headers, since this node may have been away when the others did without them.
-		// And evidence/ has no second copy of those from before the log had an archive.
-		// So it reads both kinds itself, a tile at a time, and seals what is missing.
+		// A listing cannot tell rot, so it reads the headers back, a tile at a time.
+		// This node may have been away when the others did without a gap's headers. And evidence/ has no second copy of
+		// those from before the log had an archive. So it seals what is missing of both kinds without waiting for its turn.
 		single := k.lost(status).With(disk.Range{Low: 1, High: k.owedFrom(status) - 1})
-		if own := without(g.held, without(g.held, single)); len(own) > 0 && g.present {
-			tile := archive.TileOf(own[0].Low)
-			holes, err := k.mendTile(ctx, status, tile, own)
-			g.checked = without(g.held, own)
+		if len(g.held) > 0 && g.present && len(g.damaged) == 0 {
+			tile := archive.TileOf(g.held[0].Low)
+			holes, err := k.mendTile(ctx, status, tile, without(g.held, without(g.held, single)))
 			if err == nil {
-				g.checked = without(g.checked.With(tile), holes)
+				g.checked = holes.Holes(tile)
 			}
 		}
 	}

@@ -1,6 +1,11 @@
 package paxos
 
-import "example.com/kestrel/internal/consensus/state"
+import (
+	"slices"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
 
 // maxFindingsAtOnce bounds the records that one look at the findings may add to the log.
 const maxFindingsAtOnce = 16
@@ -21,4 +26,13 @@ func (r *reconciler) attest() {
 			r.seek(state.Deed{Kind: state.Attest, Finding: f})
 		}
 	}
+}
+
+// reachArchive returns the acceptors that could lead and have found the log's archive, if they are enough to witness a finding.
+func (r *reconciler) reachArchive(acceptors []ledger.Key) []ledger.Key {
+	able := slices.DeleteFunc(r.fitToTakeOver(acceptors), func(node ledger.Key) bool { return r.view.peer(node).Holding.Archive != r.membership().Archive })
+	if !r.membership().HasArchive() || len(able) < r.view.led.Acceptors.Majority() {
+		return nil
+	}
+	return able
 }
