@@ -25,9 +25,10 @@ func TestAnAcceptorWithALimitFetchesARottenBodyAgain(t *testing.T) {
 		dir := c.TempDir() + "/archive"
 		config := c.archived("file://"+dir, 40)
 		config.RetainBytes = 1 << 30
-		n := c.startSeated(0, config).followOutlines(1, 40, true)
+		c.startSeated(0, config).followOutlines(1, 40, true).stop()
+		n := c.startSeated(0, config) // with no bodies in its memory
 		c.keepFrom.Store(40)
-		time.Sleep(20 * time.Second) // until the body has left its memory
+		c.await("it has every entry", func() bool { return n.Restocking() == 0 && n.Oldest() == 0 })
 		c.must(os.Rename(dir, dir+".away"))
 		n.rot("packs/segments", []byte(mark(30)))
 		c.await("it owns up to the rot", func() bool { return n.Rotten() > 0 && n.Restocking() > 0 && n.Oldest() >= c.log.Block(30).End() })
