@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -81,6 +82,34 @@ func TestKafkaFailsOnlyForARecordThatIsRefusedAlone(t *testing.T) {
 	check(t, err)
 	s.Close()
 	topic.has(map[string]string{"ann": lines})
+}
+
+func TestKafkaGivesUpADeliveryWhenItsTimeEnds(t *testing.T) {
+	t.Parallel()
+	topic, c := startKafka(t), startCluster(t, 1, 0)
+	c.run("a\nb\n", "append --key ann").exits(0)
+	kafka, entries := topic.sinkOf(c)
+	s, err := kafka.Open(deadline(t), consumer.Lease{})
+	check(t, err)
+	defer s.Close()
+	_, err = s.Deliver(deadline(t), entries[:1])
+	check(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	topic.fake.Control(func(kmsg.Request) (kmsg.Response, error, bool) {
+		topic.fake.KeepControl()
+		cancel()
+		return nil, net.ErrClosed, true
+	})
+	ended := make(chan error, 1)
+	go func() {
+		_, err := s.Deliver(ctx, entries[1:])
+		ended <- err
+	}()
+	await(t, "the delivery has ended", func() bool { return len(ended) > 0 })
+	if <-ended == nil {
+		t.Error("a broker that answers nothing has taken the entry")
+	}
 }
 
 func TestKafkaRefusesACompactedTopic(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -92,14 +93,19 @@ func (k Kafka) Open(ctx context.Context, lease consumer.Lease) (consumer.Sink, e
 }
 
 // connect takes a new epoch, and learns the shard's place.
-func (s *kafkaShard) connect(ctx context.Context) (err error) {
-	life, hangUp := context.WithCancel(context.WithoutCancel(ctx))
-	s.hangUp = hangUp
-	s.brokers, err = s.newClient(kgo.WithContext(life), kgo.TransactionalID(s.id), kgo.TransactionTimeout(answerTimeout),
+func (s *kafkaShard) connect(ctx context.Context) error {
+	life, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	s.hangUp = cancel
+	brokers, err := s.newClient(kgo.WithContext(life), kgo.TransactionalID(s.id), kgo.TransactionTimeout(answerTimeout),
 		kgo.DefaultProduceTopic(s.Topic), kgo.ProducerBatchMaxBytes(2*ledger.MaxPayloadBytes), kgo.RetryTimeoutFn(retryWithin))
 	if err != nil {
 		return err
 	}
+	s.brokers = brokers
+	s.hangUp = sync.OnceFunc(func() {
+		cancel()
+		brokers.Close() // only this is sure to fail a record that waits for a retry
+	})
 	place, err := s.fenceAndLoad(ctx)
 	s.next = place.Next
 	switch {
@@ -263,9 +269,4 @@ func (s *kafkaShard) savePlace(ctx context.Context, place kafkaPlace) error {
 	return kerr.ErrorForCode(committed.Topics[0].Partitions[0].ErrorCode)
 }
 
-func (s *kafkaShard) Close() {
-	s.hangUp()
-	if s.brokers != nil {
-		s.brokers.Close()
-	}
-}
+func (s *kafkaShard) Close() { s.hangUp() }
