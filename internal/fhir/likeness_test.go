@@ -136,3 +136,26 @@ func TestADispenseContainsNoOtherPatientsOrder(t *testing.T) {
 			withID("rx", orderFor(subject))+`,{"resourceType":"Patient","id":"bob","identifier":[{"system":"urn:nhs","value":"bob"}]}]}`).is(status)
 	}
 }
+
+func TestKnownBugAWriteOnATagBeyondTheLogLandsAfterIts412(t *testing.T) {
+	l := new(fakeLog)
+	const beyond = `If-Match: W/"chart-1"`
+	l.bridge(t, "north").create(order("1"), beyond).is(412, "beyond the end")
+	l.add("south", "bob", "x")
+	var broken error
+	if l.bridge(t, "north").create(order("1"), beyond).Code == http.StatusCreated { // from a paused bridge
+		broken = errors.New("the refused write has landed")
+	}
+	knownbug.Expect(t, broken, "has landed")
+}
+
+func TestKnownBugAnOrderBeyondTheIndexCannotBeCancelled(t *testing.T) {
+	l := new(fakeLog)
+	id := l.bridge(t, "north").create(order("1")).id()
+	l.age(1)
+	var broken error
+	if r := l.bridge(t, "north").update(id, "cancelled"); r.Code != http.StatusOK {
+		broken = errors.New(r.Body.String())
+	}
+	knownbug.Expect(t, broken, "only from position 1")
+}

@@ -1,0 +1,95 @@
+package hl7
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/ledger"
+)
+
+func expectKnown(t *testing.T, shows bool, symptom string) {
+	t.Helper()
+	var broken error
+	if shows {
+		broken = errors.New(symptom)
+	}
+	knownbug.Expect(t, broken, symptom)
+}
+
+func TestKnownBugAMessageOnAMarkBeyondTheLogLandsAfterItsAE(t *testing.T) {
+	l, text := new(lateLog), anOrder+"ZKC|2\r"
+	l.bridge().wants(t, text, "AE")
+	l.others = 2
+	l.bridge().statuses(t, text) // from a paused bridge
+	expectKnown(t, l.copies(text) > 0, "the refused message has landed")
+}
+
+func TestKnownBugAReplacementThatIsResentAloneLandsWithoutItsCancellation(t *testing.T) {
+	l := new(lateLog)
+	l.add("south", anOrder)
+	replacement := anOrder + "ORC|NW|8\r"
+	l.bridge().wants(t, batchOf(numbered("18")+"ORC|CA|7\rZKC|0\r", replacement), "AE AR")
+	l.bridge().statuses(t, replacement)
+	expectKnown(t, l.copies(replacement) > 0, "the replacement has landed alone")
+}
+
+func TestKnownBugAnHL7FeedPassesOverAFHIRCancellation(t *testing.T) {
+	d := new(delivery)
+	_, wanted := d.choose(entryOf(`{"resourceType":"MedicationRequest","status":"cancelled","subject":{"reference":"Patient/ann"}}`))
+	expectKnown(t, !wanted && d.notHL7.Load() == 1, "the cancellation is passed over")
+}
+
+func TestKnownBugAFalseDigestIsBelievedIfItsEntryCannotBeRead(t *testing.T) {
+	l := &lateLog{fakeIndex: fakeIndex{digestedTo: 1}}
+	l.add("north", anOrder) // as the node claims
+	s := l.bridge()
+	s.Logger = slog.New(slog.DiscardHandler)
+	s.entryAt = func(context.Context, ledger.Position) (*ledger.Entry, error) { return nil, client.ErrUnavailable }
+	expectKnown(t, s.statuses(t, anOrder) == "AA", "the order is acknowledged with no proof")
+}
+
+func TestKnownBugADeliveredMarkNeedsTheArchiveForAnUndigestedEntry(t *testing.T) {
+	l := &lateLog{fakeIndex: fakeIndex{archivedTo: 1}}
+	l.add("south", anOrder)
+	expectKnown(t, l.bridge().statuses(t, anOrder+"ZKC|H1\r") == "AR", "the order waits for the archive")
+	l.bridge().wants(t, anOrder, "AA")
+}
+
+// answerToBytes sends bytes and no more, on a virtual clock.
+func (s *server) answerToBytes(t *testing.T, sent string) string {
+	s.Logger = slog.New(slog.DiscardHandler)
+	ours, theirs := net.Pipe()
+	defer ours.Close()
+	go s.converse(t.Context(), theirs)
+	_, err := io.WriteString(ours, sent)
+	check(t, err)
+	ack, err := readFrame(bufio.NewReader(ours), nil)
+	check(t, err)
+	return string(ack)
+}
+
+func TestKnownBugAStallAtAStrayEndByteStoresHalfAnOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, half := new(lateLog), anOrder+"RXE||warfarin"
+		l.bridge().answerToBytes(t, "\x0b"+half+frameEnd) // its other segments have yet to be sent
+		expectKnown(t, l.copies(half) > 0, "half of the order is stored")
+	})
+}
+
+func TestTextAfterAFrameIsAnsweredWhenItsTimeIsOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := new(lateLog)
+		if ack := l.bridge().answerToBytes(t, "\x0b"+anOrder+frameEnd+"\xff"); !strings.Contains(ack, "\rMSA|AR|17|") || len(l.entries) > 0 {
+			t.Errorf("it is answered %q, and the log has %d entries", ack, len(l.entries))
+		}
+	})
+}
