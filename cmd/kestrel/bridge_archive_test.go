@@ -13,6 +13,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/ledger"
@@ -21,7 +22,12 @@ import (
 // awaitDigests returns once a node of the first hospital has so many digests of a key's entries.
 func (c cluster) awaitDigests(node, key string, count int) {
 	c.t.Helper()
-	profile, err := client.LoadProfile(c.ProfilePath())
+	c.awaitDigestsAs(c.ProfilePath(), node, key, count)
+}
+
+func (c cluster) awaitDigestsAs(profilePath, node, key string, count int) {
+	c.t.Helper()
+	profile, err := client.LoadProfile(profilePath)
 	check(c.t, err)
 	ctx := deadline(c.t)
 	reader, err := client.Dial(ctx, profile, client.Options{Node: node})
@@ -121,4 +127,23 @@ func TestOrdersFlowWhileTheArchiveIsAway(t *testing.T) {
 	wantAck(t, b.insist(first), "|already", "\rZKR|0|")
 	wantAck(t, b.insist(hl7Message("RDE^O11", "m3", "ann", "ORC|NW|2")), "\rMSA|AE|m3|", "\rZKW|1|")
 	wantAck(t, b.insist(hl7Message("RDE^O11", "m3", "bob", "ZKC|4")), "\rMSA|AA|m3|")
+}
+
+func TestAScopedHospitalsOrdersFlowWhileTheArchiveIsAway(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	archive := t.TempDir()
+	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Scoped: 1, Retain: 1 << 20, Archive: "file://" + archive, DieWithParent: true})
+	scoped := c.Scoped()[0]
+	wantAck(t, c.inbound(scoped.Profile).insist(hl7Message("RDE^O11", "m0", "bob")), "\rZKR|0|")
+	kestrel(t, "", "lookup", "SECRET-bob", "--fresh", "--node", scoped.Node, "--profile", scoped.Profile, "--timeout", "1m").exits(0) // it follows the log
+	first := hl7Message("RDE^O11", "m1", "ann", "ORC|CA|1")
+	wantAck(t, c.inbound(scoped.Profile).insist(first), "\rZKR|1|")
+	c.awaitDigestsAs(scoped.Profile, scoped.Node, "SECRET-ann", 1)
+	c.takeArchiveAway(archive)
+
+	b := c.inbound(scoped.Profile)
+	b.answers(first, "|already", "\rZKR|1|")
+	b.answers(hl7Message("RDE^O11", "m2", "ann", "ORC|NW|1"), "\rMSA|AE|m2|", "\rZKW|1|")
+	b.answers(hl7Message("RDE^O11", "m2", "ann", "ORC|NW|2"), "|appended")
 }

@@ -37,7 +37,7 @@ type Digest func(payload []byte, own bool) []byte
 type Brief struct {
 	Position ledger.Position
 	Origin   string
-	Digested bool // unset for another hospital's entry whose body was not on this disk
+	Digested bool // unset for an entry that was not on this disk, and is another hospital's or at a scoped node
 	Digest   []byte
 }
 
@@ -125,7 +125,7 @@ func (x *Index) readDigests(ctx context.Context, from ledger.Height, into *addit
 		}
 	}
 	span, err := x.config.Log.ReadSome(ctx, from, spanBytes, func(l *ledger.Listing, _ ledger.Position) bool {
-		return x.isOwn(l) || x.config.HasBody(&l.PackHeader)
+		return x.isOwn(l) && x.config.Owed == nil || x.config.HasBody(&l.PackHeader)
 	})
 	if err != nil {
 		return nil, err
@@ -134,7 +134,7 @@ func (x *Index) readDigests(ctx context.Context, from ledger.Height, into *addit
 	for _, b := range blocks {
 		first := b.First
 		for i := range b.Packs {
-			records, err := x.digestPack(&b.Packs[i], first)
+			records, err := x.digestListing(b, &b.Packs[i], first)
 			if err != nil {
 				return nil, fmt.Errorf("block %d: %w", b.Height, err)
 			}
@@ -147,8 +147,24 @@ func (x *Index) readDigests(ctx context.Context, from ledger.Height, into *addit
 
 func (x *Index) isOwn(l *ledger.Listing) bool { return l.Signer.Hospital == x.config.Hospital }
 
+// digestListing is digestPack, but at a scoped node it reads the hospital's own entries if their body is not here.
+func (x *Index) digestListing(b *ledger.Block, l *ledger.Listing, first ledger.Position) ([]digestRecord, error) {
+	if x.config.Owed == nil || l.Body != nil || !x.isOwn(l) || l.Taken() == 0 {
+		return x.digestPack(l, first)
+	}
+	positions := make([]ledger.Position, l.Taken())
+	for i := range positions {
+		positions[i] = first + ledger.Position(i)
+	}
+	proved := x.config.Owed(b, l, positions)
+	if proved == nil {
+		return x.digestPack(l, first)
+	}
+	return x.digestEntries(l, first, func(i int) []byte { return proved[i].Entry })
+}
+
 // digestPack returns the records of a pack whose entries begin at a position.
-func (x *Index) digestPack(l *ledger.Listing, first ledger.Position) (records []digestRecord, _ error) {
+func (x *Index) digestPack(l *ledger.Listing, first ledger.Position) ([]digestRecord, error) {
 	if l.Taken() == 0 {
 		return nil, nil
 	} else if l.Body == nil {
@@ -158,10 +174,15 @@ func (x *Index) digestPack(l *ledger.Listing, first ledger.Position) (records []
 	if err != nil {
 		return nil, err
 	}
+	return x.digestEntries(l, first, func(i int) []byte { return entries[l.Skips.Index(uint64(i))] })
+}
+
+// digestEntries is given the encoding of each of a pack's entries that took a position.
+func (x *Index) digestEntries(l *ledger.Listing, first ledger.Position, encoded func(nth int) []byte) (records []digestRecord, _ error) {
 	digests := make([][]byte, l.Taken())
 	var e ledger.Entry
 	for i := range digests {
-		if err := e.Decode(entries[l.Skips.Index(uint64(i))]); err != nil {
+		if err := e.Decode(encoded(i)); err != nil {
 			return nil, err
 		}
 		digests[i] = x.config.Digest(e.Payload, x.isOwn(l))
