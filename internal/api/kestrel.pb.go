@@ -3126,8 +3126,12 @@ type CopyPatientsRequest struct {
 	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Tip    []byte `protobuf:"bytes,2,opt,name=tip,proto3" json:"tip,omitempty"`
 	// The page follows this key hash of this hospital.
-	Hospital      string `protobuf:"bytes,3,opt,name=hospital,proto3" json:"hospital,omitempty"`
-	After         []byte `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	Hospital string `protobuf:"bytes,3,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	After    []byte `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	// If not 0, leave out the blocks below this height.
+	Low uint64 `protobuf:"varint,5,opt,name=low,proto3" json:"low,omitempty"`
+	// If not 0, give no page, but the hospitals that may have written up to this height. No other field is then set.
+	WritersBy     uint64 `protobuf:"varint,6,opt,name=writers_by,json=writersBy,proto3" json:"writers_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3190,10 +3194,26 @@ func (x *CopyPatientsRequest) GetAfter() []byte {
 	return nil
 }
 
+func (x *CopyPatientsRequest) GetLow() uint64 {
+	if x != nil {
+		return x.Low
+	}
+	return 0
+}
+
+func (x *CopyPatientsRequest) GetWritersBy() uint64 {
+	if x != nil {
+		return x.WritersBy
+	}
+	return 0
+}
+
 type CopyPatientsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the encoding of the package internal/scope.
-	Page          []byte `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	Page []byte `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	// The answer to writers_by.
+	Writers       []string `protobuf:"bytes,2,rep,name=writers,proto3" json:"writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3231,6 +3251,13 @@ func (*CopyPatientsResponse) Descriptor() ([]byte, []int) {
 func (x *CopyPatientsResponse) GetPage() []byte {
 	if x != nil {
 		return x.Page
+	}
+	return nil
+}
+
+func (x *CopyPatientsResponse) GetWriters() []string {
+	if x != nil {
+		return x.Writers
 	}
 	return nil
 }
@@ -5602,14 +5629,18 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\fR\x06values\x12\x12\n" +
-	"\x04next\x18\x04 \x01(\fR\x04next\"q\n" +
+	"\x04next\x18\x04 \x01(\fR\x04next\"\xa2\x01\n" +
 	"\x13CopyPatientsRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x10\n" +
 	"\x03tip\x18\x02 \x01(\fR\x03tip\x12\x1a\n" +
 	"\bhospital\x18\x03 \x01(\tR\bhospital\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\fR\x05after\"*\n" +
+	"\x05after\x18\x04 \x01(\fR\x05after\x12\x10\n" +
+	"\x03low\x18\x05 \x01(\x04R\x03low\x12\x1d\n" +
+	"\n" +
+	"writers_by\x18\x06 \x01(\x04R\twritersBy\"D\n" +
 	"\x14CopyPatientsResponse\x12\x12\n" +
-	"\x04page\x18\x01 \x01(\fR\x04page\"O\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\x12\x18\n" +
+	"\awriters\x18\x02 \x03(\tR\awriters\"O\n" +
 	"\x0eReceiptRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fwith_lineage\x18\x02 \x01(\bR\vwithLineage\"+\n" +

@@ -28,6 +28,7 @@ const (
 	copyBytesPerSecond = 8 << 20
 	copyPageTimeout    = 10 * time.Second
 	maxCopySources     = 12 // asked for one page, besides the seated
+	maxNarrowings      = 3
 )
 
 var errCopyUnsettled = errors.New("the sets of patients changed while they were being copied")
@@ -57,6 +58,9 @@ func (p *copyPage) Code(c *ledger.Codec) {
 
 // CopyPatients answers another node. The sets show nothing that the outlines do not. It never waits for them, and begins none.
 func (p *Patients) CopyPatients(ctx context.Context, req *api.CopyPatientsRequest) (*api.CopyPatientsResponse, error) {
+	if req.GetWritersBy() > 0 {
+		return p.writersBy(ctx, ledger.Height(req.GetWritersBy()))
+	}
 	v := p.view.Load()
 	height := ledger.Height(req.GetHeight())
 	below, _ := v.holeBelow(height)
@@ -73,6 +77,13 @@ func (p *Patients) CopyPatients(ctx context.Context, req *api.CopyPatientsReques
 	page := copyPage{covered: runs[0].extent().through(extentOf(last))}
 	if page.covered.From == 0 { // nodes differ in how many of the empty blocks at the start they cover
 		page.covered.Low, page.covered.Since = 1, 0
+	}
+	if low := ledger.Height(req.GetLow()); page.covered.Low < low && low <= height {
+		first, err := p.config.Log.Header(ctx, low)
+		if err != nil {
+			return nil, err
+		}
+		page.covered = extentOf(first).through(page.covered)
 	}
 	for _, hospital := range hospitalsOf(runs) {
 		switch {
@@ -97,7 +108,7 @@ func (p *copyPage) fill(runs []run, hospital string, after []byte) error {
 		switch n := len(p.rows); {
 		case err != nil || n >= copyPageRows && r.key != p.rows[n-1].key:
 			return err
-		case r.first < p.covered.End && !slices.Equal(r.key[:], after):
+		case r.first < p.covered.End && r.last >= p.covered.Since && !slices.Equal(r.key[:], after):
 			r.last = min(r.last, p.covered.Until)
 			p.hospital, p.rows = hospital, append(p.rows, r)
 		}
@@ -107,6 +118,7 @@ func (p *copyPage) fill(runs []run, hospital string, after []byte) error {
 
 // agree returns what two nodes' pages both say. One node may be further on, and know that a visit goes on beyond the last block.
 // The earlier end is then taken, since the copier will see the rest of the visit for itself.
+// One may also reach further back, and know that a visit began before the first block. It is then taken to begin with that block.
 // After a recovery any visit may have been cut, which ends it a little late.
 func (c *copier) agree(a, b *copyPage) (*copyPage, bool) {
 	if a.covered != b.covered || a.hospital != b.hospital || len(a.rows) != len(b.rows) {
@@ -115,6 +127,10 @@ func (c *copier) agree(a, b *copyPage) (*copyPage, bool) {
 	both := &copyPage{a.covered, a.hospital, make([]row, len(a.rows))}
 	for i, earlier := range a.rows {
 		later := b.rows[i]
+		if min(earlier.first, later.first) <= a.covered.From && max(earlier.began, later.began) <= a.covered.Since+visitGapMillis && a.covered.From > 0 {
+			earlier.first, earlier.began = a.covered.From, a.covered.Since
+			later.first, later.began = earlier.first, earlier.began
+		}
 		if later.last < earlier.last {
 			earlier, later = later, earlier
 		}
@@ -131,10 +147,12 @@ func (c *copier) agree(a, b *copyPage) (*copyPage, bool) {
 
 // A copier asks for one copy's pages.
 type copier struct {
-	config    *Config
-	sources   []*state.Member // best first
-	sole      bool            // one hospital has all the acceptors
-	recovered bool            // the log has been
+	config     *Config
+	sources    []*state.Member // best first
+	sole       bool            // one hospital has all the acceptors
+	low        ledger.Height   // if not 0, where the copy begins, since only one source reaches further back
+	narrowings int             // how often low has been raised
+	recovered  bool            // the log has been
 }
 
 // copyThrough replaces the runs up to a height, as far down as other nodes' sets are unbroken.
@@ -202,13 +220,13 @@ func newCopier(config *Config) *copier {
 
 // page returns the page after the given one. A source that fails is asked last from then on.
 func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*copyPage, error) {
-	req := &api.CopyPatientsRequest{Height: uint64(tip.Height), Tip: tip.Hash[:], Hospital: before.hospital}
+	req := &api.CopyPatientsRequest{Height: uint64(tip.Height), Tip: tip.Hash[:], Hospital: before.hospital, Low: uint64(c.low)}
 	if n := len(before.rows); n > 0 {
 		req.After = before.rows[n-1].key[:]
 	}
 	tally := ask.NewTally(c.agree)
 	var silent []string
-	gave := 0
+	var lows []ledger.Height // of each page that is given
 	for _, m := range slices.Clone(c.sources) {
 		page, err := c.askOne(ctx, m, req)
 		if err != nil && m.Seated() && !connect.IsWireError(err) {
@@ -218,18 +236,27 @@ func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*c
 			c.sources = append(slices.DeleteFunc(c.sources, func(other *state.Member) bool { return other == m }), m)
 			continue
 		}
-		gave++
-		hospital := m.Enrolment.Hospital
-		speaker := ask.Speaker{Hospital: hospital, Own: hospital == c.config.Self.Hospital, Sole: c.sole && m.Acceptor}
-		if agreed, ok := tally.Add(speaker, page); ok {
+		lows = append(lows, page.covered.Low)
+		if agreed, ok := tally.Add(c.speaker(m), page); ok {
 			return agreed, nil
 		}
 	}
-	if gave >= 2 || gave+len(silent) < 2 {
+	slices.Sort(lows)
+	if i := slices.IndexFunc(lows, func(low ledger.Height) bool { return low > max(lows[0], c.low) }); i > 0 && c.narrowings < maxNarrowings && len(before.rows) == 0 {
+		c.low = lows[i]
+		c.narrowings++
+		return c.page(ctx, tip, before)
+	}
+	if len(lows) >= 2 || len(lows)+len(silent) < 2 {
 		silent = nil
 	}
 	slices.Sort(silent)
 	return nil, noCopyError{tip.Height, silent}
+}
+
+func (c *copier) speaker(m *state.Member) ask.Speaker {
+	hospital := m.Enrolment.Hospital
+	return ask.Speaker{Hospital: hospital, Own: hospital == c.config.Self.Hospital, Sole: c.sole && m.Acceptor}
 }
 
 func (c *copier) askOne(ctx context.Context, m *state.Member, req *api.CopyPatientsRequest) (*copyPage, error) {

@@ -84,6 +84,9 @@ func (f *filler) fillHole(ctx context.Context, v *view) bool {
 			return f.note(ctx, nil)
 		}
 		f.config.Logger.Debug("cannot copy the sets of patients", "why", err)
+		if v.gone[h.high] {
+			_ = f.narrowOrigins(ctx, h.high) // it is tried again with the copy
+		}
 		f.noteUncopied(err, v.gone[h.high])
 	}
 	for ok && v.gone[h.high] {

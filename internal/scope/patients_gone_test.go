@@ -2,6 +2,7 @@ package scope
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -113,4 +114,37 @@ func TestAScopedNodeSaysThatDiscardedEntriesAreGone(t *testing.T) {
 			t.Errorf("a read gets %v, and the node's problem is %v", err, e.Problem())
 		}
 	})
+}
+
+// The first acceptors begin their sets long after the log has begun to discard, and at different blocks if it is staggered.
+func TestANewHospitalOfAnOldLogOutlastsEveryNodeThatSawItJoin(t *testing.T) {
+	for _, staggered := range []bool{false, true} {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.discards = true
+			w.grow(10)
+			w.discard()
+			var nodes []*node
+			for _, hospital := range hospitals[:3] {
+				if staggered {
+					w.commit(time.Hour, w.listing("north", "ann", hospital))
+					w.commit(time.Hour, w.listing("south", "bea"))
+					w.discardSpared(nodes)
+				}
+				nodes = append(nodes, w.add(hospital, hospital, false).start().awaitSets())
+			}
+			w.commit(time.Hour, w.listing("clinic", "ann"), w.listing("north", "ann"))
+			for i, old := range nodes {
+				w.grow(5)
+				w.discardSpared(nodes)
+				nodes[i] = w.add(fmt.Sprint("spare", i), fmt.Sprint("host", i), false).start().awaitSets()
+				old.release()
+			}
+			b := w.commit(0, w.listing("south", "ann", "nobody's"))
+			for _, n := range nodes {
+				if owed, err := n.patients.Load().Owed(t.Context(), "clinic", b, positionsOf(b)); !slices.Equal(owed, positionsOf(b)[:1]) {
+					t.Errorf("staggered is %v, and %s says that the clinic is owed %v (%v)", staggered, n.self.Name, owed, err)
+				}
+			}
+		})
+	}
 }

@@ -10,3 +10,7 @@ Where outlines are gone, it is not whole and witnesses no release until it has c
 **The test.** `TestTheSetsGiveTheRuleThroughDiscardsSwapsAndLostDisks` and `TestANewcomerWaitsForSilentNodesButNotForSetsThatNobodyHas`.
 
 **The cost.** Acceptors of a log with an archive or with `discard` keep the sets even if no hospital is scoped: 40 bytes a visit, for good.
+
+**Logs that had discarded already.** Those have a hole for good, and two more faults. A new node took who had written from the present state, so the hole counted for hospitals that joined after it.
+And two sources whose sets began at different blocks never agreed. A node now asks the others who had written by the hole's end, and has the wider source cut its copy to the narrower one's.
+`TestANewHospitalOfAnOldLogOutlastsEveryNodeThatSawItJoin` shows both. Hospitals that wrote within such a hole stay incomplete for one period: nothing is left to tell whose patients were whose.
