@@ -23,6 +23,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A Trouble is what has kept a node from its work for half a minute.
+type Trouble int32
+
+const (
+	Trouble_TROUBLE_UNSPECIFIED Trouble = 0
+	// The last one is over.
+	Trouble_TROUBLE_NONE Trouble = 1
+	// It is scoped, and cannot get all that its hospital is owed.
+	Trouble_TROUBLE_ENTRIES Trouble = 2
+	// It cannot save its records of access.
+	Trouble_TROUBLE_RECORDS Trouble = 3
+)
+
+// Enum value maps for Trouble.
+var (
+	Trouble_name = map[int32]string{
+		0: "TROUBLE_UNSPECIFIED",
+		1: "TROUBLE_NONE",
+		2: "TROUBLE_ENTRIES",
+		3: "TROUBLE_RECORDS",
+	}
+	Trouble_value = map[string]int32{
+		"TROUBLE_UNSPECIFIED": 0,
+		"TROUBLE_NONE":        1,
+		"TROUBLE_ENTRIES":     2,
+		"TROUBLE_RECORDS":     3,
+	}
+)
+
+func (x Trouble) Enum() *Trouble {
+	p := new(Trouble)
+	*p = x
+	return p
+}
+
+func (x Trouble) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Trouble) Descriptor() protoreflect.EnumDescriptor {
+	return file_kestrel_v1_access_proto_enumTypes[0].Descriptor()
+}
+
+func (Trouble) Type() protoreflect.EnumType {
+	return &file_kestrel_v1_access_proto_enumTypes[0]
+}
+
+func (x Trouble) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Trouble.Descriptor instead.
+func (Trouble) EnumDescriptor() ([]byte, []int) {
+	return file_kestrel_v1_access_proto_rawDescGZIP(), []int{0}
+}
+
 type DisclosuresRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -364,7 +420,9 @@ type KeepRecordsRequest struct {
 	Run     uint64         `protobuf:"varint,1,opt,name=run,proto3" json:"run,omitempty"`
 	Offered []*RecordRange `protobuf:"bytes,2,rep,name=offered,proto3" json:"offered,omitempty"`
 	// Each is a signed batch, as in docs/reference/formats.md. A node with no right to a seat may hand over only its own.
-	Batches       [][]byte `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
+	Batches [][]byte `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
+	// If set, the call only tells of this, for the status.
+	Trouble       Trouble `protobuf:"varint,4,opt,name=trouble,proto3,enum=kestrel.v1.Trouble" json:"trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +476,13 @@ func (x *KeepRecordsRequest) GetBatches() [][]byte {
 		return x.Batches
 	}
 	return nil
+}
+
+func (x *KeepRecordsRequest) GetTrouble() Trouble {
+	if x != nil {
+		return x.Trouble
+	}
+	return Trouble_TROUBLE_UNSPECIFIED
 }
 
 type KeepRecordsResponse struct {
@@ -643,11 +708,12 @@ const file_kestrel_v1_access_proto_rawDesc = "" +
 	"outOfScope\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x04R\x03run\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\x04R\x04from\x12\x12\n" +
-	"\x04next\x18\x05 \x01(\x04R\x04next\"s\n" +
+	"\x04next\x18\x05 \x01(\x04R\x04next\"\xa2\x01\n" +
 	"\x12KeepRecordsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x121\n" +
 	"\aoffered\x18\x02 \x03(\v2\x17.kestrel.v1.RecordRangeR\aoffered\x12\x18\n" +
-	"\abatches\x18\x03 \x03(\fR\abatches\"n\n" +
+	"\abatches\x18\x03 \x03(\fR\abatches\x12-\n" +
+	"\atrouble\x18\x04 \x01(\x0e2\x13.kestrel.v1.TroubleR\atrouble\"n\n" +
 	"\x13KeepRecordsResponse\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12/\n" +
 	"\x06wanted\x18\x02 \x03(\v2\x17.kestrel.v1.RecordRangeR\x06wanted\x12\x14\n" +
@@ -660,7 +726,12 @@ const file_kestrel_v1_access_proto_rawDesc = "" +
 	"\aroutine\x18\x02 \x01(\x04R\aroutine\x12 \n" +
 	"\fout_of_scope\x18\x03 \x01(\x04R\n" +
 	"outOfScope\x12\x14\n" +
-	"\x05group\x18\x04 \x01(\fR\x05group2\xfb\x01\n" +
+	"\x05group\x18\x04 \x01(\fR\x05group*^\n" +
+	"\aTrouble\x12\x17\n" +
+	"\x13TROUBLE_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fTROUBLE_NONE\x10\x01\x12\x13\n" +
+	"\x0fTROUBLE_ENTRIES\x10\x02\x12\x13\n" +
+	"\x0fTROUBLE_RECORDS\x10\x032\xfb\x01\n" +
 	"\x06Access\x12N\n" +
 	"\vDisclosures\x12\x1e.kestrel.v1.DisclosuresRequest\x1a\x1f.kestrel.v1.DisclosuresResponse\x12N\n" +
 	"\vKeepRecords\x12\x1e.kestrel.v1.KeepRecordsRequest\x1a\x1f.kestrel.v1.KeepRecordsResponse\x12Q\n" +
@@ -678,32 +749,35 @@ func file_kestrel_v1_access_proto_rawDescGZIP() []byte {
 	return file_kestrel_v1_access_proto_rawDescData
 }
 
+var file_kestrel_v1_access_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_kestrel_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_kestrel_v1_access_proto_goTypes = []any{
-	(*DisclosuresRequest)(nil),   // 0: kestrel.v1.DisclosuresRequest
-	(*DisclosuresResponse)(nil),  // 1: kestrel.v1.DisclosuresResponse
-	(*Disclosure)(nil),           // 2: kestrel.v1.Disclosure
-	(*RecordRange)(nil),          // 3: kestrel.v1.RecordRange
-	(*KeepRecordsRequest)(nil),   // 4: kestrel.v1.KeepRecordsRequest
-	(*KeepRecordsResponse)(nil),  // 5: kestrel.v1.KeepRecordsResponse
-	(*FlushRecordsRequest)(nil),  // 6: kestrel.v1.FlushRecordsRequest
-	(*FlushRecordsResponse)(nil), // 7: kestrel.v1.FlushRecordsResponse
+	(Trouble)(0),                 // 0: kestrel.v1.Trouble
+	(*DisclosuresRequest)(nil),   // 1: kestrel.v1.DisclosuresRequest
+	(*DisclosuresResponse)(nil),  // 2: kestrel.v1.DisclosuresResponse
+	(*Disclosure)(nil),           // 3: kestrel.v1.Disclosure
+	(*RecordRange)(nil),          // 4: kestrel.v1.RecordRange
+	(*KeepRecordsRequest)(nil),   // 5: kestrel.v1.KeepRecordsRequest
+	(*KeepRecordsResponse)(nil),  // 6: kestrel.v1.KeepRecordsResponse
+	(*FlushRecordsRequest)(nil),  // 7: kestrel.v1.FlushRecordsRequest
+	(*FlushRecordsResponse)(nil), // 8: kestrel.v1.FlushRecordsResponse
 }
 var file_kestrel_v1_access_proto_depIdxs = []int32{
-	2, // 0: kestrel.v1.DisclosuresResponse.disclosures:type_name -> kestrel.v1.Disclosure
-	3, // 1: kestrel.v1.KeepRecordsRequest.offered:type_name -> kestrel.v1.RecordRange
-	3, // 2: kestrel.v1.KeepRecordsResponse.wanted:type_name -> kestrel.v1.RecordRange
-	0, // 3: kestrel.v1.Access.Disclosures:input_type -> kestrel.v1.DisclosuresRequest
-	4, // 4: kestrel.v1.Access.KeepRecords:input_type -> kestrel.v1.KeepRecordsRequest
-	6, // 5: kestrel.v1.Access.FlushRecords:input_type -> kestrel.v1.FlushRecordsRequest
-	1, // 6: kestrel.v1.Access.Disclosures:output_type -> kestrel.v1.DisclosuresResponse
-	5, // 7: kestrel.v1.Access.KeepRecords:output_type -> kestrel.v1.KeepRecordsResponse
-	7, // 8: kestrel.v1.Access.FlushRecords:output_type -> kestrel.v1.FlushRecordsResponse
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 0: kestrel.v1.DisclosuresResponse.disclosures:type_name -> kestrel.v1.Disclosure
+	4, // 1: kestrel.v1.KeepRecordsRequest.offered:type_name -> kestrel.v1.RecordRange
+	0, // 2: kestrel.v1.KeepRecordsRequest.trouble:type_name -> kestrel.v1.Trouble
+	4, // 3: kestrel.v1.KeepRecordsResponse.wanted:type_name -> kestrel.v1.RecordRange
+	1, // 4: kestrel.v1.Access.Disclosures:input_type -> kestrel.v1.DisclosuresRequest
+	5, // 5: kestrel.v1.Access.KeepRecords:input_type -> kestrel.v1.KeepRecordsRequest
+	7, // 6: kestrel.v1.Access.FlushRecords:input_type -> kestrel.v1.FlushRecordsRequest
+	2, // 7: kestrel.v1.Access.Disclosures:output_type -> kestrel.v1.DisclosuresResponse
+	6, // 8: kestrel.v1.Access.KeepRecords:output_type -> kestrel.v1.KeepRecordsResponse
+	8, // 9: kestrel.v1.Access.FlushRecords:output_type -> kestrel.v1.FlushRecordsResponse
+	7, // [7:10] is the sub-list for method output_type
+	4, // [4:7] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_access_proto_init() }
@@ -716,13 +790,14 @@ func file_kestrel_v1_access_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_access_proto_rawDesc), len(file_kestrel_v1_access_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_kestrel_v1_access_proto_goTypes,
 		DependencyIndexes: file_kestrel_v1_access_proto_depIdxs,
+		EnumInfos:         file_kestrel_v1_access_proto_enumTypes,
 		MessageInfos:      file_kestrel_v1_access_proto_msgTypes,
 	}.Build()
 	File_kestrel_v1_access_proto = out.File

@@ -57,15 +57,16 @@ func MemberOf(m *state.Member) Member {
 
 // Config is what a recorder needs of its node.
 type Config struct {
-	Credentials *enrol.Credentials
-	Lineage     *ledger.Lineage
-	Folder      disk.Folder // the node's data folder
-	MaxBytes    int64
-	Keepers     func() []Member // the acceptors, certified or wanted, perhaps with this node
-	Group       func() Group    // the certified acceptors. It is cheap
-	Succession  func() Succession
-	Spare       func(bytes int) time.Duration                              // claims what appends leave of the link, and says how long to wait for it
-	Scopes      func(context.Context, pack.KeyHash) ([]scope.Scope, error) // as [scope.Patients.Scopes]
+	Credentials  *enrol.Credentials
+	Lineage      *ledger.Lineage
+	Folder       disk.Folder // the node's data folder
+	MaxBytes     int64
+	Keepers      func() []Member // the acceptors, certified or wanted, perhaps with this node
+	Group        func() Group    // the certified acceptors. It is cheap
+	Succession   func() Succession
+	Spare        func(bytes int) time.Duration                              // claims what appends leave of the link, and says how long to wait for it
+	Scopes       func(context.Context, pack.KeyHash) ([]scope.Scope, error) // as [scope.Patients.Scopes]
+	LacksEntries func() bool                                                // of a scoped node; it may be nil
 	// Dial returns a client of a member, and the way to close its idle connections.
 	Dial func(Member) (_ api.AccessClient, hangUp func())
 }
@@ -85,6 +86,7 @@ type Recorder struct {
 	sealing, relaying    schedule
 	spreading, regrouped await.Signal
 	takeover             takeover
+	troubles             sync.Map // of toldTrouble, by the node's key
 
 	mu      sync.Mutex
 	keepers map[Member]*keeper
@@ -167,6 +169,7 @@ func (r *Recorder) Run(ctx context.Context) {
 	tasks.Go(func() { r.keepSpreading(ctx) })
 	tasks.Go(func() { r.keepRelaying(ctx) })
 	tasks.Go(func() { r.keepTakingOver(ctx) })
+	tasks.Go(func() { r.keepTelling(ctx) })
 	r.keepSealing(ctx)
 	tasks.Wait()
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
@@ -23,6 +24,10 @@ const (
 
 // Keep is a keeper's side of a push. It syncs the batches, and says which of those offered it lacks.
 func (r *Recorder) Keep(from enrol.Identity, req *api.KeepRecordsRequest) (*api.KeepRecordsResponse, error) {
+	if req.Trouble != api.Trouble_TROUBLE_UNSPECIFIED {
+		r.troubles.Store(from.Key, toldTrouble{req.Trouble, time.Now()})
+		return new(api.KeepRecordsResponse), nil
+	}
 	if len(req.Offered) > maxRanges {
 		return nil, fmt.Errorf("%w: an offer may have %d ranges", ErrRefused, maxRanges)
 	} else if err := r.open(); err != nil {

@@ -36,6 +36,8 @@ type world struct {
 
 type testNode struct {
 	*Recorder
+	lacksEntries atomic.Bool
+
 	disk     *vfs.Mem
 	cutOff   atomic.Bool
 	paused   atomic.Bool
@@ -101,7 +103,8 @@ func (w *world) start(name string, on *vfs.Mem) {
 	n := &testNode{disk: on}
 	keepers := func() []Member { return *cmp.Or(n.stale.Load(), w.keepers.Load()) }
 	n.Recorder = New(Config{
-		Credentials: credentials, Lineage: w.log.Lineage, Folder: disk.Folder{FS: on, Dir: "data", Log: w.log.ID},
+		LacksEntries: n.lacksEntries.Load,
+		Credentials:  credentials, Lineage: w.log.Lineage, Folder: disk.Folder{FS: on, Dir: "data", Log: w.log.ID},
 		Keepers: keepers, Group: func() Group { return groupOf(keepers()) },
 		Succession: func() Succession {
 			now, earlier := keepers(), *w.earlier.Load()

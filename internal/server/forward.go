@@ -141,7 +141,11 @@ func (f forwarder) Members(ctx context.Context, req *api.MembersRequest) (*api.M
 // Status needs the leader's verdict on this moment, which the relay would bring too late.
 func (f forwarder) Status(ctx context.Context, req *api.StatusRequest) (*api.StatusResponse, error) {
 	if !f.relayed() {
-		return f.server.Status(ctx, req)
+		res, err := f.server.Status(ctx, req)
+		if err == nil {
+			f.addTroubles(res)
+		}
+		return res, err
 	}
 	const timeout = statusTimeout + verdictTimeout + upstreamTimeout
 	asking, cancel := f.whileLed(ctx, timeout, func(*paxos.Status) time.Duration { return maxStatusWait + upstreamTimeout })

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -30,6 +31,7 @@ func startRecorder(t *testing.T, files *vfs.Mem, onDial ...func(disclosure.Membe
 	w.node = start(t, w.equip, func(c *server.Config) {
 		n := c.Node.(*node)
 		member := n.leader.Enrol(ledger.RoleNode, "n1")
+		c.Credentials.Seat = true
 		c.Credentials = n.credentialsOf(member.Private, c.Credentials.Identity)
 		c.Credentials.Enrolment = &member.Enrolment
 		self := c.Credentials.Key
@@ -125,5 +127,20 @@ func TestALookupOfOwedEntriesIsNotOutOfScopeWhileGainsAreHeldBack(t *testing.T) 
 	w.keyAt(w.url, "north", "reader,scoped").post("Log/Lookup", `{"key":"ann","from":1,"user":"nurse","purpose":"round"}`, 200, `"position":"4"`)
 	if lines := w.linesOf("ward", "ann"); len(lines) != 1 || lines[0].OutOfScope {
 		t.Errorf("the records say %v", lines)
+	}
+}
+
+func TestTheLogIsNotHealthyWhileAMemberLacksItsHospitalsEntries(t *testing.T) {
+	w := startRecordingWards(t)
+	n3 := w.with(w.credentialsOf(w.leader.Enrol(ledger.RoleNode, "n3").Private, enrol.Identity{Name: "n3", Hospital: "east", Node: true}), true)
+	tell := func(trouble api.Trouble) {
+		_, err := api.NewAccessClient(n3.http, w.url).KeepRecords(t.Context(), &api.KeepRecordsRequest{Trouble: trouble})
+		w.must(err)
+	}
+	tell(api.Trouble_TROUBLE_ENTRIES)
+	w.curl().post("Log/Status", `{}`, 200, `"healthy":false`, "n3 cannot get all of its hospital's entries")
+	tell(api.Trouble_TROUBLE_NONE)
+	if status := w.curl().post("Log/Status", `{}`, 200); strings.Contains(status.text, "n3 cannot") {
+		t.Errorf("afterwards the status is %s", status.text)
 	}
 }

@@ -1,0 +1,20 @@
+package server
+
+import (
+	"fmt"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/state"
+)
+
+// addTroubles keeps a status from being healthy while a member lacks its hospital's entries, or cannot record whom it gives any.
+func (s *server) addTroubles(res *api.StatusResponse) {
+	membership := s.node.Status().Membership
+	for i := range membership.Members {
+		m := &membership.Members[i]
+		if trouble := s.disclosures.TroubleOf(m.Key()); trouble != "" && m.Standing == state.Serving {
+			res.Problems = append(res.Problems, fmt.Sprintf("%s %s: kestrel status --node %[1]s says why", m.Name(), trouble))
+			res.Healthy, res.Routine = false, false
+		}
+	}
+}
