@@ -65,7 +65,7 @@ func (g givenRecorder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		switch req := req.Any().(type) {
 		case *api.ReadRequest:
-			g.notePage(callOf(ctx), req, res.Any().(*api.ReadResponse))
+			g.notePage(callOf(ctx), req, res.Any().(*api.ReadResponse), true)
 		case *api.ReceiptRequest:
 			g.noteReceipt(callOf(ctx), ledger.Position(req.Position))
 		case *api.TraceRequest:
@@ -120,12 +120,34 @@ func (g givenRecorder) lookup(ctx context.Context, request connect.AnyRequest, n
 	return res, nil
 }
 
-func (g givenRecorder) notePage(c *call, req *api.ReadRequest, page *api.ReadResponse) {
+func (g givenRecorder) notePage(c *call, req *api.ReadRequest, page *api.ReadResponse, first bool) {
 	if page.Next > page.From {
 		e := g.given(c, disclosure.Read, cmp.Or(req.Key, req.Outlined.GetKey()), cmp.Or(req.Origin, req.Outlined.GetOrigin()))
 		e.From, e.Next = ledger.Position(page.From), ledger.Position(page.Next)
+		if len(page.Span) > 0 && req.Outlined == nil && (first || req.Limit > 0) { // any other page begins and ends with a block
+			e.From, e.Next = withNeighbours(page.Span, e.From, e.Next)
+		}
 		g.records.Note(e)
 	}
+}
+
+// withNeighbours widens some positions to the packs that an encoded span carries, since a pack's body is sent whole.
+func withNeighbours(encoded []byte, from, next ledger.Position) (_, _ ledger.Position) {
+	var span ledger.Span
+	if ledger.Unmarshal(encoded, &span) != nil {
+		return from, next
+	}
+	for _, b := range span.Blocks {
+		end := b.First
+		for i := range b.Packs {
+			first := end
+			end += ledger.Position(b.Packs[i].Taken())
+			if b.Packs[i].Body != nil {
+				from, next = min(from, first), max(next, end)
+			}
+		}
+	}
+	return from, next
 }
 
 func (g givenRecorder) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
@@ -149,6 +171,7 @@ type givenStream struct {
 	recorder givenRecorder
 	call     *call
 	read     *api.ReadRequest
+	begun    bool // a page has covered a position
 }
 
 func (s *givenStream) Receive(req any) error {
@@ -161,7 +184,8 @@ func (s *givenStream) Receive(req any) error {
 // Send records a page first, because one whose sending fails may still have arrived.
 func (s *givenStream) Send(res any) error {
 	if page, ok := res.(*api.ReadResponse); ok {
-		s.recorder.notePage(s.call, s.read, page)
+		s.recorder.notePage(s.call, s.read, page, !s.begun)
+		s.begun = s.begun || page.Next > page.From
 	}
 	return s.StreamingHandlerConn.Send(res)
 }

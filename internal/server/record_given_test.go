@@ -144,3 +144,11 @@ func TestTheLogIsNotHealthyWhileAMemberLacksItsHospitalsEntries(t *testing.T) {
 		t.Errorf("afterwards the status is %s", status.text)
 	}
 }
+
+func TestTheNeighboursThatComeInAPackAreRecorded(t *testing.T) {
+	w := startRecordingWards(t)
+	answer := w.keyAt(w.url, "south", "reader").rawAnswer(api.LogReadProcedure, &api.ReadRequest{Spans: true, From: 4, Limit: 1})
+	if !holds(answer, secrets[3]) || len(w.linesOf("ward", "bob")) != 1 {
+		t.Errorf("that bob's order came with ann's is %v, and his records are %v", holds(answer, secrets[3]), w.linesOf("ward", "bob"))
+	}
+}
