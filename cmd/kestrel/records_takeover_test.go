@@ -35,7 +35,9 @@ func TestNoLeaverIsReleasedWhileTheNewcomersLackItsRecords(t *testing.T) {
 		if len(replaced) > 0 {
 			t.Fatalf("the replacement has ended: %+v", <-replaced)
 		}
-		copying := func(problem string) bool { return strings.HasPrefix(problem, "n4") && strings.Contains(problem, "copying history") }
+		copying := func(problem string) bool {
+			return strings.HasPrefix(problem, "n4") && strings.Contains(problem, "copying history")
+		}
 		if slices.Contains(status.Acceptors, "n5") && slices.ContainsFunc(status.Problems, copying) {
 			seen++
 		}
