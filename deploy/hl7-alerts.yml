@@ -22,6 +22,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is delivering nothing."
           action: Check that the listener is up, and read the bridge's log.
+      - alert: KestrelHL7OutOfTouch
+        expr: kestrel_hl7_out_of_touch_seconds > 60
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the log, so new orders may not reach its listener."
+          action: Read the bridge's log. Check its certificate and its network, and run kestrel status.
       - alert: KestrelHL7NotSettling
         expr: rate(kestrel_hl7_answers_total{status="AR"}[1m]) > 0
         for: 2m

@@ -21,17 +21,22 @@ type consumption struct {
 	idle       chan *listenerConn // the shards take turns at the connections
 	cursorLock io.Closer          // of a cursor that it has taken over
 	unanswered sync.Map           // the positions of the messages whose last try met silence
+	skipped    []string           // ids
 }
 
 // Consume delivers messages as one instance of a consumer, until ctx ends or the log cannot be read on.
 // The config's filter chooses hospitals and keys. If the consumer is new and CursorFile is set, it goes on from that cursor.
 func (out Outbound) Consume(ctx context.Context, config consumer.Config) error {
 	c := &consumption{delivery: delivery{Outbound: out, byOrigin: len(config.Filter.Origins) > 0}, idle: make(chan *listenerConn, max(out.Connections, 1))}
+	c.skipped = config.Filter.Skip
 	for range cap(c.idle) {
-		listener := &listenerConn{dial: out.Dial, reconnect: out.Reconnect}
-		defer listener.hangUp()
-		c.idle <- listener
+		c.idle <- &listenerConn{dial: out.Dial, reconnect: out.Reconnect}
 	}
+	defer func() {
+		for range len(c.idle) {
+			(<-c.idle).hangUp()
+		}
+	}()
 	if !out.ByPatient {
 		config.Shards = 1
 	}
@@ -45,6 +50,9 @@ func (out Outbound) Consume(ctx context.Context, config consumer.Config) error {
 	last.Store(new(Lag))
 	out.Metrics.watch(func() Lag { return *last.Load() })
 	config.OnLag = func(lag consumer.Lag) {
+		if !lag.OutOfTouch {
+			out.Metrics.reachedLog()
+		}
 		last.Store(&Lag{Next: lag.Next, Entries: lag.Entries, Waiting: lag.Waiting, Delivered: c.delivered.Load(), NotHL7: c.notHL7.Load(), Training: c.training.Load()})
 		out.OnLag(*last.Load())
 	}
@@ -56,9 +64,15 @@ func (out Outbound) Consume(ctx context.Context, config consumer.Config) error {
 }
 
 func (c *consumption) send(ctx context.Context, lease consumer.Lease, e *client.Entry) error {
-	shard := delivery{Outbound: c.Outbound, byOrigin: c.byOrigin, cursor: cursor{Era: lease.Era, From: lease.From}}
+	return c.sendInTurn(ctx, e.Position, c.textOf(lease, e), lease.Check)
+}
+
+// textOf gives a mark that covers no skipped entry, since an id does not say whose that is.
+func (c *consumption) textOf(lease consumer.Lease, e *client.Entry) string {
+	shownFrom := max(lease.From, afterLast(c.skipped, e.Position))
+	shard := delivery{Outbound: c.Outbound, byOrigin: c.byOrigin, cursor: cursor{Era: lease.Era, From: shownFrom}}
 	text, _ := shard.choose(e) // the filter has chosen it already
-	return c.sendInTurn(ctx, e.Position, text, lease.Check)
+	return text
 }
 
 // sendInTurn waits for a connection. The retry of a message that got no answer keeps no other shard waiting for one.

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/kestrel/consumer"
 	"example.com/kestrel/ledger"
 )
 
@@ -50,4 +51,14 @@ func TestTheRetryOfAnUnansweredMessageHoldsUpNoOtherShard(t *testing.T) {
 		}
 		(<-c.idle).hangUp()
 	})
+}
+
+func TestNoMarkCoversASkippedMessage(t *testing.T) {
+	c, x := &consumption{delivery: delivery{Outbound: Outbound{Annotate: true}}, skipped: []string{"1-9f86d081884c7d65"}}, new(fakeIndex)
+	markOfNext := func() string {
+		return piece(split(c.textOf(consumer.Lease{}, x.add("south", anOrder))).segments("ZKR")[0], "|", 2)
+	}
+	x.wants(t, anOrder+"ZKC|"+markOfNext(), "append since 1")
+	x.add("south", anOrder)
+	x.wants(t, anOrder+"ZKC|"+markOfNext(), "AE ZKW|0|1|south")
 }

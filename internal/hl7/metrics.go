@@ -3,6 +3,8 @@ package hl7
 import (
 	"context"
 	"net"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -12,9 +14,10 @@ import (
 
 // Metrics are one bridge's Prometheus metrics. They say nothing of any patient.
 type Metrics struct {
-	registry *prometheus.Registry
-	answers  *prometheus.CounterVec
-	merges   prometheus.Counter
+	registry  *prometheus.Registry
+	answers   *prometheus.CounterVec
+	merges    prometheus.Counter
+	reachedAt atomic.Pointer[time.Time] // when a delivery was last in touch with the log
 }
 
 // NewMetrics returns the metrics for one [Inbound], one [Outbound] or both.
@@ -46,7 +49,12 @@ func (m *Metrics) watch(lag func() Lag) {
 	gauge("kestrel_hl7_lag_entries", "Entries from the cursor to the last known end of the log.", func() uint64 { return lag().Entries })
 	gauge("kestrel_hl7_waiting", "Undelivered messages that will be tried again.", func() uint64 { return lag().Waiting })
 	gauge("kestrel_hl7_given_up", "Undelivered messages that need a person.", func() uint64 { return lag().GivenUp })
+	m.reachedLog()
+	gauge("kestrel_hl7_out_of_touch_seconds", "Time since the delivery was last in touch with the log.",
+		func() uint64 { return uint64(time.Since(*m.reachedAt.Load()).Seconds()) })
 }
+
+func (m *Metrics) reachedLog() { m.reachedAt.Store(new(time.Now())) }
 
 // Serve answers GET /metrics until ctx ends. It closes the listener.
 func (m *Metrics) Serve(ctx context.Context, listener net.Listener) error {

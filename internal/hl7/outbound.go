@@ -373,7 +373,7 @@ func (d *delivery) retryOne(ctx context.Context, name string) (taken bool, _ err
 	if f.strikes == maxTries-1 { // the last try outlasts a slower listener
 		pause *= redials
 	}
-	err = d.listeners[0].resend(ctx, text, pause)
+	err = d.listeners[0].resend(ctx, d.withTrueMark(name, text), pause)
 	shaken := d.hungUp
 	d.hungUp = errors.Is(err, errNoAnswer) && !errors.Is(err, os.ErrDeadlineExceeded)
 	switch {
@@ -412,6 +412,7 @@ func (d *delivery) reportLag(ctx context.Context) error {
 	end, err := d.Client.End(ctx, true)
 	if err == nil {
 		d.end.Store(uint64(end))
+		d.Metrics.reachedLog()
 		d.OnLag(d.lag())
 	} else if ctx.Err() == nil {
 		d.Logger.Warn("the lag is unknown", "error", err)

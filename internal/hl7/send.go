@@ -205,6 +205,7 @@ func (d *delivery) deliver(ctx context.Context, listener *listenerConn, m outgoi
 	if held {
 		return err
 	}
+	m.text = d.withTrueMark(m.name, m.text)
 	tries := 0
 	again := func(err error) bool {
 		if errors.Is(err, errNoConnection) {
@@ -217,6 +218,7 @@ func (d *delivery) deliver(ctx context.Context, listener *listenerConn, m outgoi
 	switch {
 	case err == nil:
 		d.delivered.Add(1)
+		d.undelivered.unshown.remove(m.name) // the cursor may have been put back
 		return nil
 	case ctx.Err() != nil:
 		return ctx.Err()

@@ -20,6 +20,7 @@ import (
 // Each file is one message, exactly as it is sent. Its name is POSITION-PATIENT.hl7, so names sort in the log's order.
 type undelivered struct {
 	waitingDir, givenUpDir string
+	unshown                unshown
 	patients               map[string]bool   // those with a message in either folder
 	firstGivenUp           map[string]string // its name, by patient
 	synced                 [2][]string       // the names in each folder when both were last synced
@@ -30,11 +31,16 @@ type undelivered struct {
 func (u *undelivered) open(cursorFile string) error {
 	u.waitingDir = cursorFile + ".waiting"
 	u.givenUpDir = cursorFile + ".given-up"
-	if err := errors.Join(os.MkdirAll(u.waitingDir, 0o700), os.MkdirAll(u.givenUpDir, 0o700)); err != nil {
+	if err := errors.Join(os.MkdirAll(u.waitingDir, 0o700), os.MkdirAll(u.givenUpDir, 0o700), u.unshown.open(cursorFile)); err != nil {
 		return err
 	}
 	if _, err := u.scan(); err != nil {
 		return err
+	}
+	for _, name := range slices.Concat(u.synced[:]...) { // an earlier release's files, or a person's
+		if err := u.unshown.add(name); err != nil {
+			return err
+		}
 	}
 	return u.sync() // a bridge that was killed may have removed a file, and not synced that
 }
@@ -119,6 +125,9 @@ func messagesIn(dir string) (names []string, _ error) {
 
 // add returns once the message is synced, so the cursor may pass it.
 func (u *undelivered) add(name, text string) error {
+	if err := u.unshown.add(name); err != nil {
+		return err
+	}
 	u.patients[patientOf(name)] = true
 	u.waiting.Add(1)
 	if !u.behindGivenUp(name) {
@@ -134,6 +143,7 @@ func (u *undelivered) read(name string) (string, error) {
 }
 
 func (u *undelivered) remove(name string) error {
+	u.unshown.remove(name)
 	if err := os.Remove(filepath.Join(u.waitingDir, name)); err != nil {
 		return err
 	}

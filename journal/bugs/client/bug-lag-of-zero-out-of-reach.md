@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestTheLagGrowsWhileTheLogIsOutOfReach`.
+
+**The HL7 bridge** had the same fault, with a cursor or a consumer, and its alert for a stall needs a lag above 0. It has the gauge `kestrel_hl7_out_of_touch_seconds`, and the alert `KestrelHL7OutOfTouch`. `TestAGaugeGrowsWhileTheLogIsOutOfReach` shows the gauge.
