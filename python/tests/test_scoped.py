@@ -32,9 +32,10 @@ class ScopedTest(unittest.TestCase):
         self.assertEqual(self.follow(0, 3), [1, 3, 4])
         self.assertEqual(self.lookup("ann", start=1), [1, 3])
         self.assertEqual(self.lookup("bob", user="nurse", purpose="admission"), [2, 5])
-        self.assertEqual(self.lookup("ann"), [0, 1, 3])
-        with self.assertRaisesRegex(kestrel.Refused, "REASON_OUT_OF_SCOPE"):
-            self.lookup("bob")
+        self.assertEqual(self.lookup("ann", user="nurse", purpose="admission"), [0, 1, 3])
+        for key in "ann", "bob":
+            with self.assertRaisesRegex(kestrel.Refused, "REASON_OUT_OF_SCOPE"):
+                self.lookup(key)
 
     def assert_consumes(self) -> None:
         got: list[int] = []
