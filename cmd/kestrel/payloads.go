@@ -42,8 +42,8 @@ func readPayload(path string, stdin io.Reader) ([]byte, error) {
 	return payload, nil
 }
 
-// eachLine visits each line of a text, without its line end. The first line settles whether a carriage return
-// is part of that end. So lines that use carriage returns themselves, as HL7 messages do, keep every one.
+// eachLine visits each line of a text, without its line end. A carriage return is part of that end if it is the
+// line's only one, or the first line's was. So lines that use carriage returns themselves, as HL7 messages do, keep every one.
 func eachLine(r io.Reader, visit func(line []byte) error) error {
 	lines := bufio.NewReaderSize(textfile.NewReader(r), ledger.MaxPayloadBytes+len(crlf))
 	windows := false
@@ -53,10 +53,9 @@ func eachLine(r io.Reader, visit func(line []byte) error) error {
 		if last && len(line) == 0 {
 			return nil
 		}
-		if number == 1 {
-			windows = bytes.HasSuffix(line, []byte(crlf)) && bytes.Count(line, []byte("\r")) == 1
-		}
-		if windows {
+		plainCRLF := bytes.HasSuffix(line, []byte(crlf)) && bytes.Count(line, []byte("\r")) == 1
+		windows = windows || number == 1 && plainCRLF
+		if windows || plainCRLF {
 			line = bytes.TrimSuffix(line, []byte(crlf))
 		}
 		line = bytes.TrimSuffix(line, []byte("\n"))

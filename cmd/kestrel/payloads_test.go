@@ -108,3 +108,10 @@ func TestFilesThatWindowsSavedAreRead(t *testing.T) {
 		kestrel(t, "", "audit", "--genesis", c.GenesisPath(), "--out", filepath.Join(t.TempDir(), "proof.json"), receipt).exits(0)
 	}
 }
+
+// A resend begins at a later line, and must give the same entries.
+func TestALineIsTheSameBehindOneWithAnotherEnd(t *testing.T) {
+	if got := linesOf(t, "heading\nwarfarin\r\n"); !slices.Equal(got, []string{"heading", "warfarin"}) {
+		t.Errorf("the lines are %q", got)
+	}
+}

@@ -1,0 +1,13 @@
+# A resend of lines with mixed ends was a conflict
+
+**Found by** an independent check of the command line (Y06).
+
+**How it showed.** The input's first line ended in LF, and the rest in CRLF. The resend that `kestrel append` advised exited 2.
+
+**Cause.** The first line settled the line end for all, and a resend has another first line.
+
+**Fix.** A line whose only carriage return is in a final CRLF always loses it.
+
+**Cost.** A payload that ends in its only carriage return needs `--file`.
+
+**Test.** `TestALineIsTheSameBehindOneWithAnotherEnd`.
