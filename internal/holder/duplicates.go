@@ -139,7 +139,11 @@ func (t *duplicateLookup) search(ctx context.Context, height ledger.Height) erro
 		for _, i := range indexes {
 			switch sequence := t.asked[i].GetSequence(); {
 			case sequence < run.First:
-				t.seek(i, waypoint{run.Writer, run.First, run.Previous, t.reached[i].blocks + 1, height - run.Previous})
+				next := waypoint{run.Writer, run.First, run.Previous, t.reached[i].blocks, height - run.Previous}
+				if next.height < height {
+					next.blocks++
+				}
+				t.seek(i, next)
 			case sequence-run.First < run.Count:
 				hits[run.Pack] = append(hits[run.Pack], hit{i, run.Index + sequence - run.First})
 			default:
