@@ -45,7 +45,7 @@ func (p *page) addProved(asked pageRequest, b *ledger.Block, commit ledger.Commi
 	if len(proved) == 0 {
 		return nil
 	}
-	e := Entry{Time: timeOf(&b.Header), Block: b.Hash()}
+	e := entryIn(&b.Header)
 	packs := ledger.NewPackTree(b.Packs)
 	var placement *ledger.Placement // a pack's receipts share it
 	for i, at := range places {

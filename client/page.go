@@ -201,7 +201,7 @@ func (p *page) addBlocks(asked pageRequest, blocks []*ledger.Block, beside *api.
 
 // addBodies opens the packs that hold the positions asked for.
 func (p *page) addBodies(asked pageRequest, b *ledger.Block) error {
-	e := Entry{Time: timeOf(&b.Header), Block: b.Hash()}
+	e := entryIn(&b.Header)
 	end := b.First
 	for i := range b.Packs {
 		l := &b.Packs[i]
@@ -233,7 +233,8 @@ func (p *page) addSelected(asked pageRequest, s *api.SelectedPack) error {
 	receipts, err := api.OpenSelected(&p.commit, s)
 	for i := 0; i < len(receipts) && err == nil; i++ {
 		r := &receipts[i]
-		e := Entry{Entry: r.Entry, Position: r.Position, Time: timeOf(&r.Commit.Proposals[0].Header), Block: r.Commit.Proposals[0].Hash()}
+		e := entryIn(&r.Commit.Proposals[0].Header)
+		e.Entry, e.Position = r.Entry, r.Position
 		if asked.filtered() {
 			e.Receipt = r
 		}

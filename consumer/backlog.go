@@ -1,7 +1,9 @@
 package consumer
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"example.com/kestrel/client"
@@ -72,7 +74,7 @@ func (b *backlog) next(now time.Time) (_ []client.Entry, retryAt time.Time) {
 	case soonest == nil, queued && now.Before(b.queueFirstUntil):
 		return slices.Clip(b.queue), time.Time{}
 	case !soonest.retryAt.After(now):
-		return slices.Clip(soonest.entries), time.Time{}
+		return slices.Clip(soonest.entries[:b.beforeQueue(soonest.entries)]), time.Time{}
 	case queued:
 		return slices.Clip(b.queue), time.Time{}
 	}
@@ -85,16 +87,24 @@ func (b *backlog) delivered(entries []client.Entry) {
 		b.bytes -= entryBytes + len(entries[i].Payload)
 	}
 	key := entries[0].Key
-	from := &b.queue
-	if w := b.waiting[key]; w != nil {
-		from = &w.entries
-		w.backoff.Reset()
-		if len(w.entries) == len(entries) {
-			delete(b.waiting, key)
-		}
+	clear(entries)
+	w := b.waiting[key]
+	if w == nil {
+		b.queue = b.queue[len(entries):]
+		return
 	}
-	clear((*from)[:len(entries)])
-	*from = (*from)[len(entries):]
+	w.entries = w.entries[len(entries):]
+	w.backoff.Reset()
+	if b.beforeQueue(w.entries) == 0 {
+		delete(b.waiting, key)
+		b.queue = append(b.queue, w.entries...)
+		slices.SortFunc(b.queue, func(x, y client.Entry) int { return cmp.Compare(x.Position, y.Position) })
+	}
+}
+
+// beforeQueue returns how many of a waiting key's entries come before the queue's first. No place could say that a later one is delivered.
+func (b *backlog) beforeQueue(entries []client.Entry) int {
+	return sort.Search(len(entries), func(i int) bool { return len(b.queue) > 0 && entries[i].Position > b.queue[0].Position })
 }
 
 // refused makes a key wait, and gives the queue as much time as the try took.

@@ -133,3 +133,16 @@ func TestARecordThatNamesNoKindOfKeyServesBoth(t *testing.T) {
 		})
 	}
 }
+
+func TestARecordThatLandsInALaterEraIsNotInForce(t *testing.T) {
+	story(t, func(_ *testing.T, w *world) {
+		w.order("lost", "lost")
+		_ = w.start(pharmacy).stop()
+		late := w.entries[w.length()-1]
+		w.restore(0)
+		w.load(time.Second)
+		w.add(late.Origin, late.Key, late.Payload)
+		w.start(pharmacy)
+		w.settled()
+	})
+}

@@ -88,16 +88,16 @@ func decodeRecord(e *client.Entry) (record, error) {
 			e.Position, header[1], version)
 	}
 	var r record
-	if json.Unmarshal(e.Payload[len(header[0]):], &r) == nil && r.sound(e.Position) {
+	if json.Unmarshal(e.Payload[len(header[0]):], &r) == nil && r.sound(e.Position, e.Era) {
 		return r, nil
 	}
 	return record{}, nil
 }
 
-// sound requires that a record speak only of the log before it. So a record that survives a restore has a place that did too.
-func (r *record) sound(at ledger.Position) bool {
+// sound requires that a record speak only of the log before it, in its own era. So a record that survives a restore has a place that did too.
+func (r *record) sound(at ledger.Position, era uint64) bool {
 	beyond := func(s Shard) bool { return s.Next > at }
-	return len(r.Shards) > 0 && len(r.Shards) <= MaxShards && r.Seen <= at && !slices.ContainsFunc(r.Shards, beyond)
+	return r.Era >= era && len(r.Shards) > 0 && len(r.Shards) <= MaxShards && r.Seen <= at && !slices.ContainsFunc(r.Shards, beyond)
 }
 
 // successor returns a copy to change and append, by one who has read the log up to the mark.

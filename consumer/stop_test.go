@@ -66,3 +66,21 @@ func TestAnEntryThatEachHandsOverMayBeKept(t *testing.T) {
 		}
 	})
 }
+
+func TestAKeyThatHasWaitedRunsNoFurtherThanCanBeSaved(t *testing.T) {
+	story(t, func(t *testing.T, w *world) {
+		w.refuse = func(e *client.Entry) error {
+			if e.Key != "ann" {
+				return nil
+			}
+			w.refuse = nil
+			return ErrRefused
+		}
+		w.order(slices.Repeat([]string{"ann", "bad"}, 20)...) // which share a shard
+		w.runSlowly(10*time.Second, time.Second)
+		w.start(pharmacy)
+		if repeats := w.settled(); repeats > 0 {
+			t.Errorf("%d repeats", repeats)
+		}
+	})
+}

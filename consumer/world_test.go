@@ -69,7 +69,7 @@ func (w *world) until(ctx context.Context, ready func() bool) error {
 
 func (w *world) add(origin, key string, payload []byte) {
 	w.do(func() {
-		w.entries = append(w.entries, client.Entry{Position: ledger.Position(len(w.entries)), Time: time.Now(), Entry: ledger.Entry{Origin: origin, Key: key, Payload: payload}})
+		w.entries = append(w.entries, client.Entry{Position: ledger.Position(len(w.entries)), Time: time.Now(), Era: w.era, Entry: ledger.Entry{Origin: origin, Key: key, Payload: payload}})
 	})
 }
 

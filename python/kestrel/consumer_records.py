@@ -11,6 +11,7 @@ from typing import Any
 from .client import TIMEOUT_SECONDS, Client, Page
 from .errors import Error, Refused
 from .nodes import first_position
+from .structures import era_of
 
 KEY_PREFIX = "kestrel-consumer "
 PAYLOAD_PREFIX = b"kestrel-consumer/"
@@ -114,7 +115,7 @@ class Record:
         to.due = True
 
 
-def decode_record(payload: bytes, position: int) -> Record:
+def decode_record(payload: bytes, position: int, era: int) -> Record:
     """Returns a record of revision 0, which is never in force, for an entry that is no sound record."""
     header = re.match(PAYLOAD_PREFIX + rb"([0-9]{1,9}) ", payload)
     if not header:
@@ -127,7 +128,7 @@ def decode_record(payload: bytes, position: int) -> Record:
         record = Record(fields["revision"], fields["seen"], fields["era"], fields["filter"], fields["from"],
                         [Member(**m) for m in fields["instances"]], [Shard(**s) for s in fields["shards"]], fields.get("reads", ""))
         furthest = max(record.seen, *(s.next for s in record.shards))
-        sound = record.revision > 0 and len(record.shards) <= MAX_SHARDS and furthest <= position
+        sound = record.revision > 0 and len(record.shards) <= MAX_SHARDS and furthest <= position and record.era >= era
     except (ValueError, KeyError, TypeError, RecursionError):
         return Record()
     return record if sound else Record()
@@ -185,6 +186,6 @@ class Store:
         return min(start, until)
 
     def _note(self, receipt: Any) -> None:
-        record = decode_record(receipt.entry.payload, receipt.position)
+        record = decode_record(receipt.entry.payload, receipt.position, era_of(receipt.commit.proposals[0].header.round))
         if record.revision > self.current.revision:
             self.current, self.at = record, receipt.position

@@ -11,7 +11,7 @@ from unittest import mock
 
 import kestrel
 from kestrel.consumer_instance import _Held
-from kestrel.consumer_records import Shard, Store
+from kestrel.consumer_records import Record, Shard, Store, decode_record
 
 from .cluster import HANG_SECONDS, KESTREL, Cluster, needs_cluster, wait_until
 
@@ -163,3 +163,7 @@ class PlaceTest(unittest.TestCase):
         held.queue.popleft()
         held.queue.popleft()
         self.assertEqual(held.place(4), Shard("me", 1, 4, [2]))
+
+    def test_a_record_that_lands_in_a_later_era_is_not_in_force(self):
+        late = Record(revision=9, era=0, shards=[Shard(next=40)]).encode()
+        self.assertEqual([decode_record(late, 60, era).revision for era in (0, 1)], [9, 0])
