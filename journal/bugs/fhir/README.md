@@ -1,0 +1,32 @@
+# Bugs: fhir
+
+The FHIR bridge. These causes recur:
+
+- **Requests were judged by likeness**, so a second act passed for a resend.
+- **Part of a chart was taken for the whole.**
+- **A final refusal rested on an absence**, which a later entry could lift.
+
+## Pages
+
+- [A cancelled order read as active once its cancellation had left the index](bug-old-payload-read-as-current.md)
+- [A client that closed its sending side always got 503](bug-half-closed-request.md)
+- [A conditional create gave out another hospital's order with no user](bug-match-given-with-no-user.md)
+- [A dispense could contain another patient's order](bug-dispense-contained-anothers-order.md)
+- [A dispense with an order's id hid the order's cancellation](bug-dispense-hid-an-orders-updates.md)
+- [A page from another bridge skipped orders](bug-pages-skipped-orders.md)
+- [A read from the cache was not recorded as out of scope](bug-cached-read-was-not-recorded.md)
+- [A resent update landed again, and undid a later change of dose](bug-resent-update-landed-twice.md)
+- [A search that left out HL7 orders passed for the whole chart](bug-search-left-out-hl7-orders.md)
+- [A second fill of a prescription got 200 and was not stored](bug-second-fill-was-lost.md)
+- [A second, identical dispense with no identifier got 200 and was not stored](bug-identical-dispense-was-lost.md)
+- [An ETag from before a restore matched another HL7 message](bug-etag-outlived-a-restore.md)
+- [An `Idempotency-Key` with other content got 2xx](bug-key-with-other-content.md)
+- [An order that was placed again was hidden at another bridge](bug-order-placed-again-was-hidden.md)
+- [An update by identifier made a cancelled order active again](bug-criteria-revived-an-old-order.md)
+- [An update landed after it had got 412](bug-write-landed-after-412.md)
+- [Identical racing writes of one hospital all got 2xx](bug-identical-racers-both-won.md)
+- [`If-None-Exist` in Latin-1 missed its order, and made a second](bug-criteria-in-latin1.md)
+- [One entry with the highest version number hid every later update](bug-version-wrapped.md)
+- [Three standard forms of search were refused](bug-standard-searches-were-refused.md)
+- [Two pharmacists who raced on one ETag were both told that they had won](bug-both-racers-won.md)
+- [Values that R4 forbids were stored](bug-invalid-values-were-stored.md)

@@ -1,0 +1,31 @@
+# Bugs: scopes
+
+Scoped keys, and records of access. These causes recur:
+
+- **What is not in blocks had no quorum**, so a replacement or a recovery left it behind.
+- **The sets of patients were treated as a cache**, though their outlines may be gone.
+
+## Pages
+
+- [A key that may only write could read its earlier orders back, with no record](bug-write-only-key-read-orders-back.md)
+- [A lookup out of scope was answered while only a minority had its record](bug-lookup-answered-on-two-disks.md)
+- [A nurse's lookup of owed entries was marked out of scope](bug-owed-lookup-marked-out-of-scope.md)
+- [A paged lookup joined two eras, and ended in a good mark](bug-lookup-joined-two-eras.md)
+- [A recovery left a scoped node's entries behind, and after a kill its records too](bug-recovery-left-entries-and-records-behind.md)
+- [A restore dropped a hospital's whole set of patients](bug-restore-dropped-the-sets.md)
+- [A revocation lost the node's last records](bug-revocation-lost-last-records.md)
+- [A scoped node said to try again for entries that were discarded](bug-scoped-node-said-try-again-for-ever.md)
+- [A scoped reader was told that the newest entries were gone](bug-new-entries-called-gone.md)
+- [A whole run's records vanished, with no `missing` line](bug-run-vanished-with-no-missing-line.md)
+- [After a restore, the report told of reads that never happened](bug-reads-that-never-happened.md)
+- [Half a history came with a mark to order on](bug-half-a-history-gave-a-mark.md)
+- [Later lookups pushed a lookup out of scope out of every store](bug-lookups-were-dropped-for-room.md)
+- [Lookups beyond the first 4,096 of a patient were never listed](bug-lookups-beyond-a-page-never-listed.md)
+- [One entry opened a patient's whole history, with no user or purpose](bug-one-entry-opened-a-history.md)
+- [Orders that came in a neighbour's pack were not recorded](bug-neighbours-were-not-recorded.md)
+- [Replacements and empty disks lost records of access](bug-release-did-not-wait-for-records.md)
+- [Replacements lost a hospital's set of patients, and so its orders](bug-replacements-lost-the-sets.md)
+- [The plain record took a read of one patient for a read of all](bug-plain-record-lost-the-key.md)
+- [The report forgot nodes that had held every order](bug-report-forgot-holders.md)
+- [The report left out reads, and denied patients, whose gain was older than the index](bug-report-forgot-old-gains.md)
+- [The status said healthy while a scoped node could not get its entries](bug-healthy-with-a-stuck-scoped-node.md)
