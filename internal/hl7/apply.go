@@ -71,7 +71,7 @@ func (s *server) check(payload []byte) (order, *answer) {
 		return unfit(codeDataType, "ISO 2022's Korean and Chinese forms are not taken: send UTF-8, with UNICODE UTF-8 in MSH-18")
 	case !ValidType(m.code()) && !isASCII(m[0]):
 		return unfit(codeDataType, "MSH-9 holds no type, so the header may have been cut inside a character: MSH-18 must name its character set")
-	case len(m.segments("MRG")) > 0:
+	case m.has("MRG", payload):
 		s.Metrics.merges.Inc()
 		return unfit(codeType, "merges (MRG) are not taken, because an entry has one patient for good: "+
 			"if the shared identifier changes, cancel the open orders under the old one, and order them again under the survivor")
@@ -83,7 +83,7 @@ func (s *server) check(payload []byte) (order, *answer) {
 		return unfit(codeProcessing, "MSH-11 marks a training or test message, and this bridge was not started with --allow-training")
 	case !m.training() && m.processing() != "P":
 		return unfit(codeProcessing, "MSH-11 must be P, for production")
-	case m.fragment():
+	case m.fragment(payload):
 		return unfit(codeSegment, "a message in fragments (MSH-14, DSC) is not taken: send it whole")
 	case placeInDoubt(payload):
 		return unfit(codeSegment, "a line begins with ZKR, and may be part of a field that holds a line feed: escape the line feed, or leave the line out")

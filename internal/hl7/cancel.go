@@ -136,6 +136,10 @@ func (d *digest) cancels() bool {
 	return slices.ContainsFunc(d.controls, func(c control) bool { return c.cancels })
 }
 
+func (d *digest) cancelsOrder(placed control) bool {
+	return slices.ContainsFunc(d.controls, func(c control) bool { return c.cancels && c.sameOrder(placed) })
+}
+
 // overtakenBy returns the hospital's entry that has cancelled an order which d places, if any has.
 // A cancellation that found the order open is spent, since some senders change an order by cancelling it and placing its number again.
 // Only a message of d's type opens it: the pharmacy's RDE follows the prescriber's ORM, and is not the order placed again.
@@ -164,7 +168,9 @@ func (d *digest) overtakenBy(entries []earlier, end, reach, seen ledger.Position
 					if sameType {
 						open[j] = append(open[j], placing{c, e.position})
 					}
-					early[j] = before[j] // it undoes only a cancellation in the same message
+					if !sameType || d.cancelsOrder(placed[j]) { // otherwise d may be the very order that this entry has changed
+						early[j] = before[j] // it undoes only a cancellation in the same message
+					}
 					if e.position < seen && e.digest.code != give {
 						early[j] = nil
 					}

@@ -151,3 +151,10 @@ func TestAParentDoesNotSpendItsChildsCancellation(t *testing.T) {
 		x.wants(t, anOrder+c.sent, c.want)
 	}
 }
+
+func TestAnOrderIsRefusedAfterTheMessageThatChangedIt(t *testing.T) {
+	x := new(fakeIndex)
+	x.add("north", about("RDE", "2", "CA")+"\rORC|NW|7")
+	x.wants(t, about("RDE", "1", "NW"), "AE ZKW|0|1|north")
+	x.wants(t, about("RDE", "3", "CA")+"\rORC|NW|7", "append since 1") // the order may be older than the log
+}

@@ -3,7 +3,11 @@ package hl7
 import (
 	"bufio"
 	"context"
+	"errors"
+	"fmt"
+	"log/slog"
 	"net"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -61,4 +65,39 @@ func TestNoMarkCoversASkippedMessage(t *testing.T) {
 	x.wants(t, anOrder+"ZKC|"+markOfNext(), "append since 1")
 	x.add("south", anOrder)
 	x.wants(t, anOrder+"ZKC|"+markOfNext(), "AE ZKW|0|1|south")
+}
+
+func TestRetriesOfUnansweredMessagesMakeWayForANewOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &delivery{
+			Outbound:  Outbound{ByPatient: true, Logger: slog.New(slog.DiscardHandler)},
+			listeners: []listenerConn{{dial: dialLocked}}, failures: map[string]failure{},
+		}
+		defer d.listeners[0].hangUp()
+		path := filepath.Join(t.TempDir(), "cursor")
+		var err error
+		d.cursorFile, err = d.cursor.create(path)
+		check(t, err)
+		d.trail, err = openTrail(path)
+		check(t, errors.Join(err, d.undelivered.open(path)))
+		defer func() { check(t, errors.Join(d.cursorFile.Close(), d.trail.close())) }()
+		deliver := func(name, record string) {
+			check(t, d.deliverAndSave(t.Context(), []outgoing{{name: name + ".hl7", text: anOrder + record}}))
+		}
+		for i := range 5 {
+			deliver(fmt.Sprintf("%d-patient%[1]d", i), "locked")
+		}
+		retried := make(chan error)
+		go func() { retried <- d.retryWaiting(t.Context()) }()
+		synctest.Wait()
+		began := time.Now()
+		deliver("9-cy", "sound")
+		if waited := time.Since(began); waited > 5*time.Second {
+			t.Errorf("another patient waited %v", waited)
+		}
+		check(t, <-retried)
+		if lag := d.lag(); lag.Waiting != 5 || lag.Delivered != 1 {
+			t.Errorf("the lag is %+v", lag)
+		}
+	})
 }

@@ -79,11 +79,12 @@ var errRefused = errors.New("it answered")
 
 // A listenerConn is the connection to the listener, which is made when it is needed.
 type listenerConn struct {
-	dial      func(context.Context) (net.Conn, error)
-	reconnect bool
-	conn      net.Conn
-	reader    *bufio.Reader
-	accepted  string // the control id of the last message that the listener took
+	dial       func(context.Context) (net.Conn, error)
+	reconnect  bool
+	conn       net.Conn
+	reader     *bufio.Reader
+	accepted   string        // the control id of the last message that the listener took
+	answerTime time.Duration // how long it took over that one
 	// doubted is the last message to have had a try that said nothing. It gets no more of those:
 	// if it takes the listener down, no connection would ever be left to decide.
 	doubted string
@@ -155,7 +156,8 @@ func (l *listenerConn) sendOnce(ctx context.Context, text string) error {
 func (l *listenerConn) exchange(ctx context.Context, text string) (string, error) {
 	conn := l.conn
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	_ = conn.SetDeadline(time.Now().Add(frameTimeout))
+	began := time.Now()
+	_ = conn.SetDeadline(began.Add(frameTimeout))
 	if err := writeFrame(conn, text); err != nil {
 		return "", fmt.Errorf("%w: %w", errNoAnswer, err)
 	}
@@ -166,7 +168,7 @@ func (l *listenerConn) exchange(ctx context.Context, text string) (string, error
 	}
 	switch status {
 	case "AA", "CA":
-		l.accepted = controlID
+		l.accepted, l.answerTime = controlID, time.Since(began)
 		return status, nil
 	case "AE", "AR", "CE", "CR":
 		return "", fmt.Errorf("%w %s", errRefused, status) // its reason may name the patient

@@ -47,7 +47,7 @@ func parse(data []byte) (message, error) {
 		return split(text[:stray]), fmt.Errorf("the message holds an MLLP framing byte (0x0B or 0x1C) at offset %d: remove or escape it", stray)
 	}
 	m := split(text)
-	if len(m.segments("MSH")) > 1 {
+	if m[1:].has("MSH", data) {
 		return m, errors.New("a frame must hold one message, and this has a second MSH segment")
 	}
 	return m, nil
@@ -124,6 +124,16 @@ func (m message) segments(name string) (found []string) {
 	return found
 }
 
+// has reports whether a segment after the header has the name. A note's line that is only the name is none, though split cuts there.
+func (m message) has(name string, payload []byte) bool {
+	found := m.segments(name)
+	if len(found) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(found, func(segment string) bool { return segment != name }) ||
+		slices.Contains(strings.Split(withCarriageReturns(string(payload)), "\r"), name)
+}
+
 func (m message) code() string    { return piece(m.header(mshType), "^", 0) }
 func (m message) trigger() string { return piece(m.header(mshType), "^", 1) }
 
@@ -144,8 +154,8 @@ func (m message) processing() string { return piece(m.header(mshProcessingID), "
 func (m message) training() bool { return m.processing() == "T" || m.processing() == "D" }
 
 // fragment reports whether the message is one part of a longer one.
-func (m message) fragment() bool {
-	return m.header(mshContinuation) != "" || len(m.segments("DSC")) > 0
+func (m message) fragment(payload []byte) bool {
+	return m.header(mshContinuation) != "" || m.has("DSC", payload)
 }
 
 func (m message) id() [3]string {
@@ -170,7 +180,11 @@ func (m message) unstamped() message {
 // If a type is given, it passes over identifiers of any other.
 func (m message) patient(authority, identifierType string) (string, error) {
 	var ids []string
+	unnamed := false // a PID has none of the wanted identifiers
 	for _, pid := range m.segments("PID") {
+		if pid == "PID" { // it names nobody, and may be a note's line
+			continue
+		}
 		var chosen []string
 		for identifier := range strings.SplitSeq(piece(pid, "|", 3), "~") {
 			if identifierType != "" && identifierType != piece(identifier, "^", 4) {
@@ -184,6 +198,7 @@ func (m message) patient(authority, identifierType string) (string, error) {
 				chosen = append(chosen, identifier)
 			}
 		}
+		unnamed = unnamed || len(chosen) == 0
 		for _, identifier := range unlessAll(unlessAll(chosen, isBlank), m.hasExpired) {
 			ids = append(ids, piece(identifier, "^", 0))
 		}
@@ -192,7 +207,7 @@ func (m message) patient(authority, identifierType string) (string, error) {
 	switch {
 	case len(ids) > 1 && identifierType == "":
 		return "", errors.New("PID-3 names more than one patient: if they are one patient's numbers of several types, start the bridge with --identifier-type")
-	case len(ids) > 1:
+	case len(ids) > 1, len(ids) == 1 && unnamed:
 		return "", errors.New("PID-3 names more than one patient")
 	case len(ids) == 0 && identifierType != "":
 		return "", fmt.Errorf("PID-3 has no patient identifier whose type is %s and whose assigning authority is %s", identifierType, cmp.Or(authority, "any"))

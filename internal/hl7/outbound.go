@@ -102,6 +102,8 @@ type delivery struct {
 	undelivered undelivered
 	failures    map[string]failure // of waiting messages, by name
 	hungUp      bool               // on the last retry of this round
+	madeWay     bool               // a retry of this round was cut short
+	newWaits    atomic.Bool        // a new message is waiting for mu
 }
 
 // An outgoing is a message as it is sent.
@@ -118,6 +120,7 @@ type outgoing struct {
 type failure struct {
 	strikes   int
 	delivered uint64 // at the last try
+	silent    bool   // the last try got no answer
 }
 
 // Run delivers messages until ctx ends or the log cannot be read on. It moves the cursor past a message
@@ -333,7 +336,7 @@ func (d *delivery) retryWaiting(ctx context.Context) error {
 	}
 	failures := map[string]failure{}
 	stuck := map[string]bool{}
-	d.hungUp = false
+	d.hungUp, d.madeWay = false, false
 	for _, name := range names {
 		if !d.ByPatient && (len(stuck) > 0 || d.undelivered.givenUp.Load() > 0) {
 			break
@@ -369,11 +372,19 @@ func (d *delivery) retryOne(ctx context.Context, name string) (taken bool, _ err
 		return false, err
 	}
 	f, known := d.failures[name]
+	if f.silent && d.madeWay { // its turn comes once that message is taken or given up
+		return false, nil
+	}
 	pause := redialEvery
 	if f.strikes == maxTries-1 { // the last try outlasts a slower listener
 		pause *= redials
 	}
-	err = d.listeners[0].resend(ctx, d.withTrueMark(name, text), pause)
+	resend := d.listeners[0].resend
+	if f.silent && d.ByPatient {
+		resend = d.resendOrMakeWay
+	}
+	err = resend(ctx, d.withTrueMark(name, text), pause)
+	f.silent = errors.Is(err, os.ErrDeadlineExceeded)
 	shaken := d.hungUp
 	d.hungUp = errors.Is(err, errNoAnswer) && !errors.Is(err, os.ErrDeadlineExceeded)
 	switch {

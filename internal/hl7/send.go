@@ -116,7 +116,9 @@ func (d *delivery) noneUndelivered() bool {
 
 // deliverAndSave lets no retry begin until the cursor is saved, or a crash would repeat that message too.
 func (d *delivery) deliverAndSave(ctx context.Context, group []outgoing) error {
+	d.newWaits.Store(true)
 	d.mu.Lock()
+	d.newWaits.Store(false)
 	defer d.mu.Unlock()
 	if err := d.deliverByPatient(ctx, group); err != nil {
 		return err
@@ -227,7 +229,7 @@ func (d *delivery) deliver(ctx context.Context, listener *listenerConn, m outgoi
 		"position", uint64(m.position), "error", err, "folder", d.undelivered.waitingDir)
 	d.groupMu.Lock()
 	defer d.groupMu.Unlock()
-	d.failures[m.name] = failure{delivered: d.delivered.Load()}
+	d.failures[m.name] = failure{delivered: d.delivered.Load(), silent: errors.Is(err, os.ErrDeadlineExceeded)}
 	return d.undelivered.add(m.name, m.text)
 }
 

@@ -15,7 +15,7 @@ const maxPossibleKeys = 32
 // or with other flags or rights, may have taken it.
 func (s *server) answerUnfit(ctx context.Context, m message, payload []byte, refusal answer) answer {
 	_, malformed := parse(payload)
-	if malformed != nil || !slices.Contains(inboundTypes, m.code()) || m.header(mshControlID) == "" || len(m.segments("MRG")) > 0 {
+	if malformed != nil || !slices.Contains(inboundTypes, m.code()) || m.header(mshControlID) == "" || m.has("MRG", payload) {
 		return refusal // which every bridge gives
 	}
 	ctx, cancel := s.timed(ctx)

@@ -82,3 +82,22 @@ func TestAMarkShowsThatAnOrderIsOfItsNumbersSecondPlacing(t *testing.T) {
 	x.wants(t, about("RDE", "4", "NW")+"\rZKC|2", "AE ZKW|1|2|north")
 	x.wants(t, about("RDE", "4", "NW")+"\rZKC|3", "append since 3")
 }
+
+func TestANotesLineThatIsASegmentsNameIsText(t *testing.T) {
+	for _, name := range []string{"MRG", "DSC", "MSH", "PID"} {
+		noted := anOrder + "NTE|1||today:\n" + name + "\nreview in a week\r"
+		new(lateLog).bridge().wants(t, noted, "AA")
+		if got := delivered(noted); got != noted {
+			t.Errorf("%q is delivered as %q", noted, got)
+		}
+		new(lateLog).bridge().wants(t, anOrder+name+"|1||bob\r", "AE")
+		new(lateLog).bridge().wants(t, anOrder+"NTE|1\n"+name+"|1||bob\r", "AE")
+	}
+	new(lateLog).bridge().wants(t, anOrder+"DSC\r", "AE")
+}
+
+func TestASecondPIDWithoutTheSharedIdentifierIsRefused(t *testing.T) {
+	if key, err := (message{"PID|1||1001^^^NHS", "PID|2||77^^^NORTH"}).patient("NHS", ""); err == nil {
+		t.Errorf("both patients have the key %s", key)
+	}
+}

@@ -6,7 +6,7 @@
 
 **Cause.** The shards share the connections, and each retry held one for 30 s.
 
-**Fix.** The retry of an unanswered message takes its connection out of the pool, and leaves a new one. A first silence still costs the others 30 s. A bridge with a cursor file is unchanged: a second message in flight could be repeated by a crash too.
+**Fix.** The retry of an unanswered message takes its connection out of the pool, and leaves a new one. A first silence still costs the others 30 s. A bridge with a cursor file has [another cure](bug-silent-retries-held-a-cursor.md).
 
 **Not chosen.** A new connection for the retry would never be served by a listener that takes one at a time.
 
