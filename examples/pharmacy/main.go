@@ -9,6 +9,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -65,7 +66,8 @@ func (c chart) allows(e event) error {
 
 // record appends the event if the patient's chart allows it at the very position that it takes.
 func record(ctx context.Context, w *client.Writer, patient string, e event) (*ledger.Receipt, error) {
-	return w.Update(ctx, patient, 0, func(history *client.History) ([]byte, error) {
+	user := cmp.Or(os.Getenv("USER"), "pharmacy") // a scoped key must say who reads another hospital's orders, and why
+	return w.UpdateAs(ctx, user, "pharmacy "+e.Action, patient, 0, func(history *client.History) ([]byte, error) {
 		c, err := readChart(history)
 		if err == nil {
 			err = c.allows(e)
