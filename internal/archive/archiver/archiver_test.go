@@ -600,3 +600,14 @@ func TestWritingOffAGapFreesTheDisksAndLeavesTheBlocksBelowItGuarded(t *testing.
 		c.await("a loss below the gap is found", func() bool { return c.nodes[0].says("the archive has lost") })
 	})
 }
+
+func TestTheFirstNodeToBeGivenAnArchiveLeavesTheLogHealthy(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.member(0).HasArchive = true
+		c.start(0)
+		c.grow(2)
+		if time.Sleep(archive.MaxLag + 5*time.Second); c.nodes[0].Failing() || !c.nodes[0].says("most acceptors have no address") {
+			c.Errorf("it says %v, and notes %v", c.nodes[0].Problems(), c.nodes[0].Caveats())
+		}
+	})
+}

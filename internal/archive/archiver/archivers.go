@@ -135,3 +135,15 @@ func (c *archivers) caveat() string {
 	}
 	return ""
 }
+
+// awaitsAddresses reports whether the log is being given its first archive, and too few acceptors have the address for it to take any block.
+func awaitsAddresses(status *paxos.Status) bool {
+	acceptors := status.Membership.Acceptors()
+	addressed := 0
+	for _, m := range acceptors {
+		if m.HasArchive {
+			addressed++
+		}
+	}
+	return !status.Membership.HasArchive() && addressed > 0 && addressed <= len(acceptors)/2
+}

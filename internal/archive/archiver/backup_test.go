@@ -52,3 +52,13 @@ func TestABackupThatIsUnmountedIsMissed(t *testing.T) {
 		c.await("the report ends", func() bool { return !c.nodes[0].Failing() })
 	})
 }
+
+func TestABackupGetsSnapshots(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.settings = "?expire=2m"
+		c.startBackup()
+		c.awaitSnapshot(c.addCheckpoint())
+		time.Sleep(time.Minute + time.Second)
+		c.awaitSnapshot(c.addCheckpoint())
+	})
+}

@@ -22,7 +22,7 @@ type keptCharters struct {
 // keepCharters sees to it that the archive has every charter and anchor of the log's line. An uploader stores those that its segment
 // needs. But it may lie, anchors come later, objects get lost, and an archive that replaces another has none of the older ones.
 func (k *Keeper) keepCharters(ctx context.Context) time.Duration {
-	status, watching := k.watching()
+	status, watching := k.tending()
 	kept := &k.charters
 	began := time.Now()
 	if !watching {

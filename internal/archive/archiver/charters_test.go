@@ -26,13 +26,18 @@ func (c *cluster) removeAll(kind archive.Kind) {
 }
 
 // checkpoint adds one, with a block after it, and waits until those are archived.
-func (c *cluster) checkpoint() (snapshot *state.Snapshot) {
+func (c *cluster) checkpoint() *state.Snapshot {
+	snapshot := c.addCheckpoint()
+	c.await("KeepFrom passes the last block", func() bool { return c.keepFrom() > c.top() })
+	return snapshot
+}
+
+func (c *cluster) addCheckpoint() (snapshot *state.Snapshot) {
 	c.locked(func() {
 		snapshot = c.log.Checkpoint()
 		c.snapshot = snapshot
 	})
 	c.grow(1)
-	c.await("KeepFrom passes the last block", func() bool { return c.keepFrom() > c.top() })
 	return snapshot
 }
 
@@ -220,5 +225,22 @@ func TestASegmentThatHasOnlyItsBodiesIsJudgedByTheBlockAbove(t *testing.T) {
 		if err := k.salvage(c.Context(), marker, 3); err != nil || c.firstLost(1) != 4 {
 			c.Errorf("the segment is not stored again: %v", err)
 		}
+	})
+}
+
+func TestALogThatDiscardsGetsASnapshotAboveWhatTheArchiveMissed(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		c.discard = true
+		c.start()
+		c.awaitSnapshot(c.checkpoint())
+		c.must(os.Rename(c.dir, c.dir+".away"))
+		c.grow(2)
+		c.locked(func() {
+			c.membership = new(*c.membership)
+			c.membership.KeepFrom = c.log.Head().Height + 1
+		})
+		time.Sleep(2 * choreEvery)
+		c.must(os.Rename(c.dir+".away", c.dir))
+		c.awaitSnapshot(c.checkpoint())
 	})
 }

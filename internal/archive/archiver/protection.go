@@ -94,7 +94,7 @@ func (k *Keeper) workFrom(status *paxos.Status) ledger.Height {
 	return max(status.Membership.KeepFrom, ledger.Height(k.protection.copiedBelow.Load()))
 }
 
-// tending is [Keeper.watching] for the scrub and for mending. The log records nothing of a backup, so each acceptor looks after that
+// tending is [Keeper.watching] for the chores that keep the archive whole. The log records nothing of a backup, so each acceptor looks after that
 // by itself, as at protocol version 6. For that it returns a status in which the log has left to the store all that has been copied.
 func (k *Keeper) tending() (*paxos.Status, bool) {
 	status, watching := k.watching()

@@ -10,7 +10,6 @@ import (
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/paxos"
-	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
@@ -29,6 +28,8 @@ const (
 type kept struct {
 	snapshot ledger.Height // the height of a sound snapshot, or 0
 	outlines ledger.Height // those that a restore needs, up to this block, will not expire
+	listed   ledger.Height // with discard: the archive has been listed up to this block,
+	skipped  ledger.Height // and this is the last that it never got
 	era      uint64        // the recoveries up to this era
 	until    time.Time     // after this it looks at all of that again
 }
@@ -36,7 +37,7 @@ type kept struct {
 // keepSnapshots sees to it that the archive has every recovery, and a snapshot that a restore can go on from. Each acceptor
 // looks for itself, so that no one of them can withhold either.
 func (k *Keeper) keepSnapshots(ctx context.Context) time.Duration {
-	status, watching := k.watching()
+	status, watching := k.tending()
 	began := time.Now()
 	if !watching || began.After(k.kept.until) {
 		k.kept = kept{} // the archive may not be as it was
@@ -51,9 +52,9 @@ func (k *Keeper) keepSnapshots(ctx context.Context) time.Duration {
 	if k.kept.era != era && k.keepRecoveries(ctx, marker) == nil {
 		k.kept = kept{era: era}
 	}
-	if s := status.Snapshot; s != nil {
+	if status.Snapshot != nil {
 		if oldest := k.oldestUseful(ctx, status); k.kept.snapshot < oldest {
-			k.kept.snapshot = k.keepSnapshot(ctx, marker, era, s, oldest)
+			k.kept.snapshot = k.keepSnapshot(ctx, status, oldest)
 			k.kept.until = time.Time{}
 		}
 	}
@@ -72,6 +73,9 @@ func (k *Keeper) oldestUseful(ctx context.Context, status *paxos.Status) ledger.
 	for _, gap := range slices.Concat(k.gaps(status), k.lost(status)) {
 		oldest = max(oldest, gap.High+1)
 	}
+	if k.config.Discard {
+		oldest = max(oldest, k.lastSkipped(ctx, disk.Range{Low: oldest, High: status.Membership.KeepFrom - 1})+1)
+	}
 	if k.archive.Expire > 0 {
 		heights := disk.Range{Low: oldest, High: own}
 		oldest += ledger.Height(sort.Search(heights.Len(), func(i int) bool { //nolint:gosec // not negative
@@ -80,6 +84,22 @@ func (k *Keeper) oldestUseful(ctx context.Context, status *paxos.Status) ledger.
 		}))
 	}
 	return min(oldest, own)
+}
+
+// lastSkipped returns the last of some blocks that the archive lacks, or 0. A log that discards goes on without
+// the archive, so such a gap is no damage, and nothing else looks for it.
+func (k *Keeper) lastSkipped(ctx context.Context, heights disk.Range) ledger.Height {
+	heights.Low = max(heights.Low, k.kept.listed+1)
+	for _, kind := range []archive.Kind{archive.Evidence, archive.Outlines, archive.Bodies} {
+		gaps, err := k.reader.Gaps(ctx, kind, heights)
+		if err != nil {
+			return k.kept.skipped // the next look lists them again
+		} else if n := len(gaps); n > 0 {
+			k.kept.skipped = max(k.kept.skipped, gaps[n-1].High)
+		}
+	}
+	k.kept.listed = heights.High
+	return k.kept.skipped
 }
 
 // ageing reports whether a restore must no longer count on a block's outline, in a store that may let it expire. If every node
@@ -124,8 +144,8 @@ func (k *Keeper) keepRecoveries(ctx context.Context, marker ledger.Hash) error {
 }
 
 // keepSnapshot returns the height of a sound snapshot in the archive that is at or above oldest, or 0.
-func (k *Keeper) keepSnapshot(ctx context.Context, marker ledger.Hash, era uint64, own *state.Snapshot, oldest ledger.Height) ledger.Height {
-	status := k.config.Status()
+func (k *Keeper) keepSnapshot(ctx context.Context, status *paxos.Status, oldest ledger.Height) ledger.Height {
+	own := status.Snapshot
 	names, err := k.reader.SnapshotsFrom(ctx, oldest)
 	if err != nil {
 		return 0
@@ -146,7 +166,7 @@ func (k *Keeper) keepSnapshot(ctx context.Context, marker ledger.Hash, era uint6
 			return 0 // no copy can be verified without its checkpoint, so each look would add another
 		}
 	}
-	if k.archive.PutSnapshot(ctx, marker, era, own) != nil {
+	if k.archive.PutSnapshot(ctx, status.Membership.Archive, status.Committed.Round.Generation.Era(), own) != nil {
 		return 0
 	}
 	return own.Height
