@@ -98,10 +98,15 @@ func (k *Keeper) examine(ctx context.Context, status *paxos.Status, heights disk
 			return false, err
 		}
 	}
+	k.noteMended(status, read)
+	return true, nil
+}
+
+// noteMended has this node witness the end of any recorded damage among some blocks that it has read.
+func (k *Keeper) noteMended(status *paxos.Status, read disk.Range) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for _, run := range within(status.Membership.Custody.Damaged, read) {
 		k.mended.add(state.Finding{Fact: state.Checked, Blocks: run, At: status.Committed.Height}, time.Now())
 	}
-	return true, nil
 }

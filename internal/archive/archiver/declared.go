@@ -46,8 +46,7 @@ func (k *Keeper) owedFrom(status *paxos.Status) ledger.Height {
 func (k *Keeper) owed(status *paxos.Status, kind archive.Kind) disk.Range {
 	membership := status.Membership
 	owed := disk.Range{Low: k.owedFrom(status), High: membership.KeepFrom - 1}
-	// A node that discards drops no header, so it need not look after the evidence. It owes the entries until the log says otherwise.
-	excused := k.config.Discard && (kind == archive.Evidence || !inCustody(status))
+	excused := k.config.Discard && !inCustody(status)
 	switch {
 	case excused || !membership.HasArchive():
 		return disk.Range{Low: 1}

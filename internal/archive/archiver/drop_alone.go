@@ -63,6 +63,10 @@ func (k *Keeper) lookAlone(ctx context.Context, status *paxos.Status, g *grounds
 	owed := k.owed(status, archive.Evidence).Overlap(g.due)
 	s.forgetStale(g.due, k.config.Going(g.due.High+1))
 	switch {
+	case len(g.damaged) > 0: // a reading would be old before it was of use, and mending needs the link
+		s.read, s.cleared = nil, 0
+		k.noteUnread(nil)
+		return
 	case g.due.High == s.cleared && len(without(g.held, s.read)) == 0 && len(k.Problems()) == 0:
 		k.noteUnread(nil)
 		g.present, g.checked, g.listed = true, s.read, s.read
@@ -121,7 +125,7 @@ func (k *Keeper) readBack(ctx context.Context, status *paxos.Status, held disk.R
 		if len(rest) == 0 {
 			break
 		}
-		next, err := k.readSome(ctx, status, rest[0])
+		next, err := k.readSome(k.config.DropPace.Apply(ctx), status, rest[0])
 		if err != nil {
 			return err
 		}

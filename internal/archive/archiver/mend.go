@@ -67,7 +67,10 @@ func (k *Keeper) mendDown(ctx context.Context, status *paxos.Status, gap disk.Ra
 	return nil
 }
 
+// closeGap notes that some blocks have been read back since the status was taken.
+// That reading also ends their damage in the log, unless their sealed headers may be to blame for it.
 func (k *Keeper) closeGap(status *paxos.Status, sound disk.Range) {
+	k.noteMended(status, sound.Overlap(disk.Range{Low: status.Membership.Custody.EvidenceFrom, High: sound.High}))
 	k.setGaps(status, func(gaps disk.Ranges) disk.Ranges { return gaps.Without(sound) })
 }
 

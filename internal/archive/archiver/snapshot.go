@@ -87,7 +87,7 @@ func (k *Keeper) oldestUseful(ctx context.Context, status *paxos.Status) ledger.
 }
 
 // lastSkipped returns the last of some blocks that the archive lacks, or 0. A log that discards goes on without
-// the archive, so such a gap is no damage, and nothing else looks for it.
+// the archive, so the lack of their entries is no damage, and nothing else looks for it.
 func (k *Keeper) lastSkipped(ctx context.Context, heights disk.Range) ledger.Height {
 	heights.Low = max(heights.Low, k.kept.listed+1)
 	for _, kind := range []archive.Kind{archive.Evidence, archive.Outlines, archive.Bodies} {
