@@ -38,7 +38,7 @@ func init() {
 		// Either fix alone defeats it: the second hospital, or the look at the archive before a drop.
 		WithoutFix: []plant.Edit{
 			{File: "internal/archive/archiver/archivers.go", Old: "return len(c.acceptors) == 1 && ", New: "return true || "},
-			{File: "internal/archive/archiver/declared.go", Old: "case k.config.Discard || !membership", New: "case true || !membership"},
+			{File: "internal/archive/archiver/declared.go", Old: "case excused || !membership", New: "case true || excused || !membership"},
 		},
 	})
 }
