@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -71,4 +72,28 @@ func TestADeliveredMarkCoversNothingThatAScopedKeyPassedOver(t *testing.T) {
 	wantAck(t, other.insist(hl7Message("RDE", "seen", "ann")), "\rMSA|AA|")
 	c.bridge(c.ProfilePath(), to...).reaches(hl7.Lag{Next: 3, Delivered: 1})
 	wantAck(t, other.insist(hl7Message("RDE", "blind", "ann", "ZKC|"+<-marks)), "\rMSA|AE|", "never delivered", "\rZKW|0|")
+}
+
+func TestAConsumersMarkCoversNothingThatWasMovedAwayFromItsCursor(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0)
+	in, marks, cursor := c.inbound(c.ProfilePath()), make(chan string, 100), filepath.Join(t.TempDir(), "cursor")
+	to := []string{"--cursor", cursor, "--annotate", "--deliver", listen(t, func(message string) string {
+		_, place, _ := strings.Cut(message, "\rZKR|")
+		if strings.HasPrefix(place, "0|") {
+			return "AE"
+		}
+		marks <- strings.Split(place, "|")[1]
+		return "AA"
+	})}
+	wantAck(t, in.insist(hl7Message("RDE", "unseen", "ann")), "\rMSA|AA|")
+	out := c.bridge(c.ProfilePath(), to...)
+	out.reaches(hl7.Lag{Next: 1, Waiting: 1})
+	out.kill()
+	check(t, os.RemoveAll(cursor+".waiting"))
+
+	wantAck(t, in.insist(hl7Message("RDE", "seen", "ann")), "\rMSA|AA|")
+	c.bridge(c.ProfilePath(), append(to, "--consumer", "pharmacy")...)
+	await(t, "the second message is delivered", func() bool { return len(marks) > 0 })
+	wantAck(t, in.insist(hl7Message("RDE", "blind", "ann", "ZKC|"+<-marks)), "\rMSA|AE|", "never delivered")
 }

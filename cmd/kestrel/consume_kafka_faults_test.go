@@ -20,6 +20,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/consumer"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/sink"
 	"example.com/kestrel/internal/tools/cli"
 )
@@ -204,7 +205,7 @@ func TestKafkaGoesOnFromAPlaceThatHasNoShards(t *testing.T) {
 	offset := kmsg.NewOffsetCommitRequestTopicPartition()
 	offset.Metadata = new(`{"era":0,` + string(landmark[len("{"):]))
 	commit := kmsg.NewPtrOffsetCommitRequest()
-	commit.Group = fmt.Sprintf("kestrel.%.16s.%s.warehouse.0", kafka.Log.Genesis().ID().String(), kafka.Log.Hospital())
+	commit.Group = firstGroupOf(kafka)
 	commit.Topics = []kmsg.OffsetCommitRequestTopic{{Topic: "orders", Partitions: []kmsg.OffsetCommitRequestTopicPartition{offset}}}
 	brokers, err := kgo.NewClient(append(kafka.Options, kgo.MaxVersions(kversion.V3_7_0()))...)
 	check(t, err)
@@ -214,6 +215,41 @@ func TestKafkaGoesOnFromAPlaceThatHasNoShards(t *testing.T) {
 	c.instance("consume warehouse --shards 1 " + topic.flags())
 	c.caughtUp("warehouse")
 	topic.has(map[string]string{"ann": "b\n"})
+}
+
+func TestKnownBugKafkaRepeatsEntriesOnceItHasForgottenTheirPlace(t *testing.T) {
+	t.Parallel()
+	topic, c := startKafka(t), startCluster(t, 1, 0)
+	c.run("a\n", "append --key ann").exits(0)
+	kafka, entries := topic.sinkOf(c)
+	brokers, err := kgo.NewClient(kafka.Options...)
+	check(t, err)
+	defer brokers.Close()
+	forget := kmsg.DeleteGroupsRequest{Groups: []string{firstGroupOf(kafka)}}
+	var commits atomic.Int32
+	topic.fake.ControlKey(kmsg.EndTxn.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+		commits.Add(1)
+		return nil, nil, false
+	})
+	for range 2 { // each instance crashes before it has saved its place in the log
+		s, err := kafka.Open(deadline(t), consumer.Lease{})
+		check(t, err)
+		_, err = s.Deliver(deadline(t), entries)
+		check(t, err)
+		s.Close()
+		_, err = forget.RequestWith(deadline(t), brokers)
+		check(t, err)
+	}
+	var broken error
+	if commits.Load() > 1 {
+		topic.has(map[string]string{"ann": "a\na\n"})
+		broken = errors.New("the topic has the entry twice")
+	}
+	knownbug.Expect(t, broken, "twice")
+}
+
+func firstGroupOf(kafka sink.Kafka) string {
+	return fmt.Sprintf("kestrel.%.16s.%s.%s.0", kafka.Log.Genesis().ID().String(), kafka.Log.Hospital(), kafka.Name)
 }
 
 func TestTLSFilesMayHaveAByteOrderMark(t *testing.T) {

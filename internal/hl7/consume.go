@@ -123,5 +123,5 @@ func (c *consumption) takeOver(ctx context.Context) (first, next ledger.Position
 			"or settle them and move them away", u.waiting.Load()+u.givenUp.Load(), u.waitingDir, u.givenUpDir)
 	}
 	c.Logger.Info("the consumer takes over from the cursor, which will not move again", "position", uint64(c.cursor.Next))
-	return c.cursor.From, c.cursor.Next, nil
+	return max(c.cursor.From, c.undelivered.unshown.allShownFrom(c.cursor.Next)), c.cursor.Next, nil
 }

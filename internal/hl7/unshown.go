@@ -73,6 +73,16 @@ func (u *unshown) shownFrom(name string) ledger.Position {
 	return afterLast(u.names[patientOf(name)], leadingPosition(name))
 }
 
+// allShownFrom is shownFrom for every patient, up to a position.
+func (u *unshown) allShownFrom(end ledger.Position) (from ledger.Position) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, names := range u.names {
+		from = max(from, afterLast(names, end))
+	}
+	return from
+}
+
 // leadingPosition reads the position in a file's name, or in an entry's id.
 func leadingPosition(name string) ledger.Position {
 	position, _ := strconv.ParseUint(positionOf(name), 10, 64) // a name that a person has made up counts as 0

@@ -1,6 +1,6 @@
 # An update landed after it had got 412
 
-**Found by** an independent check of the FHIR bridge (B04).
+**Found by** an independent check of the FHIR bridge (B04), and one of the connectors (Y10).
 
 **How it showed.** An update by identifier came before its order. Its resend got 412, and its first copy landed from a paused bridge once the order was there.
 
