@@ -217,7 +217,7 @@ func (k *walk) reap() {
 		switch {
 		case k.config.Packs.MarkWhole(s.block):
 			k.made++
-		case s.failed.Load() || k.dropped(s.block) || time.Since(s.cameAt) > syncWithin:
+		case s.failed.Load() || k.hasLost(s.block) || time.Since(s.cameAt) > syncWithin:
 			k.failed = s.block.Height
 		default:
 			return
@@ -226,12 +226,11 @@ func (k *walk) reap() {
 	}
 }
 
-// dropped reports whether retention may have taken a body of a block since the walk counted it, so that no sync will make the block whole.
-func (k *walk) dropped(b *ledger.Block) bool {
-	return b.Height < k.config.View().Membership.KeepFrom &&
-		slices.ContainsFunc(b.Packs, func(l ledger.Listing) bool {
-			return l.Body == nil && !k.config.Packs.Holds(packstore.KeyOf(&l.PackHeader))
-		})
+// hasLost reports whether damage or retention has taken a body of a block since the walk counted it, so that no sync will make the block whole.
+func (k *walk) hasLost(b *ledger.Block) bool {
+	return slices.ContainsFunc(b.Packs, func(l ledger.Listing) bool {
+		return l.Body == nil && !k.config.Packs.Holds(packstore.KeyOf(&l.PackHeader))
+	})
 }
 
 // A liveWalk is the walk along the end of the log. A replica asks at once for

@@ -156,6 +156,9 @@ func (r *Relay) Receive(from ledger.Key, frame []byte) error {
 		return fmt.Errorf("relay frame: %w", err)
 	}
 	if a, ok := m.(*spanAsk); ok {
+		if a.ID == 0 {
+			r.hearHail(from)
+		}
 		return r.onAsk(from, a)
 	}
 	r.arrive(spanArrival{from: from, response: m.(*spanReply)})
@@ -171,6 +174,9 @@ func (r *Relay) arrive(a spanArrival) {
 
 // Run follows the log whenever the core leaves that to the relay, until ctx ends.
 func (r *Relay) Run(ctx context.Context) {
+	var hailing sync.WaitGroup
+	defer hailing.Wait()
+	hailing.Go(func() { r.hailAbsent(ctx) })
 	newSpanFollower(r).run(ctx)
 	close(r.stopped)
 	r.stopFeeding()

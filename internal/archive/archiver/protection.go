@@ -21,6 +21,9 @@ import (
 // probeEvery bounds how long a node relies on a store whose policy has been loosened.
 const probeEvery = time.Minute
 
+// probeTimeout allows for a slow store, since a probe is about fourteen requests in a row. A store that hangs in one is still missed within 45 s.
+const probeTimeout = 40 * time.Second
+
 var errOnlyBackup = errors.New("the archive is only a backup")
 
 // protection is what a Keeper knows of its store's.
@@ -49,7 +52,9 @@ func (k *Keeper) onlyBackup() bool {
 func (k *Keeper) checkProtection(ctx context.Context, recorded bool) error {
 	found := k.protection.found.Load()
 	if found == nil || time.Now().After(found.until) {
-		err := k.archive.Probe(ctx)
+		bounded, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		err := k.archive.Probe(bounded)
 		flawed := errors.Is(err, archive.ErrDeletable) || errors.Is(err, archive.ErrIgnoresConditions)
 		switch {
 		case err != nil && !flawed && !k.config.Deletable:

@@ -16,6 +16,7 @@ import (
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
@@ -195,4 +196,17 @@ func TestTheRestOfASegmentIsReadAgainIfItComesDueMuchLater(t *testing.T) {
 			c.Error("it may drop the last copy of a block")
 		}
 	})
+}
+
+func TestASlowStorePassesTheProbe(t *testing.T) {
+	slowtest.Mark(t)
+	var slow atomic.Bool
+	c, k := inBucket(t, func(r *http.Request) string {
+		if slow.Load() {
+			time.Sleep(checkTimeout / 10)
+		}
+		return refuseChanges(r)
+	})
+	slow.Store(true)
+	c.must(k.checkReliable(t.Context(), c.status(0)))
 }

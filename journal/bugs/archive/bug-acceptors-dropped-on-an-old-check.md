@@ -8,6 +8,9 @@
 
 **Fix.** A node with a seat, and a leaver, reads back all that it drops. It reads a block again when its file comes due, unless it has done so within 30 s.
 
+**What the first form broke.** The story `lasting-damage` failed: drops went on 35 s after a backup was put back, where it allows 20. Seven acceptors' reading filled their links, and mending waited behind it.
+So a node reads nothing back while the log records damage. Its reading takes more than 60% of the link only while that has no queue. And the reading that closes a gap also ends the damage, which took a second one. With the three together, drops went on after 6 s.
+
 **Left.** Replicas still share checks: sixty readings of the peak are 9 GB/s. So a replica that retains more than every acceptor can still drop the last sound copy of an object that rots after its check.
 
 **Cost.** In the story `full-retentions`, with seven acceptors and four replicas all dropping, the archive sent 7.99 bytes for each that it took, against 2.00. That story's bound rose by one for each acceptor.

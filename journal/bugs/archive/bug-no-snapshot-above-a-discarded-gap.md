@@ -8,6 +8,8 @@
 
 **Fix.** Such an acceptor lists the blocks above the oldest snapshot that would do, and goes on from where it last listed.
 
+That alone kept the entries, but the restored log was never healthy, since the archive lacked the gap's headers. From protocol version 7 such an acceptor therefore owes the archive its evidence, and puts that back.
+
 **Left.** Until the first checkpoint after the gap there is no snapshot to store.
 
 **Cost.** Three listings every few seconds at each such acceptor, while the log grows.

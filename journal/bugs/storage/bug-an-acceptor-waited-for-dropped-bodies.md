@@ -6,8 +6,8 @@
 
 **Cause.** It replayed old blocks, and retention dropped their bodies after the walk had counted them. The walk then waited 5 s for each block's sync, one after another.
 
-**Fix.** The walk does not wait for a block below `KeepFrom` whose body is neither stored nor queued.
+**Fix.** The walk does not wait for a block whose body is neither stored nor queued.
 
 **Cost.** None.
 
-**Tests.** `TestAWalkDoesNotWaitForTheSyncOfADroppedBody`.
+**Tests.** `TestAWalkDoesNotWaitForTheSyncOfALostBody`.
