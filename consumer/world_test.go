@@ -211,11 +211,11 @@ func (m *machine) Lookup(ctx context.Context, key string, options client.LookupO
 }
 
 // Read goes on through a cut, as it may from a replica. Only the lease then keeps the instance from delivering.
-func (m *machine) ReadWithProgress(ctx context.Context, query client.Query, _ func(client.Landmark)) iter.Seq2[client.Entry, error] {
-	return m.Read(ctx, query)
+func (m *machine) Read(ctx context.Context, query client.Query) iter.Seq2[client.Entry, error] {
+	return m.ReadWithProgress(ctx, query, func(client.Landmark) {})
 }
 
-func (m *machine) Read(ctx context.Context, query client.Query) iter.Seq2[client.Entry, error] {
+func (m *machine) ReadWithProgress(ctx context.Context, query client.Query, passed func(client.Landmark)) iter.Seq2[client.Entry, error] {
 	return func(yield func(client.Entry, error) bool) {
 		if query.From < m.discarded {
 			yield(client.Entry{}, &client.GoneError{First: m.discarded})
@@ -232,6 +232,7 @@ func (m *machine) Read(ctx context.Context, query client.Query) iter.Seq2[client
 			})
 			time.Sleep(m.readTakes)
 			if err == nil && (m.scoped && e.Origin != m.Hospital() || query.Key != "" && e.Key != query.Key) {
+				passed(e.Landmark())
 				continue
 			}
 			if !yield(e, err) || err != nil {
