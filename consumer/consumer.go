@@ -97,7 +97,7 @@ type Lease struct {
 	// Fence rises whenever the shard changes hands. A receiver may refuse a lower one than it has seen for the shard.
 	Fence uint64
 	Era   uint64          // rises when the log is restored, which may lose entries that were delivered
-	From  ledger.Position // where the consumer began
+	From  ledger.Position // where the consumer began, or after the last entry that it has left out though its filter chose it
 
 	clock *leaseClock
 }

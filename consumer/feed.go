@@ -37,6 +37,7 @@ type feed struct {
 	record    record          // in force
 	end       ledger.Position // of the log, when that record was last looked for
 	readTo    ledger.Position
+	skippedTo ledger.Position    // no entry from here on has been skipped
 	endRead   context.CancelFunc // makes the reader begin again at readTo
 
 	// The position after the last entry of each kind that has been read.
@@ -221,6 +222,7 @@ type progress struct {
 func (f *feed) report(r *record, lastRecord ledger.Position) (p progress) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	r.From = max(r.From, f.skippedTo)
 	for i, w := range f.workers {
 		if w == nil || !w.holds(r.Shards[i]) {
 			continue
@@ -236,6 +238,12 @@ func (f *feed) report(r *record, lastRecord ledger.Position) (p progress) {
 		}
 	}
 	return p
+}
+
+func (f *feed) noteSkipped(before ledger.Position) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.skippedTo = max(f.skippedTo, before)
 }
 
 func (f *feed) hasRecordFrom(position ledger.Position) bool {

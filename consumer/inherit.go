@@ -61,6 +61,7 @@ func (w *worker) readWaiting(position ledger.Position, query client.Query) (foun
 					"and then give --skip %s", position, w.inherited.Next, id)
 			}
 			w.feed.logger.Warn("discarded entries are skipped, as asked", "id", id)
+			w.feed.noteSkipped(w.inherited.Next)
 			query.From = gone.First
 			rest, err := w.readWaiting(position, query)
 			return append(found, rest...), err

@@ -72,3 +72,16 @@ func TestEntriesBehindOneThatIsNoLongerChosenAreDelivered(t *testing.T) {
 		})
 	})
 }
+
+func TestTheBeginningMovesPastASkippedEntry(t *testing.T) {
+	story(t, func(t *testing.T, w *world) {
+		w.order("ann", "bad", "ann")
+		config := pharmacy
+		config.Filter.Skip = []string{ID(&w.entries[1])}
+		s := newStore(w.start(config), config.Name)
+		w.settled("bad")
+		if _, err := s.find(t.Context(), 0); err != nil || s.current.From != 2 {
+			t.Errorf("the record claims every entry from position %d (%v)", s.current.From, err)
+		}
+	})
+}

@@ -112,6 +112,7 @@ func (w *worker) deliver(ctx, term context.Context, entries []client.Entry) (int
 	entries = w.feed.filter.beforeSkipped(entries)
 	if len(entries) == 0 {
 		w.feed.logger.Warn("an entry is skipped, as asked", "id", ID(first))
+		w.feed.noteSkipped(first.Position + 1)
 		return 1, nil
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
