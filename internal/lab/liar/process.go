@@ -76,6 +76,9 @@ func run(configPath string) error {
 	if err != nil {
 		return err
 	}
+	if err := claimHandOver(c); err != nil {
+		return err
+	}
 	frames := make(chan *frame)
 	network, err := Listen(c, func(from ledger.Key, topic peer.Topic, bytes []byte) { frames <- &frame{from, topic, bytes} })
 	if err != nil {

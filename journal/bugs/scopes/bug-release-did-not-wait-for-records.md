@@ -13,3 +13,6 @@ A source whose disk is full still hands over. Two hospitals' waiver gives up wha
 **The test.** `TestNoLeaverIsReleasedWhileTheNewcomersLackItsRecords` on real processes, `TestNewcomersHaveEveryRecordOnceTheyHaveTakenOver`, `TestAKeeperOnAnEmptyDiskHasEveryRecordOnceItHasTakenOver` and `TestATakeoverNeedsAMajorityOfTheEarlierGroupThatKnowsTheLater`.
 
 **The cost.** A release and a healthy status wait for the copy, which uses what appends leave of the link. A source that is paused or cut off adds two seconds.
+
+**What it broke.** The lab's forks across a replacement could not be staged. Their liar had no client port, and the leaver was cut off, so one of three had handed over and the release rightly waited.
+The liar now claims to have handed over, as it claims to hold the log. The attacks and their checks are unchanged.
