@@ -53,9 +53,10 @@ func (a *acceptor) available(l *chain.Pending) bool {
 	return wait.known == len(l.Packs)
 }
 
-// wantPacks asks for the packs that keep this node from voting, if the log seems to be waiting for that.
+// wantPacks asks for the packs that keep this node from writing a block, if the log seems to be waiting for that.
+// A node with no seat in the block's round asks too: it may have to stand, and a candidate must store its base.
 func (a *acceptor) wantPacks() {
-	if _, seated := a.chain.NewestCharter().Acceptors.SeatOf(a.seat.Node); !seated || a.congested {
+	if a.congested {
 		return
 	}
 	for _, l := range a.chain.Unwritten() {
