@@ -117,7 +117,7 @@ func findVerdict(path string, folders []string) (all ledger.Verdict, unreadable 
 func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	named := audit.Findings(r.Verdict)
 	atRisk := r.Base.End()
-	if r.Unlinked > 0 || r.Forked {
+	if r.Unlinked > 0 || r.Forked || r.Damage.Unsearched > 0 {
 		atRisk = 0
 	}
 	text := fmt.Sprintf("The log is to go on from position %d, after block %d. ENTRIES FROM POSITION %d ON MAY BE LOST, though they were acknowledged.",
@@ -179,6 +179,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	result["missing_old_heights"] = heightPairs(r.Damage.Missing)
 	result["unlinked_old_heights"] = heightPairs(r.Damage.Unlinked)
 	result["unlisted_through_height"] = r.Damage.Unlisted.High
+	result["unsearched_through_height"] = r.Damage.Unsearched
 	result["unread_through_height"] = r.Damage.Unread.High
 	result["given_up_saved_in"] = r.GivenUp
 	if len(r.Saved) > 0 {
@@ -229,6 +230,10 @@ func describeDamage(d recovery.Damage) (text string) {
 	for _, run := range d.Unlinked {
 		text += fmt.Sprintf("\nTHE ENTRIES OF BLOCKS %d TO %d MAY BE LOST TO THE LOG. They survive, unlinked: a gap hides whether they are of the branch that is kept, so no node would serve them. "+
 			"Add a folder that goes beyond the gap. Failing that, `kestrel archive read --unlinked` prints the archive's, and `kestrel orphans --genesis` a folder's.", run.Low, run.High)
+	}
+	if d.Unsearched > 0 {
+		text += fmt.Sprintf("\nTHE LOG MAY HAVE FORKED at or below block %d: there was no time to search the archive there for a second branch. "+
+			"Once the log goes on, give the archive to `kestrel orphans`, which searches all of it.", d.Unsearched)
 	}
 	if d.Unlisted.High > 0 {
 		text += fmt.Sprintf("\nThere was no time to look for %v in the archive. `kestrel archive read` checks them.", d.Unlisted)

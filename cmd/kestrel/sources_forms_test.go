@@ -56,6 +56,17 @@ func dataFolder(t *testing.T, l *ledgertest.Log) string {
 	return dir
 }
 
+// registrarFolder returns a log's, in which no one is enrolled, and its genesis file.
+func registrarFolder(t *testing.T, l *ledgertest.Log) (dir, genesis string) {
+	dir = t.TempDir()
+	authority, err := enrol.NewAuthority("test", l.Root)
+	check(t, err)
+	saveBytes(t, dir+"/root.pem", enrol.EncodeCertificate(authority.Root))
+	saveBytes(t, dir+"/root-key.pem", enrol.EncodeKey(l.Root))
+	check(t, os.Mkdir(dir+"/issued", 0o700))
+	return dir, saveJSON(t, dir+"/genesis.json", l.Genesis)
+}
+
 // formsOfEvidence returns sources that each prove a log's last block committed.
 func formsOfEvidence(t *testing.T, l *ledgertest.Log, genesis string) map[string]string {
 	head := l.Head()
@@ -87,13 +98,7 @@ func TestEveryFormOfEvidenceGivesEachToolTheSameVerdict(t *testing.T) {
 	stale, other := l.Fork(), l.Fork()
 	l.Append("take 5 mg")
 	other.Append("take 50 mg")
-	registrar := t.TempDir()
-	genesis := saveJSON(t, registrar+"/genesis.json", l.Genesis)
-	authority, err := enrol.NewAuthority("test", l.Root)
-	check(t, err)
-	saveBytes(t, registrar+"/root.pem", enrol.EncodeCertificate(authority.Root))
-	saveBytes(t, registrar+"/root-key.pem", enrol.EncodeKey(l.Root))
-	check(t, os.Mkdir(registrar+"/issued", 0o700))
+	registrar, genesis := registrarFolder(t, l)
 	rival, survivor := saveJSON(t, t.TempDir()+"/1.json", other.Receipt(1)), "file://"+archiveFolder(t, stale)
 
 	for name, source := range formsOfEvidence(t, l, genesis) {
@@ -121,6 +126,21 @@ func TestEveryFormOfEvidenceGivesEachToolTheSameVerdict(t *testing.T) {
 	}
 }
 
+func TestARecoverySaysThatAnArchiveWhichIsOnlyABackupWasLeftOut(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	info := l.Genesis.Founders[0].NodeInfo()
+	info.HasArchive = true
+	l.Change(l.Admission(info, l.Member(info.Enrolment.Key).Private))
+	registrar, _ := registrarFolder(t, l)
+	var said struct {
+		LeftOut bool `json:"archive_left_out"`
+	}
+	kestrel(t, "", "consortium", "recover", "--json", "--dry-run", "--dir", registrar, "--keep", dataFolder(t, l), "--nodes", "n1", "--despite", "n1,n2,n3").decode(&said)
+	if !said.LeftOut {
+		t.Error("it does not say so")
+	}
+}
+
 func TestAnAuditRefusesASourceThatGivesNothing(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
 	l.Append("order")
@@ -130,6 +150,19 @@ func TestAnAuditRefusesASourceThatGivesNothing(t *testing.T) {
 	check(t, os.Rename(filepath.Join(dir, hex.EncodeToString(l.ID[:])), dir+"/renamed"))
 	saveJSON(t, dir+"/0.json", l.Receipt(0))
 	kestrel(t, "", "audit", "--genesis", genesis, dir).exits(cli.ExitUsage, "an archive's objects")
+}
+
+func TestAFolderThatHasLostItsHeadersHidesNoFork(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	other := l.Fork()
+	l.Append("take 5 mg")
+	other.Append("take 50 mg")
+	genesis, receipt := saveJSON(t, t.TempDir()+"/genesis.json", l.Genesis), saveJSON(t, t.TempDir()+"/0.json", other.Receipt(0))
+	dir := dataFolder(t, l)
+	check(t, os.RemoveAll(dir+"/evidence"))
+	kestrel(t, "", "audit", "--genesis", genesis, dir, receipt).exits(cli.ExitFork, "has forked")
+	check(t, os.RemoveAll(dir+"/segments"))
+	kestrel(t, "", "audit", "--genesis", genesis, dir, receipt).exits(cli.ExitUsage, "whose header it has lost")
 }
 
 func TestAnAuditOfAProofFindsTheForkThatItHolds(t *testing.T) {

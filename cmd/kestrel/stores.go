@@ -61,7 +61,7 @@ func (s *sources) asRecords(each func(audit.Record) error) func(*blockstore.Evid
 
 func (s *sources) folderStore(dir string) *longaudit.Store {
 	return &longaudit.Store{Name: dir, Read: func(part *blockstore.Selection, each func(audit.Record) error) error {
-		return cli.Exit(cli.ExitUsage, blockstore.ReadSelection(dir, s.log, part, s.asRecords(each)))
+		return cli.Exit(cli.ExitUsage, blockstore.ReadClaimed(dir, s.log, part, s.asRecords(each)))
 	}}
 }
 

@@ -64,6 +64,7 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir, keyDir strin
 		return Outcome{}, err
 	}
 	own.evidenceFrom = membership.Custody.EvidenceFrom
+	own.mayShare = membership.Protocol >= ledger.Protocol7
 	outcome, err := p.apply(genesis, node, own, named && free, m, history)
 	if err == nil {
 		err = m.finish()
@@ -122,7 +123,7 @@ func touch(path string) error {
 func (p *Plan) apply(genesis *ledger.Genesis, node ledger.Key, own examined, seated bool, m marks, history []string) (outcome Outcome, err error) {
 	dir, log := own.dir, genesis.ID()
 	if own.salvaged { // before it is opened for writing, which would make holes in it
-		if err := setAside(dir, p.Era(), log); err != nil {
+		if err := own.setAside(p.Era(), log); err != nil {
 			return outcome, err
 		}
 	}
@@ -140,7 +141,7 @@ func (p *Plan) apply(genesis *ledger.Genesis, node ledger.Key, own examined, sea
 		if err := f.Close(); err != nil {
 			return outcome, err
 		}
-		if err = setAside(dir, p.Era(), log); err == nil {
+		if err = own.setAside(p.Era(), log); err == nil {
 			f, err = openFolder(dir, log)
 		}
 		if err != nil {
@@ -469,8 +470,9 @@ func setAsideBefore(dir string, era uint64) (asides []string, _ error) {
 	}
 }
 
-// setAside renames a data folder, durably, to a name that nothing has. The new folder begins with its bodies.
-func setAside(dir string, era uint64, log ledger.Hash) error {
+// setAside renames a data folder, durably, to a name that nothing has. The new folder may begin with its bodies.
+func (own examined) setAside(era uint64, log ledger.Hash) error {
+	dir := own.dir
 	earlier, err := setAsideBefore(dir, era)
 	if err != nil {
 		return err
@@ -479,7 +481,7 @@ func setAside(dir string, era uint64, log ledger.Hash) error {
 	if err := os.Rename(dir, aside); err != nil {
 		return fmt.Errorf("setting the data folder aside: %w; if it is a mount point, move its files to a folder inside it, and point data_dir there", err)
 	}
-	if err := (vfs.OS{}).SyncDir(filepath.Dir(dir)); err != nil {
+	if err := (vfs.OS{}).SyncDir(filepath.Dir(dir)); err != nil || !own.mayShare {
 		return err
 	}
 	return shareBodies(aside, dir, log)

@@ -23,6 +23,9 @@ const (
 
 // Damage is what the survivors lack that does not keep the log from going on, and that the operator must be told of.
 type Damage struct {
+	// Unsearched is the highest block at which there was no time to search the archive for a second branch, or 0.
+	Unsearched ledger.Height
+
 	// Missing is the blocks below KeepFrom whose entries no survivor has.
 	// They may have been discarded, or have expired.
 	Missing blockstore.Ranges

@@ -50,7 +50,17 @@ func (e *Evidence) Add(r audit.Record) {
 	}
 }
 
-// addBases takes the certified blocks from which the verified charters go on. A published lineage proves no others.
+// anchoredBases returns the blocks from which the verified anchored charters go on. The root key has seen a later block committed.
+func (e *Evidence) anchoredBases(lineage *ledger.Lineage) (bases []*ledger.Proposal) {
+	for _, c := range e.charters {
+		if c.Anchor != nil && c.Base.Height > 0 && lineage.Has(c.Link()) {
+			bases = append(bases, &c.Base)
+		}
+	}
+	return bases
+}
+
+// addBases takes the blocks that the verified charters certify, which are the bases of recoveries.
 func (e *Evidence) addBases(lineage *ledger.Lineage) {
 	for _, c := range e.charters {
 		if len(c.BaseVotes) > 0 && lineage.Has(c.Link()) && lineage.Has(ledger.Link{Hash: c.Base.Charter}) {
@@ -137,8 +147,8 @@ func (s *Survivors) weighEvidence(ctx context.Context, d *Draft) error {
 	for _, e := range []*Evidence{&s.held, &s.Given} {
 		for _, commit := range slices.Backward(e.sorted()) {
 			block := lastOf(commit)
-			if block.Round.Generation.Era() < base.Round.Generation.Era() || s.wasGivenUp(block.Tip()) {
-				continue // an earlier recovery has dealt with it
+			if s.isDealtWith(block, base) {
+				continue
 			}
 			beyond := block.End() > d.Proved.End()
 			rival := false
@@ -162,6 +172,9 @@ func (s *Survivors) weighEvidence(ctx context.Context, d *Draft) error {
 			}
 		}
 	}
+	if err := s.weighAnchors(ctx, d); err != nil {
+		return err
+	}
 	if claimed > d.Proved.End() {
 		return fmt.Errorf("the evidence claims that the log went on to position %d, and cannot be verified: %w. "+
 			"Add the published lineage. If that source is damaged or of another log, leave it out", claimed, failure)
@@ -172,6 +185,30 @@ func (s *Survivors) weighEvidence(ctx context.Context, d *Draft) error {
 		}
 	}
 	return nil
+}
+
+// weighAnchors is weighEvidence for the blocks that only the root key's word shows to be committed.
+func (s *Survivors) weighAnchors(ctx context.Context, d *Draft) error {
+	for _, p := range slices.Concat(s.held.anchoredBases(s.judge), s.Given.anchoredBases(s.judge)) {
+		if s.isDealtWith(&p.Header, d.Base()) || s.judge.Overrider(&p.Header) != nil {
+			continue
+		}
+		rival, err := s.isRival(ctx, &ledger.Commit{Proposals: []ledger.Proposal{*p}}, d.Base())
+		switch {
+		case err != nil:
+			return err
+		case rival:
+			d.Forked = true
+		case p.End() > d.Proved.End():
+			d.Proved = p.Header
+		}
+	}
+	return nil
+}
+
+// isDealtWith reports whether an earlier recovery has kept a block or given it up.
+func (s *Survivors) isDealtWith(block, base *ledger.Header) bool {
+	return block.Round.Generation.Era() < base.Round.Generation.Era() || s.wasGivenUp(block.Tip())
 }
 
 // isRival reports whether a commit is shown not to be in one log with the base.

@@ -57,10 +57,10 @@ func (s *Survivors) showFork(ctx context.Context, base *ledger.Header) (bool, er
 }
 
 // seekRival has the archive's reader judge each segment that overlaps another, since a read stops at the first that is sound.
-// A rival sets passedOver. Like the search for gaps, it takes the newest blocks first, and leaves out those that it has no time to list.
+// A rival sets passedOver. Like the search for gaps, it takes the newest blocks first, and notes those that it has no time to list.
 func (s *Survivors) seekRival(ctx context.Context) error {
 	rest := blockstore.Range{Low: 1, High: max(s.Top.Height, s.last.Height)}
-	for began := time.Now(); rest.Len() > 0 && time.Since(began) < listFor; {
+	for began := time.Now(); rest.Len() > 0 && time.Since(began) < s.searchFor; {
 		heights := rest.Top(listBlocks)
 		names, err := s.archive.reader.Contested(ctx, heights)
 		if err != nil {
@@ -76,5 +76,6 @@ func (s *Survivors) seekRival(ctx context.Context) error {
 		}
 		rest.High = heights.Low - 1
 	}
+	s.unsearched = rest.High
 	return nil
 }

@@ -41,7 +41,8 @@ type Orphan struct {
 	Earlier bool `json:"earlier,omitempty"`
 	ledger.Entry
 
-	round ledger.Round // the latest that proposed it there
+	round      ledger.Round // the latest that proposed it there
+	superseded bool         // only blocks in whose place others were committed have it
 }
 
 // Orphans gathers the appends that were committed on the branches that a recovery gave up.
@@ -67,6 +68,7 @@ type Orphans struct {
 	evidence, receipts Evidence
 	listed             map[ledger.Hash]uint64 // the eras of the entries of earlier lists, by leaf; nil if no list was given
 
+	firsts       []*ledger.Header       // of each folder's runs of abandoned blocks
 	lacks        []lack                 // of each source by itself
 	wholeAt      map[ledger.Height]bool // where some abandoned block has given all its entries
 	keptReceipts []*Orphan              // the entries of receipts whose blocks were kept
@@ -146,23 +148,23 @@ func (o *Orphans) AddReceipt(r *ledger.Receipt) error {
 	return nil
 }
 
-// noteParting lowers o.from to where an abandoned block's branch may have left the kept one.
+func (o *Orphans) noteParting(block *ledger.Header) { o.from = min(o.from, o.partingOf(block)) }
+
+// partingOf returns where an abandoned block's branch may have left the kept one.
 // If the block's parent was kept, that is the block itself. Otherwise all that is known is
 // that it comes after the last kept base in the block's lineage.
-func (o *Orphans) noteParting(block *ledger.Header) {
+func (o *Orphans) partingOf(block *ledger.Header) ledger.Position {
 	if o.kept[block.Parent] {
-		o.from = min(o.from, block.First)
-		return
+		return block.First
 	}
 	for block.Height > 0 && !o.kept[block.Hash()] {
 		c := o.lineage.Charter(block.Charter)
 		if c == nil { // below an anchor
-			o.from = 0
-			return
+			return 0
 		}
 		block = &c.Base.Header
 	}
-	o.from = min(o.from, block.End())
+	return block.End()
 }
 
 // addOf adds an entry, and notes that its block has given it.
@@ -181,6 +183,7 @@ func (o *Orphans) add(position ledger.Position, e ledger.Entry, fate Fate, round
 	}
 	orphan := o.found[at]
 	orphan.round = ledger.MaxRound(orphan.round, round)
+	orphan.superseded = false
 	if fate == Lost {
 		orphan.Fate = Lost
 	}
@@ -228,12 +231,18 @@ func (o *Orphans) addFolder(f *folder) error {
 			return err
 		default:
 			o.noteParting(&first.Header)
+			if o.era == 0 || first.Round.Generation.Era() < o.era {
+				o.firsts = append(o.firsts, &first.Header)
+			}
 		}
 		if err := o.addBlocks(f, abandoned); err != nil {
 			return err
 		}
 	}
 	o.addPending(f)
+	if err := o.addSuperseded(f); err != nil {
+		return err
+	}
 	o.dirs = append(o.dirs, f.dir)
 	if err := o.evidence.addFolder(f.dir); err != nil {
 		return err
@@ -367,7 +376,7 @@ func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
 	o.doubtUnowed()
 	last := o.lastCopies() // an entry that was given up twice must be sent again only once
 	maps.DeleteFunc(o.found, func(at placed, orphan *Orphan) bool { return orphan.Now == nil && orphan != last[at.leaf] })
-	orphans := slices.DeleteFunc(slices.Collect(maps.Values(o.found)), func(o *Orphan) bool { return o.Now != nil && *o.Now == o.Position })
+	orphans := slices.DeleteFunc(slices.Collect(maps.Values(o.found)), func(o *Orphan) bool { return o.Now != nil && (*o.Now == o.Position || o.superseded) })
 	slices.SortFunc(orphans, func(a, b *Orphan) int {
 		return cmp.Or(cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Position, b.Position))
 	})

@@ -84,7 +84,7 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	if err != nil {
 		return nil, err
 	}
-	damage.Unverified = s.unverified
+	damage.Unverified, damage.Unsearched = s.unverified, s.unsearched
 	d := &Draft{Plan: *p, Membership: base.membership, Lost: s.lost, Damage: damage, Forked: forked, lineage: s.lineage, eras: s.eras}
 	if err := s.weighEvidence(ctx, d); err != nil {
 		return nil, err

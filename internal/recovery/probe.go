@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net"
 	"slices"
 	"strings"
@@ -35,7 +36,7 @@ func (s *Survivors) Members(ctx context.Context, d *Draft) ([]state.Member, erro
 		if err != nil {
 			return nil, err
 		}
-		end, err := s.replay(ctx, start)
+		end, err := s.replay(ctx, start, math.MaxUint64)
 		if err != nil {
 			return nil, err
 		}

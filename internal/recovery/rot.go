@@ -24,6 +24,7 @@ type examined struct {
 	unkept   givenup.Blocks
 
 	evidenceFrom ledger.Height // the lowest header that the folder owes at the base
+	mayShare     bool          // false while the log can go back to a program that would write over shared files
 }
 
 // examine reads back some heights of a folder that has yet to be recovered, and changes nothing.

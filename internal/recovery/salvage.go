@@ -45,27 +45,29 @@ func (e errHole) Error() string { return fmt.Sprintf("no survivor has all of blo
 func (s *Survivors) salvage(ctx context.Context) (*Plan, *base, error) {
 	hole := errHole{at: 1 << 62}
 	why := s.noStart()
-	var best *base
 	for start, err := range s.starts(ctx) {
 		if err != nil {
 			return nil, nil, err
-		} else if start.height >= hole.at {
-			continue
 		}
-		if best, err = s.replay(ctx, start); err != nil {
-			return nil, nil, err
-		} else if best.Height == 0 && start.height > 1 {
-			why = fmt.Errorf("%w: no survivor has all of block %d, which is a checkpoint, or what it takes to go on from before it", ErrNoBase, start.height)
+		// A replay goes by what the catalogs claim, so gather may find rot that calls for a shorter one.
+		for below := hole.at + 1; start.height < hole.at && hole.at < below; {
+			below = hole.at
+			best, err := s.replay(ctx, start, below)
+			if err != nil {
+				return nil, nil, err
+			} else if best.Height == 0 && start.height > 1 {
+				why = fmt.Errorf("%w: no survivor has all of block %d, which is a checkpoint, or what it takes to go on from before it", ErrNoBase, start.height)
+			}
+			if best.Height == 0 {
+				break
+			}
+			p, err := s.gather(ctx, best)
+			if !errors.As(err, &hole) {
+				return p, best, err
+			}
+			why = fmt.Errorf("%w: %w, and none has what it takes to go on from before it. Add other nodes' data folders or the archive, or else declare it lost",
+				ErrNoBase, hole)
 		}
-		if best.Height == 0 || best.Height >= hole.at {
-			continue
-		}
-		p, err := s.gather(ctx, best)
-		if !errors.As(err, &hole) {
-			return p, best, err
-		}
-		why = fmt.Errorf("%w: %w, and none has what it takes to go on from before it. Add other nodes' data folders or the archive, or else declare it lost",
-			ErrNoBase, hole)
 	}
 	return nil, nil, why
 }
@@ -132,8 +134,8 @@ func (x *index) heldStarts() (starts []start, _ error) {
 	return starts, nil
 }
 
-// replay goes from a start for as long as blocks survive whole. It stays at height 0 if the start is of no use.
-func (s *Survivors) replay(ctx context.Context, from start) (*base, error) {
+// replay goes from a start for as long as blocks survive whole, and are below a height. It stays at height 0 if the start is of no use.
+func (s *Survivors) replay(ctx context.Context, from start, below ledger.Height) (*base, error) {
 	snapshot, err := from.load()
 	if errors.Is(err, archive.ErrWithheld) && from.height > s.withheld.height {
 		s.withheld = withheldStart{from.height, err}
@@ -146,6 +148,9 @@ func (s *Survivors) replay(ctx context.Context, from start) (*base, error) {
 	replay := chain.NewReplay(s.lineage, snapshot)
 	var tooOld error // a switch of the protocol must not pass for the end of the log
 	take := func(span *ledger.Span) error {
+		if span.Certificate.Tip.Height >= below {
+			return errHole{below}
+		}
 		if err := state.CheckProtocol(span.Blocks[len(span.Blocks)-1]); err != nil && s.lineage.JudgeSpan(span) == nil {
 			tooOld = err
 		}

@@ -66,7 +66,35 @@ func (o *Orphans) proved(e *Evidence) (blocks []*ledger.Header) {
 			}
 		}
 	}
+	for _, base := range e.anchoredBases(o.lineage) {
+		if open(*base) {
+			blocks = append(blocks, &base.Header)
+		}
+	}
 	return blocks
+}
+
+// addSuperseded takes, after a fork, the entries of the blocks in whose place a folder committed others. Any may have been
+// acknowledged, by a certificate that no source has. Most were only proposed again by the next leader, and List leaves those out.
+func (o *Orphans) addSuperseded(f *folder) error {
+	if r := o.lineage.Recovery(o.era); r == nil || len(r.Proof) == 0 {
+		return nil
+	}
+	blocks, err := f.Superseded(1)
+	for i := 0; i < len(blocks) && err == nil; i++ {
+		b := blocks[i]
+		if o.kept[b.Hash()] || b.Round.Generation.Era() != o.base.Round.Generation.Era() || cmp.Or(o.lineage.CheckProposal(&b.Proposal), b.CheckBody()) != nil {
+			continue
+		}
+		err = visitBlock(b, f.packs, func(_ *ledger.Header, position ledger.Position, e *ledger.Entry) error {
+			if at := (placed{ledger.LeafHash(ledger.Marshal(e)), position}); o.found[at] == nil {
+				o.found[at] = &Orphan{Position: position, Fate: Uncertified, Entry: *e, round: b.Round, superseded: true}
+				o.pendingFrom = min(o.pendingFrom, o.partingOf(&b.Header))
+			}
+			return nil
+		})
+	}
+	return err
 }
 
 // isAbandoned reports whether a block is known to be off the kept branch. Below what the node has linked, it cannot tell.
@@ -84,6 +112,7 @@ func (o *Orphans) addProved() error {
 	}
 	wanted := slices.Concat(o.proved(&o.evidence), o.proved(&o.receipts))
 	if len(wanted) == 0 {
+		o.gaps = append(o.gaps, o.describeUnlisted(nil)...)
 		return nil
 	}
 	lowest := slices.MinFunc(wanted, func(a, b *ledger.Header) int { return cmp.Compare(a.Height, b.Height) }).Height
@@ -135,7 +164,7 @@ func (o *Orphans) addProved() error {
 
 // onlyReceipts reports whether the sources are those of a hospital that asks about its own receipts, and not about other entries.
 func (o *Orphans) onlyReceipts() bool {
-	return len(o.dirs) == 0 && len(o.evidence.commits) == 0 && !o.hasArchive
+	return len(o.dirs) == 0 && len(o.evidence.commits)+len(o.evidence.charters) == 0 && !o.hasArchive
 }
 
 // describeUnlisted names the abandoned blocks that are proved committed, and of which no source has given all the entries.
@@ -148,14 +177,13 @@ func (o *Orphans) describeUnlisted(proved []*ledger.Header) (sentences []string)
 	var lacking blockstore.Ranges
 	var below ledger.Height
 	for _, block := range proved {
-		if !o.isAbandoned(block) {
-			continue
-		}
-		if o.unlisted(block) > 0 {
+		if o.isAbandoned(block) && o.unlisted(block) > 0 {
 			lacking = lacking.With(blockstore.Range{Low: block.Height, High: block.Height})
 		}
+	}
+	for _, block := range slices.Concat(proved, o.firsts) {
 		parentSeen := known[block.Parent] || o.taken[block.Parent] || o.kept[block.Parent]
-		if !parentSeen && !o.listsAncestors(block, listed) {
+		if o.isAbandoned(block) && !parentSeen && !o.listsAncestors(block, listed) {
 			below = max(below, block.Height-1)
 		}
 	}

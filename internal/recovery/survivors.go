@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
@@ -25,6 +26,8 @@ type Survivors struct {
 	unverified error // names the folders whose last blocks need a charter that no survivor has, or is nil
 
 	passedOver atomic.Bool      // the archive has a segment of another branch
+	searchFor  time.Duration    // for such a segment
+	unsearched ledger.Height    // the highest that there was no time for, or 0
 	withheld   withheldStart    // the highest that has been met
 	lost       blockstore.Range // from the first block that is declared lost to the last
 
@@ -41,7 +44,7 @@ type Survivors struct {
 // Open reads the data folders, which must all be of one branch, and the archive at a URL unless that is empty.
 // Earlier is the recoveries that are known to have been signed.
 func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveURL string, earlier ...*ledger.Recovery) (_ *Survivors, err error) {
-	s := &Survivors{index: index{lineage: ledger.NewLineage(genesis)}, dirs: dirs, earlier: earlier}
+	s := &Survivors{index: index{lineage: ledger.NewLineage(genesis)}, dirs: dirs, earlier: earlier, searchFor: listFor}
 	defer func() {
 		if err != nil {
 			_ = s.Close() // nothing was written

@@ -3,12 +3,33 @@ package setup
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 	"time"
 
+	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/ledger"
 )
+
+// addOwnEvidence adds what the operator need not give: the forks in the proofs, and the lineage that the registrar has anchored.
+func (c *Consortium) addOwnEvidence(r *Restoration) error {
+	for _, proof := range r.Verdict {
+		for _, record := range audit.ForkRecords(proof) {
+			r.Evidence.Add(record)
+		}
+	}
+	published, err := os.Open(c.LineagePath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer published.Close()
+	_, err = audit.ReadBundle(published, r.Evidence.Add)
+	return err
+}
 
 // weigh notes what the draft's evidence and pending blocks show.
 func (r *Restored) weigh(draft *recovery.Draft) {

@@ -140,3 +140,15 @@ func TestFoundingAgainOverwritesNoKey(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryCountsWhatTheRegistrarHasAnchored(t *testing.T) {
+	w := newWorld(t)
+	kept, stale, _ := forkedLog()
+	w.recovered(kept, 1)
+	kept.Open(kept.ByYield(kept.Seat(1), kept.Group(0, 1, 2)))
+	w.must(WriteFile(filepath.Join(w.dir, lineageDir, "lineage.evidence"), audit.AppendRecord(nil, audit.Record{Charter: kept.Anchor()})))
+	restored, err := w.dryRun(stale)
+	if w.must(err); restored.Top.End() != 4 {
+		t.Errorf("it knows of %d entries", restored.Top.End())
+	}
+}

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
@@ -100,16 +99,14 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	if err != nil {
 		return nil, err
 	}
+	if err := c.addOwnEvidence(&r); err != nil {
+		return nil, err
+	}
 	survivors, err := recovery.Open(ctx, genesis, r.Folders, r.Archive, eras.inForce(r.Unused).recoveries()...)
 	if err != nil {
 		return nil, inputError{err}
 	}
 	survivors.Given = r.Evidence
-	for _, proof := range r.Verdict {
-		for _, record := range audit.ForkRecords(proof) {
-			survivors.Given.Add(record)
-		}
-	}
 	var forgotten signedEras
 	shown, err := survivors.ErasInEvidence()
 	if err == nil {
@@ -148,7 +145,8 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost, Damage: draft.Damage}
 	restored.Forgotten = forgotten.after(draft.Base())
 	restored.weigh(draft)
-	restored.ArchiveLeftOut = r.Archive == "" && draft.Membership.HasArchive()
+	archives := slices.ContainsFunc(members, func(m state.Member) bool { return m.HasArchive }) // the log records no archive that is only a backup
+	restored.ArchiveLeftOut = r.Archive == "" && (archives || draft.Membership.HasArchive())
 	eras.inForce(r.Unused).addLosses(restored)
 	if restored.Answered, err = c.probe(ctx, r, members, survivors.Top.Height); err != nil || r.DryRun {
 		return restored, err

@@ -22,25 +22,35 @@ type Selection struct {
 	Head    bool   // also the charters, and the last certified block
 }
 
+// heightsOf returns the heights that a selection asks of a store. A nil one asks for all.
+func (part *Selection) heightsOf(store Inventory) Ranges {
+	switch {
+	case part == nil:
+		return Ranges{EveryHeight}
+	case part.Head:
+		return part.Heights.With(Range{Low: 1, High: store.Top.Height}.Top(CertifiedWithin))
+	}
+	return part.Heights
+}
+
 // ReadSelection is [ReadEvidence] for a part of the evidence, or for all of it if that is nil.
 func ReadSelection(dir string, log ledger.Hash, part *Selection, visit func(*Evidence) error) error {
-	s := newStore(dir, Options{Log: log})
+	return newStore(dir, Options{Log: log}).readSelection(part, visit)
+}
+
+func (s *Store) readSelection(part *Selection, visit func(*Evidence) error) error {
 	found, err := s.load()
 	if err != nil {
 		return err
 	}
 	if found.rebuilt && len(found.segments) == 0 && len(s.charterStore.Links()) == 0 {
-		return fmt.Errorf("%s is %w", dir, ErrNoData)
+		return fmt.Errorf("%s is %w", s.folder.Dir, ErrNoData)
 	}
-	if part == nil {
-		part = &Selection{Heights: Ranges{EveryHeight}, Head: true}
-	}
-	heights := part.Heights
-	if part.Head {
+	heights := part.heightsOf(s.Inventory())
+	if part == nil || part.Head {
 		if err := s.EachCharter(visit); err != nil {
 			return err
 		}
-		heights = heights.With(Range{Low: 1, High: s.Inventory().Top.Height}.Top(CertifiedWithin))
 	}
 	if err := s.eachEvidence(heights, visit); err != nil {
 		return err

@@ -11,3 +11,5 @@
 **Cost.** None is known.
 
 **Tests.** `TestEveryFormOfEvidenceGivesEachToolTheSameVerdict`.
+
+A second independent check found the same in `kestrel orphans` (Z04), which shares the fix.

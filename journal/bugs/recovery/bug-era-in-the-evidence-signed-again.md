@@ -13,3 +13,5 @@
 **Cost.** None is known.
 
 **Tests.** `TestAnEraThatOnlyTheEvidenceShowsIsNotSignedAgain` and `TestARootKeyThatOnlyTheEvidenceShowsReplacedDoesNotReturn`.
+
+A second independent check found that `--unused` passed beside fifty receipts of that era (Z07), which this fixes too.
