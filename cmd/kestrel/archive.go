@@ -95,7 +95,7 @@ func archiveReadCommand() *cobra.Command {
 	// Reaches entries that a gap cuts off. Off, since they may be of an abandoned branch; turn it on to salvage a damaged archive. No gain was measured. See
 	// journal/bugs/archive/bug-archive-gave-abandoned-branch.md.
 	cmd.Flags().BoolVar(&r.unlinked, "unlinked", false, "also print entries that a gap cuts off from a later recovery, unless that knew of a fork, and go on past objects of an unknown era; they may be of a branch that it gave up")
-	cmd.Flags().StringArrayVar(&receipts, "receipt", nil, "a receipt's `FILE`, the newer the better: fail if the archive ends before it; may be repeated")
+	cmd.Flags().StringArrayVar(&receipts, "receipt", nil, "a receipt's `FILE`, the newer the better: fail if the archive ends before it, or is of another branch; may be repeated")
 	cmd.Flags().DurationVar(&r.timeout, "timeout", time.Minute, "how long the archive may take over one answer")
 	return withArchive(cmd, func(a *archive.Archive, lineage *ledger.Lineage) error {
 		known, err := readKnownEntries(lineage.Branch(), receipts)
@@ -115,7 +115,7 @@ func archiveReadCommand() *cobra.Command {
 			return err
 		}
 		cli.Progress(cmd, "%s", describeEnd(r.top))
-		return errors.Join(err, checkReach(r.top, known))
+		return errors.Join(err, r.checkReach(cmd.Context(), known))
 	})
 }
 

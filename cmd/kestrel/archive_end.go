@@ -1,10 +1,12 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"time"
 
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/ledger"
 )
@@ -15,7 +17,7 @@ import (
 type knownEntry struct {
 	path     string
 	position ledger.Position
-	era      uint64
+	block    ledger.Tip
 }
 
 // readKnownEntries adds the receipts' charters to the lineage.
@@ -32,7 +34,7 @@ func readKnownEntries(lineage *ledger.Lineage, paths []string) (known []knownEnt
 		if err != nil {
 			return nil, fmt.Errorf("%s is not a receipt of this log: %w", path, err)
 		}
-		known = append(known, knownEntry{path, receipt.Position, receipt.Commit.Proposals[0].Round.Generation.Era()})
+		known = append(known, knownEntry{path, receipt.Position, receipt.Commit.Proposals[0].Tip()})
 	}
 	return known, nil
 }
@@ -43,15 +45,39 @@ func describeEnd(last *ledger.Header) string {
 }
 
 // checkReach fails if a known entry is beyond the archive's last block. A later era is beyond it at any position.
-func checkReach(last *ledger.Header, known []knownEntry) error {
+// It fails too if the archive has another block of that era in the entry's place.
+func (r *archiveRead) checkReach(ctx context.Context, known []knownEntry) error {
 	const cure = "the archive is stale, or lags the log: look for a later copy, or read again"
-	era := last.Round.Generation.Era()
+	last := r.top.Round.Generation.Era()
 	for _, e := range known {
-		if e.era > era {
-			return fmt.Errorf("%s is of era %d, and the archive ends in era %d; %s", e.path, e.era, era, cure)
-		} else if e.era == era && e.position >= last.End() {
+		switch era := e.block.Round.Generation.Era(); {
+		case era < last:
+		case era > last:
+			return fmt.Errorf("%s is of era %d, and the archive ends in era %d; %s", e.path, era, last, cure)
+		case e.position >= r.top.End():
 			return fmt.Errorf("%s is for position %d, which is beyond the end; %s", e.path, e.position, cure)
+		default:
+			if err := r.checkHolds(ctx, e); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+func (r *archiveRead) checkHolds(ctx context.Context, e knownEntry) error {
+	if r.timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, r.timeout)
+		defer cancel()
+	}
+	if e.block.Height <= r.top.Height {
+		segment, err := r.reader.Find(ctx, e.block.Height, archive.EvidenceOnly)
+		if err != nil {
+			return fmt.Errorf("the archive does not give the block of %s: %w", e.path, err)
+		} else if segment.Proposal(e.block.Height).Tip() == e.block {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s and the archive are of different branches at position %d: give both to `kestrel audit`", e.path, e.position)
 }

@@ -141,6 +141,19 @@ func TestARecoverySaysThatAnArchiveWhichIsOnlyABackupWasLeftOut(t *testing.T) {
 	}
 }
 
+func TestAnArchiveOfAnotherBranchFailsAReceipt(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	other := l.Fork()
+	l.Append("take 5 mg")
+	other.Append("take 50 mg")
+	read := func(receipt *ledger.Receipt) outcome {
+		return kestrel(t, "", "archive", "read", "--genesis", saveJSON(t, t.TempDir()+"/genesis.json", l.Genesis),
+			"--receipt", saveJSON(t, t.TempDir()+"/0.json", receipt), "file://"+archiveFolder(t, l))
+	}
+	read(l.Receipt(0)).exits(cli.ExitDone)
+	read(other.Receipt(0)).exits(cli.ExitFailed, "different branches")
+}
+
 func TestAnAuditRefusesASourceThatGivesNothing(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
 	l.Append("order")

@@ -43,6 +43,7 @@ type Alarm struct {
 
 // raise judges and saves a conflict between a block of the copy and another branch. It drops one that adds nothing to its era's alarms.
 func (w *Watcher) raise(ours *ledger.Proposal, branch *ledger.Commit) {
+	w.pages.flush() // an alarm rests on the copy
 	theirs := lastOf(branch)
 	report := w.judge(branch, ours.Height, theirs.Height)
 	a := &Alarm{Era: min(eraOf(ours), eraOf(theirs)), Height: ours.Height, Position: ours.First, Found: time.Now().UTC()}

@@ -9,6 +9,7 @@ import (
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/internal/store/charterstore"
 	"example.com/kestrel/ledger"
 )
@@ -117,4 +118,22 @@ func TestRotInTheChartersIsMendedOnceTheRunsAreDeleted(t *testing.T) {
 			t.Errorf("after rot in charter %d, an audit of the copy gives %+v", rotten, r)
 		}
 	}
+}
+
+func TestTheCopyIsWholeWhileATurnFetchesHeaders(t *testing.T) {
+	log := grow(ledgertest.New(1, 3, 0), 3, "order")
+	w := newWorld(t, log)
+	w.wantWhole(log)
+	w.nodes[0].log = grow(log, 9, "order").Fork()
+	w.config.Archives = []Source{func(ctx context.Context, heights ranges.Range, each func(audit.Record) error) error {
+		if r := w.audit(); !r.Decided() {
+			t.Errorf("an audit of the copy finds the breaks %+v", r.Breaks)
+		}
+		return (&fake{log: log}).Evidence(ctx, heights, each)
+	}}
+	for _, n := range w.nodes {
+		n.from = 100
+	}
+	w.restart()
+	w.wantWhole(grow(log, 9, "order"))
 }

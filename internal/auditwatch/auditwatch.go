@@ -61,6 +61,7 @@ func Open(config Config) (*Watcher, error) {
 	}
 	w := &Watcher{config: config, lineage: ledger.NewLineage(config.Genesis), saved: map[string][]byte{}}
 	w.pages.folder = disk.Folder{FS: vfs.OS{}, Dir: config.Dir, Log: w.lineage.ID()}
+	w.pages.unwritten = map[ledger.Height][]byte{}
 	var err error
 	if w.lock, err = w.pages.folder.Lock(); err != nil {
 		return nil, err
@@ -107,6 +108,7 @@ func (w *Watcher) Turn(ctx context.Context) (Status, error) {
 	w.ask(ctx)
 	w.check(ctx)
 	busy := w.fill(ctx)
+	w.pages.flush()
 	w.followMembers()
 	w.saveSmall(runsFile, encodeRuns(w.runs))
 	w.saveSmall(nodesFile, encodeAddresses(w.nodes))

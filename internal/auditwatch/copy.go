@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -60,10 +61,17 @@ type pages struct {
 	folder disk.Folder
 	cached []*page // the last was used last
 	err    error
+
+	// unwritten is what flush has yet to add to each page. A head comes before the headers that join it to
+	// the copy, and an audit that read the copy between the two would not be decided.
+	unwritten map[ledger.Height][]byte
 }
 
 // records reads the page that has a height.
 func (s *pages) records(h ledger.Height) (records []audit.Record) {
+	if s.unwritten[pageOf(h)] != nil {
+		s.flush()
+	}
 	if s.err == nil {
 		records, s.err = mendBundle(s.folder, pageFile(h))
 	}
@@ -108,7 +116,7 @@ func (s *pages) page(h ledger.Height) *page {
 // at returns the block at a height, or nil.
 func (s *pages) at(h ledger.Height) *ledger.Proposal { return s.page(h).blocks[h%pageBlocks] }
 
-// put makes durable some verified proposals, which are in order of height, and their verified certificates.
+// put adds some verified proposals, which are in order of height, and their verified certificates.
 func (s *pages) put(proposals []ledger.Proposal, certificates []ledger.Certificate) {
 	for len(proposals) > 0 {
 		p := s.page(proposals[0].Height)
@@ -122,12 +130,23 @@ func (s *pages) put(proposals []ledger.Proposal, certificates []ledger.Certifica
 				bundle = audit.AppendRecord(bundle, audit.Record{Commit: &ledger.Commit{Certificate: c}})
 			}
 		}
-		if s.err == nil {
-			s.err = s.appendTo(pageFile(p.first), bundle)
-		}
+		s.unwritten[p.first] = append(s.unwritten[p.first], bundle...)
 		p.add(proposals[:count])
 		proposals = proposals[count:]
 	}
+	if len(s.unwritten) > cachedPages {
+		s.flush()
+	}
+}
+
+// flush makes durable all that has been put, the lowest page first.
+func (s *pages) flush() {
+	for _, first := range slices.Sorted(maps.Keys(s.unwritten)) {
+		if s.err == nil {
+			s.err = s.appendTo(pageFile(first), s.unwritten[first])
+		}
+	}
+	clear(s.unwritten)
 }
 
 func (s *pages) appendTo(name string, bundle []byte) error {

@@ -136,6 +136,21 @@ func (eras signedEras) revokedSince(block *ledger.Header) (keys []ledger.Key) {
 	return keys
 }
 
+// passOnForks gives a draft the forks that eras after its base knew of, and returns the verdict with their proofs.
+// Such an era may never have begun.
+func (eras signedEras) passOnForks(draft *recovery.Draft, verdict ledger.Verdict) ledger.Verdict {
+	for _, r := range eras {
+		switch proof := new(ledger.Proof); {
+		case !r.follows(draft.Base()) || len(r.Signed.Proof) == 0:
+		case ledger.Unmarshal(r.Signed.Proof, proof) != nil: // a mere mark
+			draft.Forked, draft.Startable = true, false
+		case !verdict.Covers(proof):
+			verdict = append(slices.Clip(verdict), proof)
+		}
+	}
+	return verdict
+}
+
 // addLosses tells a recovery that goes back behind some eras what those show it to lose.
 func (eras signedEras) addLosses(restored *Restored) {
 	for _, r := range eras {

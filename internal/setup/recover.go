@@ -142,6 +142,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	if err := c.checkRoot(genesis, latest, r); err != nil {
 		return nil, err
 	}
+	r.Verdict = eras.passOnForks(draft, r.Verdict)
 	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost, Damage: draft.Damage}
 	restored.Forgotten = forgotten.after(draft.Base())
 	restored.weigh(draft)

@@ -20,6 +20,7 @@ import (
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/textfile"
+	"example.com/kestrel/ledger"
 )
 
 // The files of a node's or a client's folder.
@@ -54,7 +55,7 @@ func InitNode(dir, name string, settings *config.File) error {
 		return inputError{err}
 	}
 	key := enrol.NewKey()
-	incarnation := enrol.NewIncarnation()
+	incarnation, made := begunWith(dir, dataDir)
 	twin := enrol.NewP256Key()
 	request, err := enrol.NewRequest(name, key, twin,
 		&enrol.NodeRequest{Incarnation: incarnation, PeerAddress: settings.Peer.Advertise, ClientAddress: settings.Client.Advertise})
@@ -65,14 +66,39 @@ func InitNode(dir, name string, settings *config.File) error {
 		return err
 	}
 	// The incarnation is on the disk before any request names it.
-	if err := blockstore.Create(dataDir, safety.NewHardState(incarnation)); err != nil {
+	mark := file{begunFile(incarnation), nil, public}
+	if err := writeFiles(dir, mark); err != nil {
 		return err
 	}
-	return writeFiles(dir,
+	if !made {
+		if err := blockstore.Create(dataDir, safety.NewHardState(incarnation)); err != nil {
+			return errors.Join(err, os.Remove(filepath.Join(dir, mark.name)))
+		}
+	}
+	err = writeFiles(dir,
 		file{keyFile, enrol.EncodeKey(key), secret},
 		file{enrol.P256KeyFile, enrol.EncodeKey(twin), secret},
 		file{ConfigFile, settings.Encode(), public},
 		jsonFile(RequestFile, request))
+	if err != nil {
+		return err
+	}
+	return os.Remove(filepath.Join(dir, mark.name))
+}
+
+// begunFile is in a node's folder while InitNode is at work. It tells that attempt's data folder from another node's.
+func begunFile(incarnation ledger.Incarnation) string {
+	return fmt.Sprintf(".begun-%016x", uint64(incarnation))
+}
+
+// begunWith returns the incarnation in the data folder of an attempt that was cut short, or else a new one.
+func begunWith(dir, dataDir string) (_ ledger.Incarnation, made bool) {
+	hardState, _ := blockstore.HardState(dataDir) // Create reports what is wrong with the folder
+	incarnation, unused := safety.Disk{HardState: hardState}.Unused()
+	if _, err := os.Stat(filepath.Join(dir, begunFile(incarnation))); unused && err == nil {
+		return incarnation, true
+	}
+	return enrol.NewIncarnation(), false
 }
 
 // InitClient makes the key and request of a hospital's system or operator.
