@@ -393,7 +393,7 @@ func TestEntriesBeyondALostSegmentAreListedAfterARestore(t *testing.T) {
 		t.Fatalf("the restore is %+v", r)
 	}
 	orphans := filepath.Join(t.TempDir(), "orphans")
-	d.run("", "orphans --out "+orphans+" "+r.Saved).exits(cli.ExitDone)
+	d.run("", "orphans --out "+orphans+" "+r.Saved).exits(cli.ExitFailed, "no source has the abandoned block") // the second order is on no list
 	var orphan recovery.Orphan
 	data, err := os.ReadFile(filepath.Join(orphans, kept[2].Entry.Origin+".jsonl"))
 	if check(t, errors.Join(err, json.Unmarshal(data, &orphan))); string(orphan.Payload) != "saved" || orphan.Fate != recovery.Lost {

@@ -11,3 +11,5 @@
 **Cost.** None is known.
 
 **Tests.** `TestOrphansNamesTheBlocksBelowAFoldersFirst`.
+
+`TestEntriesBeyondALostSegmentAreListedAfterARestore` had required exit code 0 in just this case. It requires 1, and the same list.
