@@ -100,3 +100,12 @@ func TestAShareCountsOnlyWhileAnyMajorityOfTheSeatsHasEveryPack(t *testing.T) {
 		}
 	}
 }
+
+func TestALogIsQuietByTheRateAtWhichItsBodiesCame(t *testing.T) {
+	extents := []disk.Extent{{Bytes: 64 << 20, Written: 1000}, {Bytes: 36 << 20, Written: 1010}, {}}
+	for now, want := range map[int64]bool{1050: false, 1200: true} {
+		if got := isQuiet(extents, time.Unix(now, 0)); got != want {
+			t.Errorf("after %d s it is %v", now-1000, got)
+		}
+	}
+}

@@ -12,7 +12,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A node with a seat reads back all that it drops. So does every node at protocol version 6, and with too few hospitals to share the work.
+// A node with a seat reads back all that it drops. So does every node on a quiet log, at protocol version 6, and with too few hospitals to share the work.
 
 // readsAlone is what such a node remembers between drops.
 type readsAlone struct {

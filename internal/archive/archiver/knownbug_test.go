@@ -1,12 +1,15 @@
 package archiver
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/ledger"
 )
 
 // A lone segment can be compared only with earlier ones, so its uploader seems far behind, and others stand in.
@@ -35,5 +38,26 @@ func TestKnownBugALoneSegmentIsUploadedAgainWhenAllBecomeSlow(t *testing.T) {
 			broken = fmt.Errorf("the uploaders read %.1f times the segment", slow/calm)
 		}
 		knownbug.Expect(c.T, broken, "times the segment")
+	})
+}
+
+// No store could send the peak to sixty replicas, so they share a check.
+func TestKnownBugOnABusyLogAReplicaDropsOnAnEarlierCheck(t *testing.T) {
+	simulateAt(t, ledger.Protocol7, 3, 2, func(c *cluster) { knownbug.Expect(c.T, c.dropAfterRot(), "the last sound copy") })
+}
+
+// No node has the lost blocks, so keeping the later ones mends nothing, and every disk fills until a person acts.
+func TestKnownBugOneLostObjectStopsEveryDrop(t *testing.T) {
+	simulateAt(t, ledger.Protocol7, 3, 0, func(c *cluster) {
+		c.grow(3)
+		c.archiveWithGap()
+		c.dropped = 7
+		c.start()
+		c.await("the log has the damage", func() bool { return c.custody().Damaged.Has(4) })
+		var broken error
+		if c.release(c.nodes[0].Keeper, disk.Range{Low: 7, High: c.top()}) <= c.top() {
+			broken = errors.New("sound blocks above the gap are kept")
+		}
+		knownbug.Expect(c.T, broken, "above the gap are kept")
 	})
 }

@@ -53,6 +53,25 @@ func TestNoSeatedNodeDropsOnAnotherNodesCheck(t *testing.T) {
 	}
 }
 
+// dropAfterRot has an object rot between two replicas' drops. It fails if the second may then drop the last sound copy.
+func (c *cluster) dropAfterRot() error {
+	c.archiveQuietly(10)
+	c.startWithNoScrub()
+	c.await("one replica may drop", func() bool { return c.releases(3, c.top()) })
+	c.flipBit(c.objects(archive.Bodies)[0])
+	if below := c.nodes[4].Release(c.Context(), disk.Range{Low: 1, High: c.top()}); below > 1 && c.firstLost(1) != 0 {
+		return errors.New("the other replica may drop the last sound copy")
+	}
+	return nil
+}
+
+func TestOnAQuietLogEachReplicaReadsBackWhatItDrops(t *testing.T) {
+	simulateAt(t, ledger.Protocol7, 3, 2, func(c *cluster) {
+		c.quiet = true
+		c.must(c.dropAfterRot())
+	})
+}
+
 // A block comes due with the first of its files, and its bodies may stay for days in another.
 func TestBlocksAreReadAgainWhenTheirFileGoesMuchLater(t *testing.T) {
 	simulate(t, 3, 0, func(c *cluster) {

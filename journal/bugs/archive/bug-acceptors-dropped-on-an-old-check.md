@@ -11,7 +11,8 @@
 **What the first form broke.** The story `lasting-damage` failed: drops went on 35 s after a backup was put back, where it allows 20. Seven acceptors' reading filled their links, and mending waited behind it.
 So a node reads nothing back while the log records damage. Its reading takes more than 60% of the link only while that has no queue. And the reading that closes a gap also ends the damage, which took a second one. With the three together, drops went on after 6 s.
 
-**Left.** Replicas still share checks: sixty readings of the peak are 9 GB/s. So a replica that retains more than every acceptor can still drop the last sound copy of an object that rots after its check.
+**Replicas.** A replica reads for itself too, if its bodies came at under 1 MiB/s. On a busier log replicas still share checks, since sixty readings of the peak are 9 GB/s.
+There, one that retains more than every acceptor can still drop the last sound copy of an object that rots after its check: `TestKnownBugOnABusyLogAReplicaDropsOnAnEarlierCheck`.
 
 **Cost.** In the story `full-retentions`, with seven acceptors and four replicas all dropping, the archive sent 7.99 bytes for each that it took, against 2.00. That story's bound rose by one for each acceptor.
 An acceptor needs a link to the store that carries the whole log. With a quarter of that, as `TestDropsKeepUpWithSixteenSegmentsASecond` gave it, its drops fall behind.
