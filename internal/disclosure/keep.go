@@ -46,16 +46,21 @@ func (r *Recorder) Keep(from enrol.Identity, req *api.KeepRecordsRequest) (*api.
 			return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 		}
 	}
+	var noRoom error
 	for id, batches := range bySeries {
 		if id.outOfScope && !from.Seat { // what a keeper has taken, the others must
-			if err := r.store.hasRoom(id.node); err != nil {
-				return nil, err
+			noRoom = r.store.hasRoom(id.node)
+			if noRoom != nil {
+				continue
 			}
 		}
 		if err := r.store.add(batches); err != nil {
 			return nil, err
 		}
 		r.relaying.later.Raise()
+	}
+	if noRoom != nil {
+		return nil, noRoom
 	}
 	res := &api.KeepRecordsResponse{Run: r.run.Load(), Group: r.config.Group().id()}
 	defer r.takeover.notePush(from.Key, req, res)

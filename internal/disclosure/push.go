@@ -81,6 +81,9 @@ func (r *Recorder) pushTo(ctx context.Context, k *keeper, run uint64, which choi
 		return err
 	}
 	tails, err := r.store.tails(k.Key, run, which)
+	if first := slices.IndexFunc(tails, func(t tail) bool { return !t.series.outOfScope }); first > 0 && !r.config.Credentials.Seat {
+		tails = slices.Concat(tails[first:], tails[:first]) // the keeper may have no room for this node's lookups out of scope
+	}
 	for len(tails) > 0 && err == nil {
 		offer, count := offerOf(tails)
 		if err := call(offer); err != nil {

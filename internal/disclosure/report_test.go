@@ -111,3 +111,18 @@ func TestAHolderIsNamedWhateverTheMembershipSaysLater(t *testing.T) {
 		}
 	})
 }
+
+func TestKeepersWithNoRoomForAReplicasLookupsStillTakeItsOtherRecords(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.node("n6")
+		w.must(n.store.locked(func() error { n.store.maxBytes = 1 << 30; return nil }))
+		for i := range 8000 {
+			n.outOfScope.pending.add(lookup("bob", fmt.Sprintf("%0250d", i)))
+		}
+		if err := w.record("n6", "dr-a"); err == nil || !strings.Contains(err.Error(), "at every acceptor") {
+			t.Errorf("the lookup gets %v", err)
+		}
+		n.Note(lookup("ann", "dr-b"))
+		w.wantListed("n1", "dr-b")
+	})
+}

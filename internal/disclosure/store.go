@@ -28,7 +28,7 @@ const (
 	rangeCostBytes = 4096
 )
 
-var errNoRoom = errors.New("its records of lookups out of scope have reached max_bytes under [access], and none is ever dropped: raise that setting")
+var errNoRoom = errors.New("its records of lookups out of scope have reached max_bytes under [access], and none is ever dropped: raise that setting, there and at every acceptor")
 
 // salt begins each record in a file. It need not be secret: whatever passes for a batch must also be signed.
 var salt = disk.Salt([]byte("\x00access\x00"))

@@ -18,7 +18,7 @@ func (n *node) newDisclosures() *disclosure.Recorder {
 	return disclosure.New(disclosure.Config{
 		Credentials: n.config.Credentials, Lineage: n.lineage, Folder: n.dataFolder(), MaxBytes: n.config.AccessBytes,
 		Keepers: n.keepers, Group: n.group, Succession: n.succession,
-		LacksEntries: func() bool { return n.scoped() && n.entries.Problem() != nil },
+		LacksEntries: func() bool { return n.scoped() && n.entries.Mendable() },
 		Spare:        n.link.Out.ReserveLink, Scopes: n.patients.Scopes, Dial: calls.DialAccess,
 	})
 }

@@ -170,3 +170,13 @@ func (e *Entries) Problem() error {
 	}
 	return nil
 }
+
+// Mendable reports whether the node has a [Entries.Problem], other than a hole in the sets that no node can fill.
+func (e *Entries) Mendable() bool {
+	problem := e.Problem()
+	if !errors.Is(problem, ErrIncomplete) {
+		return problem != nil
+	}
+	coming, silent := e.patients.Shortfall()
+	return coming || len(silent) > 0
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -147,6 +148,7 @@ func (c *copier) agree(a, b *copyPage) (*copyPage, bool) {
 
 // A copier asks for one copy's pages.
 type copier struct {
+	lacking    *sync.Map // as in [Patients]
 	config     *Config
 	sources    []*state.Member // best first
 	sole       bool            // one hospital has all the acceptors
@@ -158,10 +160,13 @@ type copier struct {
 // copyThrough replaces the runs up to a height, as far down as other nodes' sets are unbroken.
 func (p *Patients) copyThrough(ctx context.Context, height ledger.Height) error {
 	last, err := ask.Within(ctx, copyPageTimeout, func(ctx context.Context) (*ledger.Header, error) { return p.config.Log.Header(ctx, height) })
-	if err != nil {
+	if isGone(err) {
+		return noCopyError{through: height}
+	} else if err != nil {
 		return err
 	}
 	c := newCopier(&p.config)
+	c.lacking = &p.lacking
 	page, err := c.page(ctx, last.Tip(), new(copyPage))
 	if err != nil {
 		return err
@@ -229,7 +234,12 @@ func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*c
 	var lows []ledger.Height // of each page that is given
 	for _, m := range slices.Clone(c.sources) {
 		page, err := c.askOne(ctx, m, req)
-		if err != nil && m.Seated() && !connect.IsWireError(err) {
+		switch lacked, _ := c.lacking.Load(m.Key()); {
+		case err == nil:
+			c.lacking.Delete(m.Key())
+		case connect.IsWireError(err):
+			c.lacking.Store(m.Key(), tip.Height)
+		case m.Seated() && lacked != tip.Height:
 			silent = append(silent, m.Name())
 		}
 		if err != nil || !page.follows(before) {

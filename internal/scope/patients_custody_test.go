@@ -1,6 +1,7 @@
 package scope
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
@@ -118,5 +120,51 @@ func TestANewcomerWaitsForSilentNodesButNotForSetsThatNobodyHas(t *testing.T) {
 			n.start()
 		}
 		newcomer.awaitSets()
+	})
+}
+
+func TestADeadNodeThatHasSaidItLacksTheSetsIsNotAwaited(t *testing.T) {
+	inWorld(t, func(_ *testing.T, w *world) {
+		w.discards = true
+		var nodes []*node
+		for _, hospital := range hospitals[:3] {
+			w.grow(10)
+			w.discardSpared(nodes)
+			nodes = append(nodes, w.add(hospital, hospital, false).start().awaitSets())
+		}
+		time.Sleep(time.Minute)
+		nodes[2].powerOff()
+		time.Sleep(time.Minute)
+		nodes[1].awaitSets()
+	})
+}
+
+func TestAHoleThatNobodyCanFillIsNoTroubleToMend(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.grow(10)
+		w.discard()
+		e := w.add("north", "north", true).startEntries()
+		w.commit(0, w.listing("south", "ann"))
+		time.Sleep(time.Minute)
+		if !errors.Is(e.Problem(), ErrIncomplete) || e.Mendable() {
+			t.Errorf("its problem is %v, and that it can be mended is %v", e.Problem(), e.Mendable())
+		}
+	})
+}
+
+func TestKnownBugTheLastCopyOfTheSetsOfPatientsIsNeverCopied(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		nodes := w.discardingAcceptors()
+		w.grow(10)
+		w.discardSpared(nodes)
+		for _, n := range nodes[1:] {
+			n.powerOff()
+			n.files = vfs.NewMem()
+		}
+		for _, n := range nodes[1:] {
+			n.start()
+		}
+		time.Sleep(time.Minute)
+		knownbug.Expect(t, nodes[1].awaitSets().patients.Load().Whole(), "it lacks blocks")
 	})
 }
