@@ -14,4 +14,15 @@ A leaver therefore says how far back its copies go, in the heartbeat's `Oldest`,
 
 **Cost.** One swap among acceptors that have restocked waits for nothing new. Swaps or restarts that outrun restocking wait for it, so promise 69's 10 s is missed then. A restart counts, since the node takes a new seat.
 
+Three acceptors with a retention of 8 MiB and a folder for the archive were replaced in turn, with no pause. Each row is one run, on two cores of a very busy machine.
+
+| Seconds to release | First | Second | Third |
+|---|--:|--:|--:|
+| 3,000 blocks, 0a5b7b2 | 0.9 | 0.7 | 0.5 |
+| 3,000 blocks, with the fix | 0.8 | 1.7 | 1.0 |
+| 300,000 blocks, 0a5b7b2 | 0.3 | 1.1 | 0.9 |
+| 300,000 blocks, with the fix | 0.9 | 5.2 | 9.5 |
+
+The wait grows with the retention. The build with the fix also waited for records of access and sets of patients.
+
 **Tests.** `TestQuickSwapsLeaveEveryRetainedEntryOnAnAcceptor` and `TestAShareCountsOnlyWhileAnyMajorityOfTheSeatsHasEveryPack`.
