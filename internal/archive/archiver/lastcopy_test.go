@@ -207,3 +207,24 @@ func TestAStoreThatTakesNoUploadIsNotTakenForALoss(t *testing.T) {
 		c.await("they are mended", func() bool { return c.firstLost(1) == 0 && len(c.nodes[0].Problems()) == 0 })
 	})
 }
+
+// The others have read the blocks back, and will not do so again until they have forgotten that.
+func TestDamageEndsThoughTheLeaderIsTheLastToFindItMended(t *testing.T) {
+	simulateAt(t, ledger.Protocol7, 3, 0, func(c *cluster) {
+		c.archiveQuietly(10)
+		all := disk.Range{Low: 1, High: 10}
+		c.commit(state.Finding{Fact: state.Damaged, Blocks: all, At: 10})
+		look := func(i int) state.Findings {
+			c.log.Append()
+			k := c.keeper(i)
+			_, err := k.examine(c.Context(), c.status(i), all)
+			c.must(err)
+			found, _ := k.survey(c.status(i), time.Now())
+			return found
+		}
+		follower := look(1)
+		if leader := look(0); !slices.ContainsFunc(leader, func(f state.Finding) bool { return c.membership.IsNews(f) && follower.Cover(f) }) {
+			c.Errorf("the leader suggests %v, and the other would witness %v", leader, follower)
+		}
+	})
+}
