@@ -238,6 +238,7 @@ func TestALogThatDiscardsGetsASnapshotAboveWhatTheArchiveMissed(t *testing.T) {
 		c.locked(func() {
 			c.membership = new(*c.membership)
 			c.membership.KeepFrom = c.log.Head().Height + 1
+			c.bodiesDropped = c.membership.KeepFrom
 		})
 		time.Sleep(2 * choreEvery)
 		c.must(os.Rename(c.dir+".away", c.dir))
