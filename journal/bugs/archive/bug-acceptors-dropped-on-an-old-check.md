@@ -9,7 +9,7 @@
 **Fix.** A node with a seat, and a leaver, reads back all that it drops. It reads a block again when its file comes due, unless it has done so within 30 s.
 
 **What the first form broke.** The story `lasting-damage` failed: drops went on 35 s after a backup was put back, where it allows 20. Seven acceptors' reading filled their links, and mending waited behind it.
-So a node reads nothing back while the log records damage. Its reading takes more than 60% of the link only while that has no queue. And the reading that closes a gap also ends the damage, which took a second one. With the three together, drops went on after 6 s.
+So a node reads nothing back while the log records damage. Its reading takes more than 60% of the link only while that has no queue. And the reading that closes a gap also ends the damage, which took a second one. With the three together, drops went on after 6 s in one run. The story still failed now and then, for [another cause](bug-damage-outlasted-its-mending.md).
 
 **Replicas.** A replica reads for itself too, if its bodies came at under 1 MiB/s. On a busier log replicas still share checks, since sixty readings of the peak are 9 GB/s.
 There, one that retains more than every acceptor can still drop the last sound copy of an object that rots after its check: `TestKnownBugOnABusyLogAReplicaDropsOnAnEarlierCheck`.

@@ -1,0 +1,15 @@
+# Recorded damage outlasted its mending
+
+**Who found it.** The story `lasting-damage`, once CI played it.
+
+**How it showed.** Now and then no node dropped anything for over 20 s after a backup had been put back. In one trace an acceptor had closed its last gap 14 s before the log ended any of the damage.
+
+**Cause.** A witness must have read the blocks no earlier than the leader's finding says. If the leader was the last to read them, it had no witnesses, and they did not read again until they had forgotten their readings, after 20 s.
+
+**Fix.** The leader dates that finding by the block that last recorded damage, which is all that the log requires. The others keep their true dates, which a leader of 0a5b7b2 needs.
+
+**A wrong guess.** [Relieving the acceptors' links](bug-acceptors-dropped-on-an-old-check.md) made two runs pass, and was taken for the whole cure.
+
+**Cost.** The check that ends damage bears an older date, so a replica may have it made again.
+
+**Tests.** `TestDamageEndsThoughTheLeaderIsTheLastToFindItMended`. In two traced runs of the story, drops went on 7 s after the backup was back.
