@@ -6,8 +6,8 @@
 
 **Cause.** Only a raised cursor or a changed filter moved a mark's start.
 
-**Fix.** With a cursor, the folder `CURSOR.unshown` names each message that has waited and not been accepted. A mark is mended as it is sent, to start after the patient's last such message. With a consumer, marks start after the last skipped id, and its record's `from` moves there too, so that this outlasts the flag.
+**Fix.** With a cursor, the folder `CURSOR.unshown` names each message that has waited and not been accepted. A mark is mended as it is sent, to start after the patient's last such message. With a consumer, marks start after the last skipped id, and its record's `from` moves there too, so that this outlasts the flag. They also start after all that a cursor which it took over had left out.
 
 **Cost.** One more sync for each message that waits. After a `--skip`, every patient's mark fails on entries from before it, and the sender must look the patient up.
 
-**Test.** `TestNoMarkCoversAMessageThatWasMovedAway`, `TestNoMarkCoversASkippedMessage`, `TestTheBeginningMovesPastASkippedEntry`.
+**Test.** `TestNoMarkCoversAMessageThatWasMovedAway`, `TestNoMarkCoversASkippedMessage`, `TestTheBeginningMovesPastASkippedEntry`, `TestAConsumersMarkCoversNothingThatWasMovedAwayFromItsCursor`.
