@@ -50,7 +50,7 @@ func (c *Client) Survived(ctx context.Context, era uint64, landmarks []Landmark)
 // MostSurvived is [ledger.Lineage.MostSurvived] as of the latest era that this client has met, less what it knows to be lost.
 func (c *Client) MostSurvived(era uint64) ledger.Position {
 	survived := c.verifier.lineage.MostSurvived(era)
-	if lost := c.Overridden(); lost != nil {
+	if lost := c.Overridden(); lost != nil && era < lost.Era {
 		return min(survived, lost.end)
 	}
 	return survived

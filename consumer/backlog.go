@@ -61,6 +61,7 @@ func (b *backlog) add(e *client.Entry) {
 
 // next returns the entries to deliver now. If there are none, it returns when a refused one is to be tried, if any is.
 func (b *backlog) next(now time.Time) (_ []client.Entry, retryAt time.Time) {
+	b.requeue()
 	var soonest *waitingKey
 	for _, w := range b.waiting {
 		if !w.partial && (soonest == nil || w.retryAt.Before(soonest.retryAt)) {
@@ -95,10 +96,16 @@ func (b *backlog) delivered(entries []client.Entry) {
 	}
 	w.entries = w.entries[len(entries):]
 	w.backoff.Reset()
-	if b.beforeQueue(w.entries) == 0 {
-		delete(b.waiting, key)
-		b.queue = append(b.queue, w.entries...)
-		slices.SortFunc(b.queue, func(x, y client.Entry) int { return cmp.Compare(x.Position, y.Position) })
+}
+
+// requeue ends the wait of each key that has caught up with the queue. It moves entries, so no delivery may be in progress.
+func (b *backlog) requeue() {
+	for key, w := range b.waiting {
+		if !w.partial && b.beforeQueue(w.entries) == 0 {
+			delete(b.waiting, key)
+			b.queue = append(b.queue, w.entries...)
+			slices.SortFunc(b.queue, func(x, y client.Entry) int { return cmp.Compare(x.Position, y.Position) })
+		}
 	}
 }
 

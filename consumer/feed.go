@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/ledger"
@@ -28,10 +30,11 @@ type feed struct {
 	attention  await.Signal // the instance may have a record to read or to write
 	room       await.Signal // a backlog has shrunk
 	running    sync.WaitGroup
+	backfill   *semaphore.Weighted // is held by the worker that reads inherited entries for all
 
 	mu        sync.Mutex
 	workers   []*worker // by shard; nil for another instance's
-	stopping  bool      // it starts no worker, and keeps its shards until the instance leaves
+	stopping  bool      // it starts no worker
 	bytes     int       // of their backlogs
 	delivered uint64
 	record    record          // in force
@@ -48,7 +51,7 @@ type feed struct {
 func newFeed(l log, config *Config, open Opener, end ledger.Position) *feed {
 	return &feed{
 		log: l, key: recordKey(l.Hospital(), config.Name), filter: config.Filter, filterHash: config.Filter.hash(), open: open, logger: config.Logger,
-		lease: leaseClock{renewed: make(chan struct{})}, attention: await.NewSignal(), room: await.NewSignal(),
+		lease: leaseClock{renewed: make(chan struct{})}, attention: await.NewSignal(), room: await.NewSignal(), backfill: semaphore.NewWeighted(1),
 		workers: make([]*worker, config.Shards), afterChosen: make([]ledger.Position, config.Shards),
 		readTo: end, endRead: func() {},
 	}
@@ -139,7 +142,7 @@ func (f *feed) give(w *worker, e *client.Entry) {
 }
 
 // hold starts and ends workers, so that they are those that the record gives to the instance.
-func (f *feed) hold(ctx context.Context, r *record, id string, asOf ledger.Mark) {
+func (f *feed) hold(ctx context.Context, r *record, id string, asOf ledger.Mark) (gainedAny bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.record = *r
@@ -162,6 +165,7 @@ func (f *feed) hold(ctx context.Context, r *record, id string, asOf ledger.Mark)
 	if len(gained)+len(lost) > 0 {
 		f.logger.Info("shards have changed hands", "gained", gained, "lost", lost)
 	}
+	return len(gained) > 0
 }
 
 func (f *feed) rewind(to ledger.Position) {
@@ -232,12 +236,29 @@ func (f *feed) report(r *record, lastRecord ledger.Position) (p progress) {
 		p.pressing = p.pressing || w.bytes > 0 || f.afterChosen[i] > saved || f.readTo >= saved+saveEveryEntries
 		p.passed = p.passed || f.afterOrder > saved
 		p.busy = p.busy || w.bytes > 0 || f.readTo < lastRecord
+		w.reportedStopped = w.stopped
 		if w.stopped && !f.stopping {
 			r.Shards[i].Holder = ""
 			p.released = true
 		}
 	}
 	return p
+}
+
+// handOver has a stopping instance give away the shards that it is done with, so that none waits for another's slow delivery.
+func (f *feed) handOver(r *record, id string) (changed bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i, w := range f.workers {
+		if !f.stopping || r.Shards[i].Holder != id || w != nil && !w.reportedStopped {
+			continue
+		}
+		if heir := r.shortestBut(id); heir != nil {
+			r.give(&r.Shards[i], heir)
+			changed = true
+		}
+	}
+	return changed
 }
 
 func (f *feed) noteSkipped(before ledger.Position) {

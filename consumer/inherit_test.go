@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/ledger"
 )
 
 // leaveWaiting has an instance stop with the entry at position 0 refused, after some load.
@@ -84,4 +86,35 @@ func TestTheBeginningMovesPastASkippedEntry(t *testing.T) {
 			t.Errorf("the record claims every entry from position %d (%v)", s.current.From, err)
 		}
 	})
+}
+
+func TestManyWaitingKeysAreReadInFewPasses(t *testing.T) {
+	story(t, func(t *testing.T, w *world) {
+		w.refuse = func(*client.Entry) error { return ErrRefused }
+		first := w.start(pharmacy)
+		w.load(10 * time.Second)
+		_ = first.stop()
+		w.refuse, w.readTakes = nil, 10*time.Millisecond // so that a pass takes 5 s
+		w.start(pharmacy)
+		if repeats := w.settled(); repeats > 0 {
+			t.Errorf("%d repeats", repeats)
+		}
+	})
+}
+
+func TestAKeyThatEndsItsWaitMovesNoEntryOfADeliveryInProgress(t *testing.T) {
+	entry := func(position ledger.Position, key string) *client.Entry {
+		return &client.Entry{Position: position, Entry: ledger.Entry{Key: key}}
+	}
+	f := &feed{filter: Filter{Match: func(e *client.Entry) bool { return e.Position > 0 }}}
+	w := &worker{feed: f, working: t.Context(), wake: await.NewSignal(), backlog: newBacklog(Shard{Next: 1, Waiting: []ledger.Position{0}})}
+	for i, key := range []string{"ann", "bad", "ann"} {
+		w.add(entry(ledger.Position(i+1), key))
+	}
+	w.setKeysAside([]client.Entry{*entry(0, "bad")})
+	batch, _ := w.next(time.Now())
+	w.complete(entry(0, "bad"), nil)
+	if batch[1].Position != 3 {
+		t.Errorf("the batch's second entry became position %d", batch[1].Position)
+	}
 }

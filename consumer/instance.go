@@ -35,7 +35,7 @@ const (
 	tick = 100 * time.Millisecond
 	// An instance looks for new records this often while any is due, and this often otherwise. Its reader sees most of them sooner.
 	busyPoll, idlePoll = 250 * time.Millisecond, 5 * time.Second
-	// After a peer's death an instance frees no shard for as long as another's could go unnoticed. One in a crash loop joins again and again.
+	// After it takes over, an instance frees no shard for as long as a peer's death could go unnoticed. One in a crash loop joins again and again.
 	shareAfter = deadAfter + answerWithin
 	// An instance that has made no lookup for so long cannot reach the log.
 	outOfTouchAfter = 3 * idlePoll
@@ -55,7 +55,7 @@ type instance struct {
 	touch atomic.Pointer[touch]
 
 	peers      map[string]peer
-	lostPeerAt time.Time
+	tookOverAt time.Time // when a peer last died, or this instance was given more than its share
 	lookedAt   time.Time
 	wroteAt    time.Time // when it began to append its last record that came into force
 
@@ -182,8 +182,10 @@ func (in *instance) look(ctx context.Context) error {
 	in.lookedAt = time.Now()
 	in.touch.Store(&touch{in.lookedAt, in.feed})
 	in.notePeers()
-	in.feed.hold(ctx, r, in.id, in.asOf)
-	if r.member(in.id) != nil && time.Since(in.lostPeerAt) >= shareAfter {
+	if gained := in.feed.hold(ctx, r, in.id, in.asOf); gained && r.member(in.id) != nil && r.surplus(in.id) > 0 {
+		in.tookOverAt = in.lookedAt
+	}
+	if r.member(in.id) != nil && time.Since(in.tookOverAt) >= shareAfter {
 		in.feed.drain(r.surplus(in.id))
 	}
 	if me := r.member(in.id); me != nil && me.Wrote == in.tried {
@@ -226,7 +228,7 @@ func (in *instance) notePeers() {
 	}
 	for id, p := range in.peers {
 		if _, stays := peers[id]; !stays && in.lookedAt.Sub(p.wroteAt) >= deadAfter {
-			in.lostPeerAt = in.lookedAt
+			in.tookOverAt = in.lookedAt
 		}
 	}
 	in.peers = peers
@@ -246,9 +248,10 @@ func (in *instance) plan() *record {
 	}
 	me := next.member(in.id)
 	progress := in.feed.report(next, in.at)
+	handedOver := in.feed.handOver(next, in.id)
 	silent := time.Since(in.wroteAt)
 	switch {
-	case needed, progress.released:
+	case needed, handedOver, progress.released:
 	case silent >= beat && (me.Due || progress.pressing):
 	case silent >= saveEvery && progress.passed:
 	default:

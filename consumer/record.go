@@ -175,6 +175,16 @@ func (r *record) rescue(writer *member) {
 	}
 }
 
+// shortestBut returns the member that is furthest below its share, besides the given one, or nil.
+func (r *record) shortestBut(id string) (shortest *member) {
+	for i := range r.Instances {
+		if m := &r.Instances[i]; m.ID != id && (shortest == nil || r.surplus(m.ID) < r.surplus(shortest.ID)) {
+			shortest = m
+		}
+	}
+	return shortest
+}
+
 func (r *record) give(s *Shard, to *member) {
 	s.Holder = to.ID
 	s.Fence = r.Era<<eraShift + r.Revision

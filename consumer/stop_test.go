@@ -84,3 +84,27 @@ func TestAKeyThatHasWaitedRunsNoFurtherThanCanBeSaved(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowStopHoldsUpNoOtherShard(t *testing.T) {
+	story(t, func(t *testing.T, w *world) {
+		w.order("ann")
+		go w.runSlowly(time.Second/2, 25*time.Second)
+		time.Sleep(time.Second)
+		w.start(pharmacy)
+		for range 20 {
+			w.order("bob", "cy", "di", "ed", "flo", "gus")
+			time.Sleep(time.Second)
+		}
+		w.do(func() {
+			for _, e := range w.entries {
+				late := !IsRecord(&e) && w.got[e.Position] == 0 && time.Since(e.Time) > 5*time.Second
+				if late && shardOf(e.Key, pharmacy.Shards) != shardOf("ann", pharmacy.Shards) {
+					t.Errorf("position %d is waiting", e.Position)
+				}
+			}
+		})
+		if repeats := w.settled(); repeats > 0 {
+			t.Errorf("%d repeats", repeats)
+		}
+	})
+}

@@ -25,6 +25,8 @@ type worker struct {
 	backlog
 	failing bool // its sink has failed, and has taken nothing since
 	stopped bool
+	// reportedStopped says that it had stopped when its place was last reported, which is therefore final.
+	reportedStopped bool
 }
 
 func (f *feed) startWorker(ctx context.Context, lease Lease, place Shard) *worker {

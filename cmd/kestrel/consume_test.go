@@ -225,3 +225,19 @@ func TestAConsumerWithEvidenceOfAnAbandonedLogExits(t *testing.T) {
 	restore()
 	c.run("", "consume pharmacy --webhook "+server.URL+evidence).exits(cli.ExitFailed, "new era", "give a new one")
 }
+
+func TestAStartOfThePresentEraIsTakenByAProfileThatSawTheOldOne(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0)
+	var in inbox
+	server := httptest.NewServer(&in)
+	t.Cleanup(server.Close)
+	restore := c.backup()
+	c.run("lost\n", "append").exits(0)
+	restore()
+	other, err := c.ProfileFor("south")
+	check(t, err)
+	kestrel(t, "passed\nnew\n", "append", "--key", "SECRET", "--timeout", "2m", "--profile", other).exits(0)
+	c.instance("consume pharmacy --from 1 --from-era 1 --webhook " + server.URL)
+	in.has(t, "new/1")
+}

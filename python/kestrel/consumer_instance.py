@@ -107,6 +107,10 @@ class _Held:
             firsts.setdefault(receipt.entry.key, receipt.position)
         return Shard(self.inherited.holder, self.inherited.fence, position, list(firsts.values()))
 
+    def may_deliver(self, read_to: int, full: bool) -> bool:
+        """Inherited entries wait until all are read, since no place could say sooner that one is delivered. A full backlog cannot wait."""
+        return bool(self.queue) and not self.draining and (full or max(read_to, self.added_to) >= self.inherited.next)
+
     def holds(self, shard: Shard) -> bool:
         return (shard.holder, shard.fence) == (self.inherited.holder, self.inherited.fence)
 
@@ -141,7 +145,7 @@ class Instance:
         self._store = Store(client, name)
         self._writer: Writer | None = None
         self._peers: dict[str, _Peer] = {}
-        self._lost_peer_at = -math.inf
+        self._took_over_at = -math.inf
         self._era = 0
         self._tried, self._tried_at = 0, -math.inf  # the last revision that it tried to write, and when it first did
         self._stopping, self._stopped = stopping, threading.Event()
@@ -247,7 +251,7 @@ class Instance:
 
     def _deliver_next(self, handle: Callable[[Delivery], object]) -> None:
         with self._changed:
-            ready = [(held.queue[0].position, i) for i, held in self._held.items() if held.queue and not held.draining]
+            ready = [(held.queue[0].position, i) for i, held in self._held.items() if held.may_deliver(self._read_to, self._bytes >= MAX_BACKLOG_BYTES)]
             if not ready or time.monotonic() >= self._wrote_at + LEASE:
                 if ready:
                     self._attention.set()
@@ -361,7 +365,7 @@ class Instance:
             if member.id != self._id:
                 self._peers[member.id] = peer
         if any(id not in self._peers and now - peer.wrote_at >= DEAD_AFTER for id, peer in before.items()):
-            self._lost_peer_at = now
+            self._took_over_at = now
         with self._changed:
             self._hold(record)
             me = record.member(self._id)
@@ -376,14 +380,16 @@ class Instance:
             held.added_to = max(held.added_to, self._read_to)
             if not held.holds(record.shards[i]):
                 self._bytes -= sum(map(_size, self._held.pop(i).queue))
+        me = record.member(self._id)
         for i, shard in enumerate(record.shards):
             if shard.holder == self._id and i not in self._held:
                 self._held[i] = _Held(shard, shard.first)
+                if me and record.surplus(me) > 0:
+                    self._took_over_at = time.monotonic()
         needed_from = min((held.added_to for held in self._held.values()), default=self._read_to)
         if needed_from < self._read_to:
             self._read_from(needed_from)
-        me = record.member(self._id)
-        surplus = max(0, record.surplus(me)) if me and time.monotonic() >= self._lost_peer_at + SHARE_AFTER else 0
+        surplus = max(0, record.surplus(me)) if me and time.monotonic() >= self._took_over_at + SHARE_AFTER else 0
         for held in sorted(self._held.values(), key=lambda held: not held.draining)[:surplus]:
             held.draining = True
 

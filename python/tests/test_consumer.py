@@ -159,6 +159,7 @@ class PlaceTest(unittest.TestCase):
     def test_what_was_delivered_of_inherited_entries_is_saved(self):
         held = _Held(Shard("me", 1, 4, [0, 1]), 0)
         for position, key in enumerate(["ann", "bob", "ann", "ann"]):
+            self.assertFalse(held.may_deliver(position, full=False))
             held.add(mock.Mock(position=position, entry=mock.Mock(key=key)))
         held.queue.popleft()
         held.queue.popleft()

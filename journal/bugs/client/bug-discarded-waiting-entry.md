@@ -9,7 +9,7 @@
 **Fix.** Each shard reads its inherited entries by itself (`consumer/inherit.go`). If one is discarded, its key is not known, so that shard waits for `--skip POSITION-discarded`.
 The entry's ordinary id does not do, since the key's later entries are left out with it, and a person must know that.
 
-**Cost.** A new holder makes two reads for each waiting key.
+**Cost.** A new holder makes one small read for each waiting key, and a second pass over the range.
 
 **Left.** A Python instance leaves nothing waiting, but can inherit from a Go instance. It still goes back with its one reader.
 

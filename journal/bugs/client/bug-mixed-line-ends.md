@@ -10,4 +10,6 @@
 
 **Cost.** A payload that ends in its only carriage return needs `--file`.
 
+**Left.** If only the first line of a Windows file has no other carriage return, a resend from a later line is still a conflict (A05).
+
 **Test.** `TestALineIsTheSameBehindOneWithAnotherEnd`.

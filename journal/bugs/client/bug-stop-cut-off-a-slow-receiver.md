@@ -7,7 +7,8 @@
 **Cause.** The instance stopped renewing its lease before its workers had finished, and gave them 3 s.
 
 **Fix.** It renews the lease until they have, for up to 30 s.
+At first it kept all its shards meanwhile, and an independent check (A01) saw a failover take 28 s. So it gives away each shard that it is done with.
 
 **Cost.** A stop can take 30 s longer.
 
-**Test.** `TestAnOrderlyStopWaitsForASlowReceiver`.
+**Test.** `TestAnOrderlyStopWaitsForASlowReceiver`, `TestASlowStopHoldsUpNoOtherShard`.

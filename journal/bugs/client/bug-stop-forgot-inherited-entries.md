@@ -6,7 +6,8 @@
 
 **Cause.** It saved the inherited place until all of that was done.
 
-**Fix.** It saves each key's first undelivered position, in Go and in Python.
+**Fix.** It saves each key's first undelivered position, in Go and in Python. That needs all of a key's inherited entries to have been read, so none is delivered sooner.
+An independent check (A03) found that Python did not wait at first. It still does not once 64 MiB are waiting.
 
 **Cost.** None.
 

@@ -7,7 +7,8 @@
 **Cause.** A new holder learns which key waits from the waiting entry itself, and saw only the entries that its filter chose.
 
 **Fix.** It reads the waiting entry whatever the filter says, and leaves out only that entry.
+The first fix then sorted the queue from another goroutine. An independent check of it (A07) lost five orders of a batch in progress. Only the worker moves the queue's entries.
 
 **Cost.** None.
 
-**Test.** `TestEntriesBehindOneThatIsNoLongerChosenAreDelivered`.
+**Test.** `TestEntriesBehindOneThatIsNoLongerChosenAreDelivered`, `TestAKeyThatEndsItsWaitMovesNoEntryOfADeliveryInProgress`.
