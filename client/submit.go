@@ -26,6 +26,7 @@ type submission struct {
 	client    *Client
 	newcomers []string
 	report    func(Progress) // may be nil
+	guard     guard          // may be nil
 
 	began    time.Time
 	stage    api.Stage // the highest that enough nodes have reported
@@ -81,15 +82,18 @@ func (s *submission) run(ctx context.Context, command ledger.Command) error {
 	if err := c.maySign(); err != nil {
 		return err
 	}
-	ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
-	defer cancel()
 	s.reports = map[string]*api.SubmitResponse{}
 	s.refusals = map[string]error{}
 	s.heard = wordings{}
 	seen, err := s.height(ctx)
+	if err == nil && s.guard != nil {
+		err = s.guard(ctx, seen)
+	}
 	if err != nil {
 		return err
 	}
+	ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
+	defer cancel()
 	request := ledger.AdminRequest{Operator: *c.credentials.OperatorEnrolment(), Seen: seen, Command: command}
 	req := &api.SubmitRequest{AdminRequest: ledger.Marshal(request.Sign(c.verifier.lineage.ID(), c.credentials.PrivateKey))}
 	s.began = time.Now()
@@ -128,6 +132,8 @@ func (s *submission) run(ctx context.Context, command ledger.Command) error {
 // hold up. It takes the second highest answer, so that no one node can make the request early or stale.
 func (s *submission) height(ctx context.Context) (ledger.Height, error) {
 	c := s.client
+	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
+	defer cancel()
 	asking, enough := context.WithCancel(ctx)
 	defer enough()
 	heights := map[string]uint64{}

@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"testing"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
@@ -75,8 +73,8 @@ func TestRevokedLeaderIsCutOffAndReplaced(t *testing.T) {
 	other := before.Acceptors[(slices.Index(before.Acceptors, before.Leader)+1)%3]
 	await(t, "the new leader has no failure to spare", func() bool { return c.status().Tolerates == 0 })
 	c.runAs("east", "revoke "+other).exits(cli.ExitUsage, "would stop")
-	c.runAs("east", "revoke --force "+other).exits(cli.ExitDone)
-	c.runAs("west", "revoke --force "+other).exits(cli.ExitUsage, "no quorum")
+	c.runAs("east", "revoke --force "+other).exits(cli.ExitUsage, "would stop")
+	c.runAs("west", "revoke --force "+other).exits(cli.ExitUsage, "would stop")
 
 	c.run("", "member replace "+before.Leader+"=n4").exits(cli.ExitDone)
 	c.run("", "member replace n4="+before.Leader).exits(cli.ExitUsage, "revoked")
@@ -143,24 +141,48 @@ func TestRevokeDoesNotTakeAFollowersIgnoranceForSafety(t *testing.T) {
 	c.run("order\n", "append").exits(cli.ExitDone)
 }
 
-func TestKnownBugAForcedRevocationCanStopTheLogForGood(t *testing.T) {
+func TestNoRevocationStopsTheLogAfterALostDisk(t *testing.T) {
 	c := startCluster(t, 3, 0)
 	node, err := c.Node("n2")
 	check(t, err)
 	check(t, errors.Join(c.Kill("n2"), os.RemoveAll(node.DataDir)))
-	leader, follower := c.lastTwo()
-	await(t, "the revocation is committed", func() bool {
-		if c.runAs(follower.Hospital, "revoke --force "+follower.Name).code == cli.ExitDone {
-			return true
-		}
-		var status client.Status // the answer may have been lost with the quorum
-		_ = json.Unmarshal([]byte(c.run("", "status --json --node "+leader).stdout), &status)
-		return slices.ContainsFunc(status.Members, func(m client.Member) bool { return m.Barred })
-	})
-	_ = c.Start(deadline(t), "n2") // it runs, whether or not it can serve
-	var broken error
-	if o := c.run("second\n", "append --timeout 3s"); o.code != cli.ExitDone {
-		broken = fmt.Errorf("every node is up, and the log takes no append: %s", o.stderr)
+	_, follower := c.lastTwo()
+	c.runAs(follower.Hospital, "revoke --force "+follower.Name).exits(cli.ExitUsage, "would stop")
+
+	path, err := c.OperatorFor(follower.Hospital)
+	check(t, err)
+	profile, err := client.LoadProfile(path)
+	check(t, err)
+	operator, err := client.Dial(deadline(t), profile, client.Options{})
+	check(t, err)
+	defer operator.Close()
+	enrolments := operator.Enrolments()
+	key := enrolments[slices.IndexFunc(enrolments, func(e ledger.Enrolment) bool { return e.Name == follower.Name })].Key
+	if _, err := operator.Revoke(deadline(t), key); !errors.Is(err, client.ErrInvalid) {
+		t.Fatalf("the Go package's revocation ended in %v", err)
 	}
-	knownbug.Expect(t, broken, "the log takes no append")
+
+	check(t, c.Start(deadline(t), "n2"))
+	c.run("second\n", "append").exits(cli.ExitDone)
+}
+
+// A follower that is not healthy cannot say who is down, like a leader that is not believed.
+func TestForceGoesByTheOtherMembersOwnWord(t *testing.T) {
+	c := startCluster(t, 5, 0)
+	status := c.status()
+	others := slices.DeleteFunc(status.Members, func(m client.Member) bool { return m.Name == status.Leader })
+	check(t, c.Kill(others[0].Name))
+	await(t, "the leader has one failure to spare", func() bool { return c.status().Tolerates == 1 })
+	c.runAs(others[1].Hospital, "revoke --force "+others[1].Name+" --node "+others[2].Name).exits(cli.ExitDone)
+	c.run("order\n", "append").exits(cli.ExitDone)
+}
+
+func TestARemovalThatCouldNotEndIsRefused(t *testing.T) {
+	c := startCluster(t, 3, 2)
+	c.run("", "member add n4 n5").exits(cli.ExitDone)
+	check(t, c.WaitHealthy(deadline(t)))
+	check(t, errors.Join(c.Kill("n4"), c.Kill("n5")))
+	await(t, "the leader has no failure to spare", func() bool { return c.status().Tolerates == 0 })
+	c.run("", "member remove n1 n2").exits(cli.ExitUsage, "too few of them are up")
+	c.run("", "member remove n4 n5").exits(cli.ExitDone)
 }

@@ -40,9 +40,20 @@ func (s *server) barred(id enrol.Identity) bool {
 	return s.forkDetector.Barred(id.Key) || s.roster.Barred(id.Key) || membership.Revokes(id.Key, id.Hospital)
 }
 
+// onlyOperates reports whether a call needs a right that its caller has lost. An operator's key that its own hospital
+// has revoked stays an operator's until a second hospital agrees, but is no reader's or writer's: no block lists its packs.
+func (s *server) onlyOperates(c *call) bool {
+	if !c.caller.Operator || !s.node.Status().Membership.Revokes(c.caller.Key, c.caller.Hospital) {
+		return false
+	}
+	bare := enrol.Identity{Operator: true}
+	_, _, has := rule(c.path, &call{caller: bare, sender: bare})
+	return !has
+}
+
 // checkKey is asked at each call and each write, so that a revocation or a release reaches calls that are open.
 func (s *server) checkKey(ctx context.Context) error {
-	if c := callOf(ctx); s.barred(c.caller) || s.barred(c.sender) {
+	if c := callOf(ctx); s.barred(c.caller) || s.barred(c.sender) || s.onlyOperates(c) {
 		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the key of %s is revoked: ask the consortium to enrol a new one", c.caller.Name))
 	} else if c.passedOn() && s.node.Status().Membership.Released(c.sender.Key) {
 		return wire(errReleased)

@@ -224,7 +224,8 @@ func (s *server) member(status *paxos.Status, m *state.Member) *api.Member {
 	member := &api.Member{
 		Name: m.Name(), Hospital: m.Enrolment.Hospital, Site: m.Site, Key: m.Enrolment.Key[:], ClientAddress: m.ClientAddress,
 		Acceptor: m.Acceptor, Matchmaker: m.Matchmaker, Replica: m.Replica, Standing: standings[m.Standing],
-		GatewayOnly: m.GatewayOnly, Scoped: m.Scoped, Barred: s.forkDetector.Barred(m.Key()), Voting: voting,
+		GatewayOnly: m.GatewayOnly, Scoped: m.Scoped, Voting: voting,
+		Barred:  s.forkDetector.Barred(m.Key()) || status.Membership.IsRevoked(m.Key()),
 		Version: m.Version, Protocol: uint32(max(m.Protocol, ledger.FirstProtocol)),
 	}
 	if m.Successor != (ledger.Key{}) {

@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -64,13 +65,14 @@ func (q *requests) onRequest(from ledger.Key, m *Request) error {
 	return nil
 }
 
-// check is CheckRequest, and also finds a request spent if its operator has expired by this node's clock. No leader is blamed for leaving that out.
+// check is CheckRequest and CheckCurrent, and also finds a request spent if its operator has expired by this node's clock.
+// No leader is blamed for leaving a spent request out.
 func (q *requests) check(request *ledger.AdminRequest, at state.Place) error {
 	err := q.membership().CheckRequest(request, at)
 	if err == nil && !request.Operator.Role.MayAskAt(q.clock()) {
 		return state.ErrSpent
 	}
-	return err
+	return cmp.Or(err, q.membership().CheckCurrent(request))
 }
 
 // isEarly reports whether the next block could not yet hold a request. No leader is blamed for that. But the members

@@ -8,7 +8,7 @@ import (
 )
 
 func TestOnlyCurrentSeatsCountTowardsTolerance(t *testing.T) {
-	s := &Status{Charter: new(ledger.Charter), Peers: map[ledger.Key]PeerStatus{}}
+	s := &Status{Charter: new(ledger.Charter), Membership: new(state.Membership), Peers: map[ledger.Key]PeerStatus{}}
 	for i := range byte(7) {
 		seat := ledger.Seat{Node: ledger.Key{i}, Incarnation: 1}
 		s.Charter.Acceptors, s.Peers[seat.Node] = append(s.Charter.Acceptors, seat), PeerStatus{Alive: true, Seat: seat}
@@ -52,7 +52,7 @@ func TestANewcomerIsStuckOnlyWhileWhatItLacksDoesNotFall(t *testing.T) {
 
 // The groups are as large as they may be, and no follower reaches any matchmaker. There are 155 million ways to leave seats out.
 func TestManyCutLinksAreCountedQuickly(t *testing.T) {
-	s := &Status{Charter: new(ledger.Charter), Peers: map[ledger.Key]PeerStatus{}}
+	s := &Status{Charter: new(ledger.Charter), Membership: new(state.Membership), Peers: map[ledger.Key]PeerStatus{}}
 	for i := range byte(ledger.MaxGroupSeats) {
 		seat := ledger.Seat{Node: ledger.Key{1, i}, Incarnation: 1}
 		s.Charter.Matches.Of, s.Peers[seat.Node] = append(s.Charter.Matches.Of, seat), PeerStatus{Alive: true, Seat: seat}

@@ -9,6 +9,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/lab/faults/plant"
 	"example.com/kestrel/internal/tools/bench"
 	"example.com/kestrel/ledger"
@@ -70,14 +71,48 @@ func playBrick(ctx context.Context, s *Scene) error {
 	}
 	s.Say("n7 is leaving for n8, which is down")
 	for _, e := range slices.Backward(s.Operator.Enrolments()[3:7]) {
-		operator, err := s.operatorOf(ctx, e.Hospital)
-		if err != nil {
-			return err
-		}
-		_, err = operator.Revoke(ctx, e.Key)
-		s.Say("the operator of %s revokes %s: %v", e.Hospital, e.Name, outcome(err))
+		s.Say("the operator of %s revokes %s: %v", e.Hospital, e.Name, outcome(s.revokeUnguarded(ctx, e)))
 	}
 	return nil
+}
+
+// revokeUnguarded has a node's own hospital revoke it through the bare API, past the checks that package client makes.
+func (s *Scene) revokeUnguarded(ctx context.Context, e ledger.Enrolment) error {
+	path, err := s.OperatorFor(e.Hospital)
+	if err != nil {
+		return err
+	}
+	profile, err := client.LoadProfile(path)
+	if err != nil {
+		return err
+	}
+	operator, err := enrol.NewCredentials(profile.Key, enrol.Grant{Root: profile.Root, Certificate: profile.Certificate, Enrolment: profile.Enrolment})
+	if err != nil {
+		return err
+	}
+	node, err := s.rawAPI("n1", operator.ClientTLS(), nil)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, HarmTimeout)
+	defer cancel()
+	admin := api.NewAdminClient(node.caller, "https://"+node.address)
+	seen, err := admin.Actions(ctx, &api.ActionsRequest{OnlyHeight: true})
+	if err != nil {
+		return err
+	}
+	request := ledger.AdminRequest{Operator: *profile.Enrolment, Seen: ledger.Height(seen.GetHeight()), Command: ledger.Revoking(e.Key)}
+	reports, err := admin.Submit(ctx, &api.SubmitRequest{AdminRequest: ledger.Marshal(request.Sign(profile.Genesis.ID(), profile.Key))})
+	if err != nil {
+		return err
+	}
+	defer reports.Close() //nolint:errcheck // the stream is over
+	for reports.Receive() {
+		if reports.Msg().GetStage() == api.Stage_STAGE_DONE {
+			break
+		}
+	}
+	return reports.Err()
 }
 
 func outcome(err error) any {

@@ -1,0 +1,64 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/ledger"
+)
+
+// CheckCurrent finds a request spent if its operator cannot have known what it would do. Whether the log can do without
+// a member depends on who is down, which no block shows. The operator's client judges that, as of the request's Seen,
+// and its judgement ends when another seated member is revoked or removed.
+//
+// A block may hold such a request, so this is no part of [Membership.With]. Honest nodes neither propose nor await one.
+func (r *Membership) CheckCurrent(request *ledger.AdminRequest) error {
+	order := Parse(request.Command)
+	if !r.takesAMemberAway(order) || r.Satisfies(request) {
+		return nil
+	}
+	for i := range r.Members {
+		if m := &r.Members[i]; r.takenAwayAt(m) > request.Seen {
+			return fmt.Errorf("%w: %s was revoked or removed meanwhile, so look at the status, and ask again", ErrSpent, m.Name())
+		}
+	}
+	return nil
+}
+
+func (r *Membership) takesAMemberAway(order Order) bool {
+	m := r.Member(order.Key)
+	return order.Verb == ledger.VerbRemove || order.Verb == ledger.VerbRevoke && m != nil && m.Seated() && !r.IsRevoked(order.Key)
+}
+
+// takenAwayAt returns the block that revoked a seated member, or the last that took a step in removing it, or 0.
+func (r *Membership) takenAwayAt(m *Member) ledger.Height {
+	revokedAt := r.revokedAt(m)
+	switch {
+	case m.Standing == Released && m.Changed <= revokedAt: // it had no seat by then
+		return 0
+	case m.gaveWayTo(nil):
+		return max(revokedAt, m.Changed)
+	default:
+		return revokedAt
+	}
+}
+
+// revokedAt returns the block in which a member's revocation came into force, or 0. Neither a hospital's
+// lone word on another's key counts, nor a repeat, or one operator could keep every other request out.
+func (r *Membership) revokedAt(m *Member) ledger.Height {
+	if !r.IsRevoked(m.Key()) {
+		return 0
+	}
+	of, _ := r.revocations(m.Key())
+	decisive := of[len(of)-1].By
+	if of[0].By == m.Enrolment.Hospital {
+		decisive = of[0].By
+	}
+	i := slices.IndexFunc(r.Actions.Latest, func(a Action) bool {
+		return a.Kind == Request && a.Node == m.Name() && a.Hospital == decisive && !a.Refusal.Refused()
+	})
+	if i < 0 {
+		return 0
+	}
+	return r.Actions.Latest[i].Height
+}

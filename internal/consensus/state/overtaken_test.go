@@ -1,0 +1,25 @@
+package state_test
+
+import (
+	"errors"
+	"testing"
+
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+func TestOnlyTheLossOfASeatedMemberOvertakesARevocation(t *testing.T) {
+	c := newClerk(t, 7, 1)
+	c.tell("revoke n7")
+	request := c.Request(c.operatorOf("n2"), ledger.Revoking(c.key("n2"))).AdminRequest
+
+	c.tell("revoke n7, revoke n8")
+	check(t, c.try(c.Request(c.operatorOf("n3"), ledger.Revoking(c.key("n7")))))
+	check(t, c.try(c.Request(c.operatorOf("n3"), ledger.Revoking(c.key("n4")))))
+	check(t, c.membership().CheckCurrent(request))
+
+	check(t, c.try(c.Request(c.operatorOf("n5"), ledger.Revoking(c.key("n4")))))
+	if err := c.membership().CheckCurrent(request); !errors.Is(err, state.ErrSpent) {
+		t.Errorf("after a seconded revocation: %v", err)
+	}
+}
