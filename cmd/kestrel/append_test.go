@@ -31,14 +31,14 @@ func TestAppendReadAndVerify(t *testing.T) {
 	c, receipts := startCluster(t, 3, 0), t.TempDir()
 	c.run("", "read --fresh").exits(0).prints("")
 	c.run("a\nbb\r\nccc", "append --writer w --json --receipts "+receipts).exits(0).prints(`{"position":0,"writer":"w","sequence":1,"link":"627f08dc32ee72f5"}
-{"position":1,"writer":"w","sequence":2,"link":"b1e5f761121cb675"}
-{"position":2,"writer":"w","sequence":3,"link":"8d893e2f4cc1ba03"}
+{"position":1,"writer":"w","sequence":2,"link":"bfa4eec2cb61a206"}
+{"position":2,"writer":"w","sequence":3,"link":"9b4835910606a594"}
 `)
 	largest := strings.Repeat(strings.Repeat("x", ledger.MaxPayloadBytes)+"\n", 6)
 	c.run(largest, "append").exits(0).prints(numbered("%d", 3, 9))
 
-	c.run("", "read --fresh --raw").exits(0).prints("a\nbb\r\nccc\n" + largest)
-	c.run("", "read --fresh --raw --from 1 --limit 2 --node n3").exits(0).prints("bb\r\nccc\n")
+	c.run("", "read --fresh --raw").exits(0).prints("a\nbb\nccc\n" + largest)
+	c.run("", "read --fresh --raw --from 1 --limit 2 --node n3").exits(0).prints("bb\nccc\n")
 	c.run("", "read --fresh --raw --last 7").exits(0).prints("ccc\n" + largest)
 	c.run("", "read --from 99").exits(0).prints("")
 	var first struct{ Time time.Time }

@@ -239,5 +239,6 @@ func TestAStartOfThePresentEraIsTakenByAProfileThatSawTheOldOne(t *testing.T) {
 	check(t, err)
 	kestrel(t, "passed\nnew\n", "append", "--key", "SECRET", "--timeout", "2m", "--profile", other).exits(0)
 	c.instance("consume pharmacy --from 1 --from-era 1 --webhook " + server.URL)
+	c.caughtUp("pharmacy")
 	in.has(t, "new/1")
 }

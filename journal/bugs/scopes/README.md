@@ -7,11 +7,14 @@ Scoped keys, and records of access. These causes recur:
 
 ## Pages
 
+- [A dead acceptor was awaited for sets that it never had](bug-dead-node-awaited-for-sets-it-lacked.md)
+- [A hole that nobody can fill made the log unhealthy for a year](bug-old-hole-made-the-log-unhealthy.md)
 - [A key that may only write could read its earlier orders back, with no record](bug-write-only-key-read-orders-back.md)
 - [A lookup out of scope was answered while only a minority had its record](bug-lookup-answered-on-two-disks.md)
 - [A nurse's lookup of owed entries was marked out of scope](bug-owed-lookup-marked-out-of-scope.md)
 - [A paged lookup joined two eras, and ended in a good mark](bug-lookup-joined-two-eras.md)
 - [A recovery left a scoped node's entries behind, and after a kill its records too](bug-recovery-left-entries-and-records-behind.md)
+- [A replica's full series of lookups blocked its other records](bug-full-series-blocked-other-records.md)
 - [A restore dropped a hospital's whole set of patients](bug-restore-dropped-the-sets.md)
 - [A revocation lost the node's last records](bug-revocation-lost-last-records.md)
 - [A scoped node said to try again for entries that were discarded](bug-scoped-node-said-try-again-for-ever.md)
