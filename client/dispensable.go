@@ -99,7 +99,8 @@ func (c *Client) byOwnWords(ctx context.Context, seen ledger.Height, going []str
 	for range nodes {
 		if v := <-answers; v.err == nil && v.value.GetHeight() >= uint64(seen) {
 			words = append(words, health.Describe(v.value))
-			if refusal = check(firstHand(words)); refusal == nil {
+			refusal = check(firstHand(words))
+			if refusal == nil {
 				return nil
 			}
 		}

@@ -122,21 +122,21 @@ func TestLieWithoutAForkCutsOffTheLiarAndStopsNothing(t *testing.T) {
 	c.run("order\n", "append").exits(cli.ExitDone)
 }
 
-// lastTwo waits until a cluster of three knows that n2 is down, and returns the other two.
-func (c cluster) lastTwo() (leader string, follower client.Member) {
+// lastFollower waits until a cluster of three knows that n2 is down, and returns the follower that is left.
+func (c cluster) lastFollower() client.Member {
 	var status client.Status
 	await(c.t, "the leader has no failure to spare", func() bool {
 		status = c.status()
 		return status.Tolerates == 0
 	})
 	i := slices.IndexFunc(status.Members, func(m client.Member) bool { return m.Name != "n2" && m.Name != status.Leader })
-	return status.Leader, status.Members[i]
+	return status.Members[i]
 }
 
 func TestRevokeDoesNotTakeAFollowersIgnoranceForSafety(t *testing.T) {
 	c := startCluster(t, 3, 0)
 	check(t, c.Kill("n2"))
-	_, follower := c.lastTwo()
+	follower := c.lastFollower()
 	c.run("", "revoke n1 --node "+follower.Name).exits(cli.ExitUsage, "would stop")
 	c.run("order\n", "append").exits(cli.ExitDone)
 }
@@ -146,7 +146,7 @@ func TestNoRevocationStopsTheLogAfterALostDisk(t *testing.T) {
 	node, err := c.Node("n2")
 	check(t, err)
 	check(t, errors.Join(c.Kill("n2"), os.RemoveAll(node.DataDir)))
-	_, follower := c.lastTwo()
+	follower := c.lastFollower()
 	c.runAs(follower.Hospital, "revoke --force "+follower.Name).exits(cli.ExitUsage, "would stop")
 
 	path, err := c.OperatorFor(follower.Hospital)
