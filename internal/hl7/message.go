@@ -178,6 +178,7 @@ func (m message) unstamped() message {
 
 // patient returns the identifier in PID-3 that the authority assigned, or with no authority the first.
 // If a type is given, it passes over identifiers of any other.
+// An expired identifier counts: it may have open orders, and an append cannot be conditional on a second key.
 func (m message) patient(authority, identifierType string) (string, error) {
 	var ids []string
 	unnamed := false // a PID has none of the wanted identifiers
@@ -199,14 +200,15 @@ func (m message) patient(authority, identifierType string) (string, error) {
 			}
 		}
 		unnamed = unnamed || len(chosen) == 0
-		for _, identifier := range unlessAll(unlessAll(chosen, isBlank), m.hasExpired) {
+		for _, identifier := range unlessAll(chosen, isBlank) {
 			ids = append(ids, piece(identifier, "^", 0))
 		}
 	}
 	ids = slices.Compact(ids)
 	switch {
 	case len(ids) > 1 && identifierType == "":
-		return "", errors.New("PID-3 names more than one patient: if they are one patient's numbers of several types, start the bridge with --identifier-type")
+		return "", errors.New("PID-3 names more than one patient: if they are one patient's numbers of several types, start the bridge with --identifier-type. " +
+			"If one has expired, cancel any open orders under it alone, and then leave it out")
 	case len(ids) > 1, len(ids) == 1 && unnamed:
 		return "", errors.New("PID-3 names more than one patient")
 	case len(ids) == 0 && identifierType != "":
@@ -231,18 +233,6 @@ func unlessAll(identifiers []string, unwanted func(string) bool) []string {
 }
 
 func isBlank(identifier string) bool { return component(identifier, 0) == "" }
-
-// expiryComponent is the index of an identifier's expiration date.
-const expiryComponent = 7
-
-var leadingDate = regexp.MustCompile(`^\d{4}(\d\d){0,2}`)
-
-// hasExpired goes by the message's own time, so that every bridge judges alike.
-func (m message) hasExpired(identifier string) bool {
-	expiry, sent := leadingDate.FindString(component(identifier, expiryComponent)), leadingDate.FindString(m.header(mshTime))
-	digits := min(len(expiry), len(sent))
-	return expiry[:digits] < sent[:digits]
-}
 
 // Error codes, from HL7's table 0357.
 const (

@@ -6,8 +6,14 @@
 
 **Cause.** `patient` counted every repetition of the authority's.
 
-**Fix.** It passes over empty ones, and then those that had expired by MSH-7, if others remain. No message that was taken before gets another key.
+**Fix.** It passes over empty ones. An expired one still gets `AE`, which says how to go on.
 
-**Cost.** None.
+**Undone.** Expired numbers were passed over too. An independent check of that fix (F01) had an order with `ZKC|0` taken beside warfarin under the old number.
+The warfarin's cancellation went under the new number, and reached a listener first.
 
-**Test.** `TestAnEmptyOrExpiredIdentifierIsNoSecondPatient`.
+**Not chosen.** Looking the old number up. An append is conditional on one key, so an order that is on its way under the old one would be missed,
+and a paused bridge's copy could land after its `AE`. Nor does the index reach every open order.
+
+**Cost.** A sender must leave expired numbers out of PID-3, as in 0a5b7b2.
+
+**Test.** `TestAnEmptyIdentifierIsPassedOverButNoExpiredOne`.
