@@ -75,7 +75,21 @@ func (n orderNumber) contradicts(other orderNumber) bool {
 type control struct {
 	cancels        bool // or else it places
 	placer, filler orderNumber
-	child          bool // known only of the message in hand, since no stored digest has it
+	child          bool   // known only of the message in hand, since no stored digest has it
+	parent         [2]tag // likewise: the placer's and the filler's number in ORC-8
+}
+
+// parentIn reads ORC-8, whose numbers have their namespaces as subcomponents.
+func parentIn(field string) (ids [2]tag) {
+	for i := range ids {
+		ids[i] = tagOf(component(piece(piece(field, "^", i), "&", 0), 0))
+	}
+	return ids
+}
+
+// mayBeChildOf holds of any child, unless it names a parent with another number.
+func (c control) mayBeChildOf(other control) bool {
+	return c.child && !other.placer.contradicts(orderNumber{id: c.parent[0]}) && !other.filler.contradicts(orderNumber{id: c.parent[1]})
 }
 
 // namesAll reports whether c has each kind of number that the other has.
@@ -91,9 +105,9 @@ type placing struct {
 
 // lastFound returns the index of the last placing that a cancellation finds open, or -1.
 // A parent shares a number with its child, and is not what a cancellation with the child's own number is for.
-func (c control) lastFound(open []placing, ofChild bool) int {
+func (c control) lastFound(open []placing, placed control) int {
 	for i, p := range slices.Backward(open) {
-		if !ofChild || p.namesAll(c) {
+		if !placed.mayBeChildOf(p.control) || p.namesAll(c) {
 			return i
 		}
 	}
@@ -116,7 +130,8 @@ func (m message) controls() (controls []control) {
 			places := slices.Contains(placingCodes, code) && m.code() != "RDS" // a dispense is a fact, whatever its code
 			c = nil
 			if places || slices.Contains(cancellingCodes, code) {
-				controls = append(controls, control{cancels: !places, child: code == "CH" || strings.Trim(piece(segment, "|", orcParent), `"^& `) != ""})
+				parent := piece(segment, "|", orcParent)
+				controls = append(controls, control{cancels: !places, child: code == "CH" || strings.Trim(parent, `"^& `) != "", parent: parentIn(parent)})
 				c = &controls[len(controls)-1]
 			}
 		}
@@ -162,7 +177,7 @@ func (d *digest) overtakenBy(entries []earlier, end, reach, seen ledger.Position
 		before := slices.Clone(early)
 		for _, c := range e.digest.controls {
 			for j := range placed {
-				switch found := c.lastFound(open[j], placed[j].child); {
+				switch found := c.lastFound(open[j], placed[j]); {
 				case !c.sameOrder(placed[j]):
 				case !c.cancels:
 					if sameType {

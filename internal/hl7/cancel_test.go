@@ -158,3 +158,22 @@ func TestAnOrderIsRefusedAfterTheMessageThatChangedIt(t *testing.T) {
 	x.wants(t, about("RDE", "1", "NW"), "AE ZKW|0|1|north")
 	x.wants(t, about("RDE", "3", "CA")+"\rORC|NW|7", "append since 1") // the order may be older than the log
 }
+
+func TestAChildThatNamesItsParentMayBePlacedAgain(t *testing.T) {
+	const taken, refused = "append since 2", "AE ZKW|1|2|north"
+	for _, c := range []struct{ placed, sent, want string }{
+		{"ORC|NW|C||||||P", "ORC|NW|C||||||P", taken},
+		{"ORC|CH|C||||||P&ICU", "ORC|CH|C|F|||||P&ICU", taken},
+		{"ORC|NW||F|||||^P", "ORC|NW||F|||||^P", taken},
+		{"ORC|NW|C^ICU", "ORC|CH|C|F|||||C&ICU", refused},
+		{"ORC|NW|C", "ORC|CH|C|F|||||^P", refused}, // that may be the parent's other number
+		{"ORC|NW||F", "ORC|CH|C|F|||||P^F", refused},
+		{"ORC|NW|C", "ORC|CH|C", refused},
+	} {
+		x := new(fakeIndex)
+		for i, segments := range []string{c.placed, "ORC|CA|C|F"} {
+			x.add("north", strings.Replace(anOrder, "|17|", fmt.Sprintf("|%d|", i), 1)+segments)
+		}
+		x.wants(t, anOrder+c.sent, c.want)
+	}
+}

@@ -8,6 +8,9 @@
 
 **Fix.** For a child (`CH`, or one with a parent in ORC-8), a cancellation is spent only on a placing that has each number that it has. Stored digests are unchanged.
 
-**Cost.** None.
+That alone refused a child that was placed again, if only its cancellation had the filler's number, as an independent check of the fix found (F02).
+So a placing also spends the cancellation if ORC-8 shows that it is not the parent.
 
-**Test.** `TestAParentDoesNotSpendItsChildsCancellation`.
+**Cost.** Such a child still gets `AE` if its ORC-8 does not tell the two apart, since no digest says which placing was a child's. It needs a new number.
+
+**Test.** `TestAParentDoesNotSpendItsChildsCancellation`, `TestAChildThatNamesItsParentMayBePlacedAgain`.
