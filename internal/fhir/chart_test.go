@@ -204,3 +204,17 @@ func TestAValueThatR4ForbidsIsRefusedButStaysInSightOnceStored(t *testing.T) {
 		b.get("MedicationRequest?patient=ann").is(200, `"total":1`)
 	}
 }
+
+func TestALateResendMakesNoOrderBesideItsOwnCancellation(t *testing.T) {
+	l := new(fakeLog)
+	l.age(1)
+	l.age(1)
+	id := l.bridge(t, "north").create(orderFor(ann), keyA).is(201).id()
+	for _, status := range []string{"on-hold", "cancelled"} {
+		body := withID(id, strings.Replace(orderFor(ann), "active", status, 1))
+		l.bridge(t, "south").do(http.MethodPut, "MedicationRequest/"+id, body).is(200)
+		l.age(ledger.Position(len(l.entries) - 1))
+		l.bridge(t, "north").create(orderFor(ann), keyA).is(503, "may be a resend")
+	}
+	l.bridge(t, "north").create(orderFor(ann), keyB).is(201)
+}

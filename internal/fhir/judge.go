@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
+	"strings"
 
 	"example.com/kestrel/ledger"
 )
@@ -210,9 +211,11 @@ func (ch *change) created(e *entry) bool {
 // Another hospital's does so only if it is the same resource, or that hospital could use up this one's numbers.
 func (ch *change) namesake(c *chart) *entry {
 	siblings := map[string]bool{} // resources that share the identifiers, and that the sender gave other ids
-	id := newID(ch.key, ch.hash(""))
-	for _, e := range c.versions(ch.kind, func(e *entry) bool { return e.id == id || sameIdentifiers(ch.identifiers, e.identifiers) }) {
-		isOwn := e.hospital == ch.hospital || e.id == id
+	hash := ch.hash("")
+	id := newID(ch.key, hash)
+	hasHash := func(e *entry) bool { return e.id == id || e.createdBy == hash }
+	for _, e := range c.versions(ch.kind, func(e *entry) bool { return hasHash(e) || sameIdentifiers(ch.identifiers, e.identifiers) }) {
+		isOwn := e.hospital == ch.hospital || hasHash(e)
 		if isOwn && ch.senderID != "" && e.senderID != "" && e.senderID != ch.senderID {
 			siblings[e.id] = true
 		}
@@ -231,6 +234,18 @@ func (ch *change) unusedID(c *chart) string {
 		return id
 	}
 	return newID(ch.key, hashOf(ch.hash(""), c.asOf.String()))
+}
+
+// createdBy returns what the next version must carry for a resend of the create to be known once the first is out of reach.
+func createdBy(versions []*entry) string {
+	for _, e := range versions {
+		if len(e.createdBy) == hashLetters {
+			return e.createdBy
+		} else if e.versionID.number == 1 && len(e.request) == hashLetters && !strings.HasSuffix(e.id, e.request) {
+			return e.request
+		}
+	}
+	return ""
 }
 
 func sameIdentifiers(a, b []token) bool {
@@ -288,7 +303,7 @@ func (ch *change) judgeUpdate(c *chart, versions []*entry, resendWindow uint64) 
 		}
 	}
 	number := versionID{c.asOf.Era, current.versionID.number + 1}
-	next := &version{kind: ch.kind, id: current.id, versionID: number, request: hash, content: ch.content}
+	next := &version{kind: ch.kind, id: current.id, versionID: number, request: hash, createdBy: createdBy(versions), content: ch.content}
 	return verdict{next: next}, ch.checkChart(c)
 }
 

@@ -23,13 +23,14 @@ const (
 
 var resourceTypes = []string{medicationRequest, medicationDispense}
 
-// The systems of the bridge's own tags. The first two are stored, and the others come from the entry's proof.
+// The systems of the bridge's own tags. The first three are stored, and the others come from the entry's proof.
 const (
-	ownTags     = "urn:kestrel:"
-	requestTag  = ownTags + "request"
-	senderIDTag = ownTags + "sender-id"
-	hospitalTag = ownTags + "hospital"
-	positionTag = ownTags + "position"
+	ownTags      = "urn:kestrel:"
+	requestTag   = ownTags + "request"
+	senderIDTag  = ownTags + "sender-id"
+	createdByTag = ownTags + "created-by"
+	hospitalTag  = ownTags + "hospital"
+	positionTag  = ownTags + "position"
 )
 
 // A versionID counts a resource's versions from 1. It has the era, or a restore could give a lost version's id to another.
@@ -73,6 +74,7 @@ type version struct {
 	versionID versionID
 	request   string // the hash of the request that wrote it
 	senderID  string // the id that a create had in its body, if any
+	createdBy string // in a later version: the hash of the request that wrote the first, unless the id has it
 	*content
 }
 
@@ -173,6 +175,8 @@ func readVersion(key string, payload []byte) *version {
 			v.request = tag.code
 		case senderIDTag:
 			v.senderID = tag.code
+		case createdByTag:
+			v.createdBy = tag.code
 		}
 	}
 	return v
@@ -185,6 +189,9 @@ func (v *version) payload() []byte {
 	tags := []any{tag(requestTag, v.request)}
 	if v.senderID != "" {
 		tags = append(tags, tag(senderIDTag, v.senderID))
+	}
+	if v.createdBy != "" {
+		tags = append(tags, tag(createdByTag, v.createdBy))
 	}
 	return v.json(r4.Object{"versionId": v.versionID.String()}, tags...)
 }

@@ -13,6 +13,7 @@ The FHIR bridge. These causes recur:
 - [A conditional create gave out another hospital's order with no user](bug-match-given-with-no-user.md)
 - [A dispense could contain another patient's order](bug-dispense-contained-anothers-order.md)
 - [A dispense with an order's id hid the order's cancellation](bug-dispense-hid-an-orders-updates.md)
+- [A late resend made an active order beside its own cancellation](bug-late-resend-revived-an-order.md)
 - [A page from another bridge skipped orders](bug-pages-skipped-orders.md)
 - [A read from the cache was not recorded as out of scope](bug-cached-read-was-not-recorded.md)
 - [A resent update landed again, and undid a later change of dose](bug-resent-update-landed-twice.md)
@@ -25,8 +26,8 @@ The FHIR bridge. These causes recur:
 - [An update by identifier made a cancelled order active again](bug-criteria-revived-an-old-order.md)
 - [An update landed after it had got 412](bug-write-landed-after-412.md)
 - [Identical racing writes of one hospital all got 2xx](bug-identical-racers-both-won.md)
-- [`If-None-Exist` in Latin-1 missed its order, and made a second](bug-criteria-in-latin1.md)
 - [One entry with the highest version number hid every later update](bug-version-wrapped.md)
 - [Three standard forms of search were refused](bug-standard-searches-were-refused.md)
 - [Two pharmacists who raced on one ETag were both told that they had won](bug-both-racers-won.md)
 - [Values that R4 forbids were stored](bug-invalid-values-were-stored.md)
+- [`If-None-Exist` in Latin-1 missed its order, and made a second](bug-criteria-in-latin1.md)
