@@ -141,7 +141,8 @@ func (c *chart) extended(found *client.History, toJudge bool) *chart {
 }
 
 // maxVersionLead is how far a version's number may exceed its position. So whatever a writer appends, the next number is valid too.
-const maxVersionLead = 1 << 62
+// A version with a condition has more room, since a bridge may have acknowledged it after a jump to any number.
+const maxVersionLead, maxConditionalLead = 1 << 62, 3 << 62
 
 // dropStale takes an entry for no version unless its number is the highest yet. An old payload that
 // someone appends again would otherwise undo a cancellation. If the chart lacks its start, the highest is known
@@ -166,11 +167,19 @@ func (c *chart) dropStale(added []*entry) {
 		if e.version == nil {
 			continue
 		}
-		highest, inDoubt := uint64(0), c.completeFrom > 0
+		highest, highestStored, inDoubt := uint64(0), uint64(0), c.completeFrom > 0
 		if before := last[name{e.kind, e.id}]; before != nil {
-			highest, inDoubt = before.versionID.number, before.inDoubt
+			highest, highestStored, inDoubt = before.versionID.number, before.highestStored, before.inDoubt
 		}
-		if number := e.versionID.number; number <= highest || number > uint64(e.position)+maxVersionLead {
+		e.highestStored = max(highestStored, e.versionID.number)
+		limit := uint64(e.position) + maxVersionLead
+		if e.hasCondition {
+			limit = uint64(e.position) + maxConditionalLead
+			if e.versionID.number > highestStored { // it is no copy, so it counts, under a number that leaves room for the next
+				e.versionID.number = min(e.versionID.number, limit)
+			}
+		}
+		if number := e.versionID.number; number <= highest || number > limit {
 			e.version, e.isStale = nil, true
 			continue
 		}

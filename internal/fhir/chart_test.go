@@ -218,3 +218,27 @@ func TestALateResendMakesNoOrderBesideItsOwnCancellation(t *testing.T) {
 	}
 	l.bridge(t, "north").create(orderFor(ann), keyB).is(201)
 }
+
+func TestAStoredCancellationAfterAJumpInNumbersCounts(t *testing.T) {
+	for _, jump := range []uint64{1 << 63, math.MaxUint64 - 2} {
+		l := new(fakeLog)
+		b := l.bridge(t, "north")
+		id := b.create(order("1")).id()
+		store := func(number uint64, status string) {
+			l.copyAs(0, number)
+			e := &l.entries[len(l.entries)-1]
+			e.Payload = []byte(strings.Replace(string(e.Payload), "active", status, 1))
+			e.Condition = &ledger.Mark{Position: e.Position}
+		}
+		l.copyAs(0, jump)
+		store(jump+1, "on-hold")
+		store(jump+2, "cancelled")
+		b.get("MedicationRequest?patient=ann").is(200, "cancelled")
+		store(jump+1, "on-hold")
+		read := b.get("MedicationRequest/"+id).is(200, "cancelled")
+		l.age(3)
+		l.bridge(t, "south").update(id, "entered-in-error", read.ifMatch()).is(200)
+		store(jump+2, "cancelled")
+		b.get("MedicationRequest/"+id).is(200, "entered-in-error")
+	}
+}

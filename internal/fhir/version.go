@@ -63,6 +63,8 @@ type entry struct {
 	isStale bool
 	// inDoubt says that the version may be stale, by the entries before the chart's start.
 	inDoubt bool
+	// highestStored is the highest number in the payloads of the resource's versions up to this one.
+	highestStored uint64
 	// followedBy is set only in a copy that [entry.seenAfter] makes.
 	followedBy *entry
 	*version   // nil unless it is a version of a resource

@@ -25,6 +25,7 @@ The FHIR bridge. These causes recur:
 - [An order that was placed again was hidden at another bridge](bug-order-placed-again-was-hidden.md)
 - [An update by identifier made a cancelled order active again](bug-criteria-revived-an-old-order.md)
 - [An update landed after it had got 412](bug-write-landed-after-412.md)
+- [An upgrade hid a cancellation that followed a jump in version numbers](bug-upgrade-hid-a-cancellation.md)
 - [Identical racing writes of one hospital all got 2xx](bug-identical-racers-both-won.md)
 - [One entry with the highest version number hid every later update](bug-version-wrapped.md)
 - [Three standard forms of search were refused](bug-standard-searches-were-refused.md)
