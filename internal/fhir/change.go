@@ -36,9 +36,7 @@ func (s *server) parseChange(r *request) (*change, error) {
 	if err := ch.checkIDs(r.id); err != nil {
 		return nil, err
 	}
-	if s.Patients.containsAnothersOrder(resource) {
-		return nil, problemf(http.StatusUnprocessableEntity, "business-rule", "a contained MedicationRequest is another patient's")
-	}
+	ch.flaws = s.Patients.flawsOf(resource)
 	if err := ch.parseIfMatch(r.Header); err != nil {
 		return nil, err
 	}
@@ -70,8 +68,8 @@ func (r *request) resource() (r4.Object, error) {
 	if resource.Text("resourceType") != r.kind {
 		return nil, invalid("the resourceType must be %s, as in the path", r.kind)
 	}
-	if fault := r4.Validate(resource); fault != nil {
-		return nil, &problem{http.StatusBadRequest, "structure", fault.Path + " " + fault.Rule, fault.Path}
+	if fault := r4.ValidateStored(resource); fault != nil {
+		return nil, malformed(fault)
 	}
 	return resource, nil
 }
@@ -187,7 +185,8 @@ func (ch *change) checkMatching() error {
 	case c.key != "" && c.key != ch.key:
 		return invalid("the criteria are for another patient than the subject")
 	case !ch.isUpdate && len(ch.identifiers) > 0 && slices.ContainsFunc(c.all, missesBody):
-		return invalid("If-None-Exist names no identifier of the resource, so it would miss an earlier one: percent-encode it, in UTF-8")
+		refusal := invalid("If-None-Exist names no identifier of the resource, so it would miss an earlier one: percent-encode it, in UTF-8")
+		ch.flaws = append(ch.flaws, flaw{refusal: refusal})
 	}
 	return nil
 }

@@ -94,7 +94,11 @@ func (s *server) withText(ctx context.Context, name chartName, by reader, e *ent
 	} else if len(found.Entries) == 0 || found.Entries[0].Position != e.position {
 		return nil, problemf(http.StatusServiceUnavailable, codeIncomplete, "the log no longer shows the resource at position %d", e.position)
 	}
-	return readEntry(&found.Entries[0]), nil
+	whole := readEntry(&found.Entries[0])
+	if whole.version != nil {
+		whole.versionID = e.versionID // which dropStale may have lowered
+	}
+	return whole, nil
 }
 
 // ask makes one lookup for a reader. Nothing else in the bridge reads the log.

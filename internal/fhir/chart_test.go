@@ -242,3 +242,29 @@ func TestAStoredCancellationAfterAJumpInNumbersCounts(t *testing.T) {
 		b.get("MedicationRequest/"+id).is(200, "entered-in-error")
 	}
 }
+
+func TestAStoredWriteThatBreaksARuleCanBeResentAndCancelled(t *testing.T) {
+	const dose = `,"dosageInstruction":[{"doseAndRate":[{"doseQuantity":{"value":5,"comparator":"<"}}]}]`
+	for more, header := range map[string]string{
+		dose: "Accept: */*",
+		`,"courseOfTherapyType":{"coding":[{"code":"a  b"}]}` + dose:     "Accept: */*",
+		`,"contained":[` + orderFor(`{"reference":"Patient/bob"}`) + "]": "Accept: */*",
+		`,"identifier":[{"value":"3"}]`:                                  "If-None-Exist: identifier=old-3",
+	} {
+		l := new(fakeLog)
+		b := l.bridge(t, "north")
+		const key = "Idempotency-Key: stored"
+		body, hash := orderFor(ann+more), hashOf(medicationRequest, "", "stored")
+		id := newID("ann", hash)
+		meta := fmt.Sprintf(`,"meta":{"versionId":"1","tag":[%s]}`, tag(requestTag, hash).JSON())
+		l.add("north", "ann", withID(id, orderFor(ann+more+meta)))
+		b.create(body, key, header).is(200, id)
+		put := func(body string) reply { return b.do(http.MethodPut, "MedicationRequest/"+id, withID(id, body), keyB) }
+		put(orderFor(ann+more+`,"authoredOn":"0000"`)).is(400, "authoredOn")
+		put(orderFor(ann+strings.Replace(dose, "5", "6", 1))).is(400, "comparator")
+		for range 2 {
+			put(strings.Replace(body, "active", "cancelled", 1)).is(200, "cancelled")
+		}
+		l.has(t, 2)
+	}
+}

@@ -20,6 +20,7 @@ type change struct {
 	hospital, user string
 	idempotencyKey string
 	senderID       string // in the body of a create; it is not the resource's id, but tells two of the sender's resources apart
+	flaws          []flaw
 
 	isUpdate bool
 	id       string    // of the resource to update, if the sender gave one
@@ -36,6 +37,7 @@ type change struct {
 type verdict struct {
 	existing *entry
 	next     *version
+	replaced *entry // by next, in an update
 }
 
 // hash is the same for each copy of a change, and so for its resends. The id is empty for a new resource.
@@ -120,6 +122,12 @@ func (ch *change) judge(c *chart, resendWindow uint64) (verdict, error) {
 	case ch.made(versions[0]):
 		return ch.judgeRepeat(versions[len(versions)-1])
 	}
+	if err := ch.checkFlawless(); err != nil && !ch.created(versions[0]) {
+		if versions[0].versionID.number > 1 && c.completeFrom > 0 {
+			err = c.incomplete(mayBeResend)
+		}
+		return verdict{}, err
+	}
 	if err := ch.checkChart(c); err != nil {
 		return verdict{}, err
 	}
@@ -165,6 +173,8 @@ func (ch *change) judgeAmbiguous(c *chart, matches []*entry) (verdict, error) {
 	return verdict{}, problemf(http.StatusPreconditionFailed, "multiple-matches", "the criteria match %d resources", len(matches))
 }
 
+const mayBeResend = "this may be a resend of a resource that was created before that, so search for it"
+
 func (ch *change) judgeNew(c *chart, resendWindow uint64) (verdict, error) {
 	if copies := c.versions(ch.kind, ch.created); len(copies) > 0 {
 		versions, err := c.versionsOf(ch.kind, copies[0].id)
@@ -178,7 +188,9 @@ func (ch *change) judgeNew(c *chart, resendWindow uint64) (verdict, error) {
 	}
 	switch namesake := ch.namesake(c); {
 	case c.completeFrom > 0 && namesake != nil && namesake.versionID.number > 1:
-		return verdict{}, c.incomplete("this may be a resend of a resource that was created before that, so search for it")
+		return verdict{}, c.incomplete(mayBeResend)
+	case len(ch.flaws) > 0:
+		return verdict{}, ch.checkFlawless()
 	case namesake != nil:
 		return verdict{}, problemf(http.StatusConflict, "duplicate",
 			"another request's %s, at position %d, has the same identifiers: update that one, or give this its own", ch.kind, namesake.position)
@@ -304,7 +316,7 @@ func (ch *change) judgeUpdate(c *chart, versions []*entry, resendWindow uint64) 
 	}
 	number := versionID{c.asOf.Era, current.versionID.number + 1}
 	next := &version{kind: ch.kind, id: current.id, versionID: number, request: hash, createdBy: createdBy(versions), content: ch.content}
-	return verdict{next: next}, ch.checkChart(c)
+	return verdict{next: next, replaced: current}, ch.checkChart(c)
 }
 
 // checkChart judges a condition on the whole chart, with its HL7 messages.

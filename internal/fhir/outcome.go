@@ -28,6 +28,10 @@ func invalid(format string, args ...any) error {
 	return problemf(http.StatusBadRequest, "invalid", format, args...)
 }
 
+func malformed(fault *r4.Fault) error {
+	return &problem{http.StatusBadRequest, "structure", fault.Path + " " + fault.Rule, fault.Path}
+}
+
 func unsupported(status int, format string, args ...any) error {
 	return problemf(status, "not-supported", format, args...)
 }

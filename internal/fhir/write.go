@@ -87,7 +87,7 @@ func (ch *change) chartName() chartName { return chartName{key: ch.key, toJudge:
 
 // decide lets a cached chart lead only to an append, whose condition fails if the chart is stale.
 func (s *server) decide(ctx context.Context, ch *change, cached *chart, by reader) (*chart, verdict, error) {
-	if cached != nil {
+	if cached != nil && len(ch.flaws) == 0 {
 		if v, err := ch.judge(cached, s.ResendWindow); err == nil && v.next != nil {
 			return cached, v, nil
 		}
@@ -99,6 +99,8 @@ func (s *server) decide(ctx context.Context, ch *change, cached *chart, by reade
 	v, err := ch.judge(c, s.ResendWindow)
 	if v.existing != nil {
 		v.existing, err = s.show(ctx, ch, by, v.existing)
+	} else if err == nil && len(ch.flaws) > 0 {
+		err = s.checkFlawsAreOld(ctx, ch, by, v.replaced)
 	}
 	return c, v, err
 }

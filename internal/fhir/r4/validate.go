@@ -27,6 +27,19 @@ func Validate(resource Object) *Fault { return validate(resource, false) }
 // a comparator in a SimpleQuantity, the year 0000, and any blanks inside a code.
 func ValidateStored(resource Object) *Fault { return validate(resource, true) }
 
+// ValidateMember is [Validate] for one member of a resource that passes [ValidateStored].
+func ValidateMember(resource Object, name string) *Fault {
+	kind := resource.Text("resourceType")
+	e := structures()[kind].elements[name]
+	if e == nil { // the resourceType
+		return nil
+	}
+	if fault := e.checkMember(resource, name, false); fault != nil {
+		return fault.within(kind)
+	}
+	return nil
+}
+
 func validate(resource Object, stored bool) *Fault {
 	if fault := checkResource(resource, stored); fault != nil {
 		return fault.within(resource.Text("resourceType"))
@@ -44,7 +57,7 @@ func checkResource(resource Object, stored bool) *Fault {
 
 func (s *structure) check(object Object, stored bool) *Fault {
 	chosen := make(map[string]string, len(object))
-	for name, value := range object {
+	for name := range object {
 		if s.isResource && name == "resourceType" {
 			continue
 		}
@@ -57,23 +70,31 @@ func (s *structure) check(object Object, stored bool) *Fault {
 			return faultf("must have only one %s", e.choice)
 		}
 		chosen[e.choice] = plain
-		var fault *Fault
-		switch {
-		case !e.repeats:
-			fault = e.check(value, stored)
-		case name == plain:
-			fault = e.checkList(value, object["_"+name], stored)
-		default:
-			fault = e.checkList(value, object[plain], stored)
-		}
-		if fault != nil {
-			return fault.within("." + plain)
+		if fault := e.checkMember(object, name, stored); fault != nil {
+			return fault
 		}
 	}
 	for _, choice := range s.required {
 		if chosen[choice] == "" {
 			return faultf("must have %s", choice)
 		}
+	}
+	return nil
+}
+
+func (e *element) checkMember(object Object, name string, stored bool) *Fault {
+	value, plain := object[name], strings.TrimPrefix(name, "_")
+	var fault *Fault
+	switch {
+	case !e.repeats:
+		fault = e.check(value, stored)
+	case name == plain:
+		fault = e.checkList(value, object["_"+name], stored)
+	default:
+		fault = e.checkList(value, object[plain], stored)
+	}
+	if fault != nil {
+		return fault.within("." + plain)
 	}
 	return nil
 }

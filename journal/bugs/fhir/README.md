@@ -28,6 +28,7 @@ The FHIR bridge. These causes recur:
 - [An upgrade hid a cancellation that followed a jump in version numbers](bug-upgrade-hid-a-cancellation.md)
 - [Identical racing writes of one hospital all got 2xx](bug-identical-racers-both-won.md)
 - [One entry with the highest version number hid every later update](bug-version-wrapped.md)
+- [Stored writes got 400 when they were resent or cancelled](bug-stored-writes-were-refused.md)
 - [Three standard forms of search were refused](bug-standard-searches-were-refused.md)
 - [Two pharmacists who raced on one ETag were both told that they had won](bug-both-racers-won.md)
 - [Values that R4 forbids were stored](bug-invalid-values-were-stored.md)
