@@ -197,9 +197,9 @@ func (p Patients) parseCriteria(kind string, query url.Values) (*criteria, error
 
 func searchedNames(alternatives []wantedToken, areReferences bool) (names []patientName) {
 	for _, w := range alternatives {
-		name := patientName{w.token, areReferences && w.anySystem}
+		name := patientName{token: w.token, isID: areReferences && w.anySystem}
 		if found := patientReference.FindStringSubmatch(w.code); found != nil && name.isID {
-			name.code = found[1]
+			name.code = found[2]
 		}
 		names = append(names, name)
 	}

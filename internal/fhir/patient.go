@@ -21,10 +21,11 @@ type Patients struct {
 // A patientName is an identifier, or the id of a Patient on the sender's own server.
 type patientName struct {
 	token
-	isID bool
+	isID   bool
+	server string // of an id, if its reference is a whole URL
 }
 
-var patientReference = regexp.MustCompile(`^(?:https?://[^?#]+/)?Patient/([^/?#%]+)(?:/_history/[^/]+)?$`)
+var patientReference = regexp.MustCompile(`^(https?://[^?#]+/)?Patient/([^/?#%]+)(?:/_history/[^/]+)?$`)
 
 // namesIn returns the ways in which a resource names its subject.
 func namesIn(resource r4.Object) ([]patientName, error) {
@@ -39,7 +40,7 @@ func namesIn(resource r4.Object) ([]patientName, error) {
 	switch literal := patientReference.FindStringSubmatch(reference); {
 	case reference == "", strings.HasPrefix(reference, "urn:uuid:"): // which means nothing outside the sender's Bundle
 	case literal != nil:
-		names = append(names, patientName{token{code: literal[1]}, true})
+		names = append(names, patientName{token{code: literal[2]}, true, literal[1]})
 	case isConditional:
 		values, err := url.ParseQuery(query)
 		wanted := parseTokens(values.Get("identifier"))
@@ -127,10 +128,10 @@ func (p Patients) areTwo(own, other []patientName) bool {
 	differ := false
 	for _, a := range own {
 		for _, b := range other {
-			if a == b {
+			if a.token == b.token && a.isID == b.isID {
 				return false
 			}
-			differ = differ || a.system == b.system && a.isID == b.isID
+			differ = differ || a.system == b.system && a.isID == b.isID && a.server == b.server
 		}
 	}
 	return differ

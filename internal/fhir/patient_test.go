@@ -45,3 +45,14 @@ func TestEachNameOfAPatientGivesTheHL7BridgesKey(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyOneServersIDsTellPatientsApart(t *testing.T) {
+	for reference, status := range map[string]int{
+		"https://north.example/fhir/Patient/5012": 201, "Patient/5012": 201, "https://south.example/fhir/Patient/5012": 422,
+	} {
+		b := new(fakeLog).bridge(t, "south")
+		b.Patients.Systems = []string{"urn:nhs"}
+		b.create(orderFor(`{"reference":"https://south.example/fhir/Patient/77","identifier":{"system":"urn:nhs","value":"ann"}},` +
+			`"contained":[` + orderFor(`{"reference":"`+reference+`"}`) + "]")).is(status)
+	}
+}

@@ -1,0 +1,13 @@
+# A dispense that contained its own patient's order got 422
+
+**Found by** an independent check of the bridges' fixes (F05).
+
+**How it showed.** The two named the patient by the URLs of different servers, and the order had no shared number.
+
+**Cause.** Patients' ids were compared without their servers.
+
+**Fix.** Ids that do not count as the key tell two patients apart only if they are of one server.
+
+**Cost.** An order that names its patient only by another server's id cannot be checked.
+
+**Test.** `TestOnlyOneServersIDsTellPatientsApart`.
