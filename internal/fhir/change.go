@@ -175,18 +175,31 @@ func (ch *change) checkMatching() error {
 		return one.negated || one.name != "identifier" && one.name != "_id" ||
 			slices.ContainsFunc(one.alternatives, func(w wantedToken) bool { return w.code == "" })
 	}
-	missesBody := func(one criterion) bool {
-		return one.name == "identifier" && !one.matches(&entry{version: &version{content: ch.content}})
-	}
 	switch {
 	case len(c.all) == 0 || slices.ContainsFunc(c.all, isLoose):
 		return unsupported(http.StatusBadRequest, "a conditional write takes only identifier or _id, with or without the patient: "+
 			"to depend on anything else, search, and give the search's ETag in If-Match")
 	case c.key != "" && c.key != ch.key:
 		return invalid("the criteria are for another patient than the subject")
-	case !ch.isUpdate && len(ch.identifiers) > 0 && slices.ContainsFunc(c.all, missesBody):
+	case !ch.isUpdate && c.miss(ch.identifiers):
 		refusal := invalid("If-None-Exist names no identifier of the resource, so it would miss an earlier one: percent-encode it, in UTF-8")
 		ch.flaws = append(ch.flaws, flaw{refusal: refusal})
+	case c.miss(ch.identifiers) && !c.miss(withPlusAsBlank(ch.identifiers)):
+		ch.flaws = append(ch.flaws, flaw{refusal: invalid("the criteria have a blank where the resource's identifier has a plus: write it as %%2B")})
 	}
 	return nil
+}
+
+// miss reports whether the criteria would pass over a resource for its identifiers, if it has any.
+func (c *criteria) miss(identifiers []token) bool {
+	e := &entry{version: &version{content: &content{identifiers: identifiers}}}
+	return len(identifiers) > 0 && slices.ContainsFunc(c.all, func(one criterion) bool { return one.name == "identifier" && !one.matches(e) })
+}
+
+// withPlusAsBlank returns identifiers as they are read from a URL that does not escape them.
+func withPlusAsBlank(identifiers []token) (read []token) {
+	for _, t := range identifiers {
+		read = append(read, token{strings.ReplaceAll(t.system, "+", " "), strings.ReplaceAll(t.code, "+", " ")})
+	}
+	return read
 }

@@ -194,6 +194,8 @@ func (ch *change) judgeNew(c *chart, resendWindow uint64) (verdict, error) {
 	case namesake != nil:
 		return verdict{}, problemf(http.StatusConflict, "duplicate",
 			"another request's %s, at position %d, has the same identifiers: update that one, or give this its own", ch.kind, namesake.position)
+	case ch.matching != nil && ch.matching.miss(ch.identifiers):
+		return verdict{}, unsettled("the criteria match nothing so far, and name no identifier of the resource: see that they are escaped")
 	case c.completeFrom > 0 && ch.matching != nil && !ch.partial:
 		return verdict{}, c.incomplete("the criteria may match an earlier resource: if this one is new, POST it with none, or add partial=true to them")
 	case ch.ifVersion != nil || ch.ifExists:

@@ -159,3 +159,18 @@ func TestKnownBugAnOrderBeyondTheIndexCannotBeCancelled(t *testing.T) {
 	}
 	knownbug.Expect(t, broken, "only from position 1")
 }
+
+func TestAnUpdateByMistypedCriteriaCreatesNothing(t *testing.T) {
+	l := new(fakeLog)
+	id := l.bridge(t, "north").create(order("A+1")).id()
+	l.bridge(t, "north").create(order("B,1")).is(201)
+	cancel := func(criteria, number string) reply {
+		body := strings.Replace(order(number), "active", "cancelled", 1)
+		return l.bridge(t, "south").do(http.MethodPut, "MedicationRequest?identifier="+criteria, body)
+	}
+	cancel("A+1", "A+1").is(400, "%2B")
+	cancel("B,1", "B,1").is(503, "no identifier of the resource")
+	l.has(t, 2)
+	cancel("A%2B1", "A+1").is(200, id)
+	cancel("A%2B1", "renumbered").is(200, id)
+}

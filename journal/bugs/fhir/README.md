@@ -8,6 +8,7 @@ The FHIR bridge. These causes recur:
 
 ## Pages
 
+- [A cancellation by mistyped criteria made a second resource](bug-mistyped-update-made-a-second-order.md)
 - [A cancelled order read as active once its cancellation had left the index](bug-old-payload-read-as-current.md)
 - [A client that closed its sending side always got 503](bug-half-closed-request.md)
 - [A conditional create gave out another hospital's order with no user](bug-match-given-with-no-user.md)
