@@ -20,9 +20,9 @@ func (l *fakeLog) age(position ledger.Position) {
 	}
 }
 
-// copyAs appends a first version's payload again, with another number.
-func (l *fakeLog) copyAs(position ledger.Position, number uint64) {
-	l.add("south", "ann", strings.Replace(string(l.entries[position].Payload), `"versionId":"1"`, fmt.Sprintf(`"versionId":"%d"`, number), 1))
+// copyAs appends the first entry's payload again, with another number.
+func (l *fakeLog) copyAs(number uint64) {
+	l.add("south", "ann", strings.Replace(string(l.entries[0].Payload), `"versionId":"1"`, fmt.Sprintf(`"versionId":"%d"`, number), 1))
 }
 
 func (r reply) next() string { return r.json().Children("link")[1].Text("url") }
@@ -71,7 +71,7 @@ func TestAnOldPayloadThatIsAppendedAgainNeverReadsAsCurrent(t *testing.T) {
 	b := l.bridge(t, "north")
 	id := b.create(order("1")).id()
 	b.update(id, "cancelled").is(200)
-	l.copyAs(0, 1)
+	l.copyAs(1)
 	b.get("MedicationRequest?patient=ann").is(200, "cancelled", "copies of old ones")
 	l.age(2)
 	short := l.bridge(t, "north")
@@ -87,7 +87,7 @@ func TestNoVersionNumberHidesLaterUpdates(t *testing.T) {
 		l := new(fakeLog)
 		b := l.bridge(t, "north")
 		id := b.create(order("1")).id()
-		l.copyAs(0, number)
+		l.copyAs(number)
 		for _, status := range []string{"on-hold", "cancelled"} {
 			b.update(id, status, b.get("MedicationRequest/"+id).ifMatch()).is(200)
 			l.bridge(t, "south").get("MedicationRequest/"+id).is(200, status)
@@ -225,12 +225,12 @@ func TestAStoredCancellationAfterAJumpInNumbersCounts(t *testing.T) {
 		b := l.bridge(t, "north")
 		id := b.create(order("1")).id()
 		store := func(number uint64, status string) {
-			l.copyAs(0, number)
+			l.copyAs(number)
 			e := &l.entries[len(l.entries)-1]
 			e.Payload = []byte(strings.Replace(string(e.Payload), "active", status, 1))
 			e.Condition = &ledger.Mark{Position: e.Position}
 		}
-		l.copyAs(0, jump)
+		l.copyAs(jump)
 		store(jump+1, "on-hold")
 		store(jump+2, "cancelled")
 		b.get("MedicationRequest?patient=ann").is(200, "cancelled")
@@ -261,6 +261,7 @@ func TestAStoredWriteThatBreaksARuleCanBeResentAndCancelled(t *testing.T) {
 		b.create(body, key, header).is(200, id)
 		put := func(body string) reply { return b.do(http.MethodPut, "MedicationRequest/"+id, withID(id, body), keyB) }
 		put(orderFor(ann+more+`,"authoredOn":"0000"`)).is(400, "authoredOn")
+		put(orderFor(ann+more+`,"meta":{"tag":[{"code":"a  b"}]}`)).is(400, "meta.tag")
 		put(orderFor(ann+strings.Replace(dose, "5", "6", 1))).is(400, "comparator")
 		for range 2 {
 			put(strings.Replace(body, "active", "cancelled", 1)).is(200, "cancelled")

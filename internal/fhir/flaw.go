@@ -53,6 +53,7 @@ func (s *server) checkFlawsAreOld(ctx context.Context, ch *change, by reader, re
 	if err != nil {
 		return err
 	}
+	before["meta"], after["meta"] = replaced.meta, ch.meta
 	differs := func(name string) bool { return !reflect.DeepEqual(before[name], after[name]) }
 	for _, f := range ch.flaws {
 		if len(f.members) == 0 || slices.ContainsFunc(f.members, differs) {
