@@ -41,6 +41,8 @@ type chartName struct {
 	// toJudge is for writes. Such a chart has no texts, so that many fit in the cache.
 	// It takes the word of this hospital's node alone, which could anyway pass a write's condition.
 	toJudge bool
+	// onlyFor is set in a scoped key's reads, since a node must judge and record each entry that such a reader is given.
+	onlyFor reader
 }
 
 // lookUp returns a chart that has every append which was acknowledged before the call.
@@ -80,10 +82,13 @@ func (s *server) readOn(ctx context.Context, name chartName, by reader, c *chart
 	if c.bytes > maxChartBytes {
 		return nil, false, problemf(http.StatusInternalServerError, "too-costly", "the patient has over %d MiB of entries", maxChartBytes>>20)
 	}
-	if name.toJudge || !s.log.Scoped() { // a node must judge and record each entry that a scoped key's reader is given
+	more = bytes >= lookupStepBytes
+	if name.toJudge || !s.log.Scoped() || more {
 		s.charts.put(name, c)
+	} else { // a scoped key's read is kept only for its resend, until it has reached the end
+		s.charts.forget(name)
 	}
-	return c, bytes >= lookupStepBytes, nil
+	return c, more, nil
 }
 
 // withText reads an entry of a chart again, whole.
@@ -282,9 +287,12 @@ func (cache *chartCache) put(name chartName, c *chart) {
 
 // forgetIfIncomplete lets the next request try again for a whole chart, since a new index grows backwards.
 func (cache *chartCache) forgetIfIncomplete(name chartName, err error) {
-	if p, ok := errors.AsType[*problem](err); !ok || p.code != codeIncomplete {
-		return
+	if p, ok := errors.AsType[*problem](err); ok && p.code == codeIncomplete {
+		cache.forget(name)
 	}
+}
+
+func (cache *chartCache) forget(name chartName) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	cache.remove(name)

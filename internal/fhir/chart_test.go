@@ -269,3 +269,30 @@ func TestAStoredWriteThatBreaksARuleCanBeResentAndCancelled(t *testing.T) {
 		l.has(t, 2)
 	}
 }
+
+func TestAScopedReadThatRanOutOfTimeGoesOnForItsReaderAlone(t *testing.T) {
+	l := new(fakeLog)
+	path := "MedicationRequest/" + l.bridge(t, "north").create(order("1")).id()
+	const step = lookupStepBytes / entryBytes
+	for range step {
+		l.add("north", "ann", hl7Order)
+	}
+	l.scopedTo, l.failFrom = "south", 1
+	b := l.bridge(t, "south")
+	const nurse = userHeader + ": nurse"
+	b.get(path, nurse).is(503)
+	l.failFrom = 0
+	read := func(wantAll bool, headers ...string) {
+		t.Helper()
+		l.given = 0
+		b.get(path, headers...).is(200)
+		if (l.given == len(l.entries)) != wantAll {
+			t.Errorf("a node gave %d of %d entries for %q", l.given, len(l.entries), headers)
+		}
+	}
+	b.get(path).is(403)
+	read(true, userHeader+": doctor")
+	read(true, nurse, purposeHeader+": audit")
+	read(false, nurse)
+	read(true, nurse)
+}

@@ -22,9 +22,10 @@ type fakeLog struct {
 	era          uint64
 	entries      []client.Entry
 	completeFrom ledger.Position
-	scopedTo     string // if set, a lookup with no user is given only this hospital's entries
-	given        int    // entries, by all lookups
-	lookupErr    error  // if set, of every lookup
+	scopedTo     string          // if set, a lookup with no user is given only this hospital's entries
+	given        int             // entries, by all lookups
+	lookupErr    error           // if set, of every lookup
+	failFrom     ledger.Position // if set, a lookup from there on runs out of time
 	// If intercept is set, it is given the next append, whose outcome is then unknown.
 	intercept func(land func())
 }
@@ -49,6 +50,9 @@ func (l *fakeLog) add(hospital, key, payload string) ledger.Position {
 func (l *fakeLog) Lookup(_ context.Context, key string, options client.LookupOptions) (*client.History, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.failFrom > 0 && options.From >= l.failFrom {
+		return nil, context.DeadlineExceeded
+	}
 	h := &client.History{AsOf: ledger.Mark{Era: l.era, Position: ledger.Position(len(l.entries))}, CompleteFrom: max(l.completeFrom, options.From)}
 	for _, e := range l.entries[h.CompleteFrom:] {
 		if e.Key != key {

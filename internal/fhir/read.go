@@ -11,6 +11,9 @@ import (
 // view answers from a patient's chart, once that is up to date.
 func (s *server) view(r *request, key string, show func(*chart) (*answer, error)) (*answer, error) {
 	name := chartName{key: key}
+	if s.log.Scoped() {
+		name.onlyFor = r.by
+	}
 	c, err := s.lookUp(r.Context(), name, r.by)
 	if err != nil {
 		return nil, err

@@ -19,6 +19,7 @@ The FHIR bridge. These causes recur:
 - [A page from another bridge skipped orders](bug-pages-skipped-orders.md)
 - [A read from the cache was not recorded as out of scope](bug-cached-read-was-not-recorded.md)
 - [A resent update landed again, and undid a later change of dose](bug-resent-update-landed-twice.md)
+- [A scoped bridge could never read a long history](bug-scoped-read-never-ended.md)
 - [A search that left out HL7 orders passed for the whole chart](bug-search-left-out-hl7-orders.md)
 - [A second fill of a prescription got 200 and was not stored](bug-second-fill-was-lost.md)
 - [A second, identical dispense with no identifier got 200 and was not stored](bug-identical-dispense-was-lost.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The bridge looked the first entry up again to cause a record, and did not check that a node gave it.
 
-**Fix.** With a scoped key no read is cached, so a node judges and records all that a reader is given.
+**Fix.** With a scoped key no finished read is cached, so a node judges and records all that a reader is given.
 
 **Cost.** Each such read fetches the patient's whole history. It was not timed again: the manual has 2 to 3.5 s for 5,000 entries.
 
