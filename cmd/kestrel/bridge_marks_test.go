@@ -97,3 +97,28 @@ func TestAConsumersMarkCoversNothingThatWasMovedAwayFromItsCursor(t *testing.T) 
 	await(t, "the second message is delivered", func() bool { return len(marks) > 0 })
 	wantAck(t, in.insist(hl7Message("RDE", "blind", "ann", "ZKC|"+<-marks)), "\rMSA|AE|", "never delivered")
 }
+
+func TestADeliveredMarkCoversNothingThatAnUnknownKeyPassed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0)
+	in, marks, cursor := c.inbound(c.ProfilePath()), make(chan string, 100), filepath.Join(t.TempDir(), "cursor")
+	to := []string{"--cursor", cursor, "--annotate", "--deliver", listen(t, func(message string) string {
+		if _, place, isLast := strings.Cut(message, "\rZKR|1|"); isLast {
+			marks <- strings.Split(place, "|")[0]
+		}
+		return "AA"
+	})}
+	wantAck(t, in.insist(hl7Message("RDE", "first", "ann")), "\rMSA|AA|")
+	out := c.bridge(c.ProfilePath(), to...)
+	out.reaches(hl7.Lag{Next: 1, Delivered: 1})
+	out.kill()
+	saved, err := os.ReadFile(cursor)
+	check(t, err)
+	check(t, os.WriteFile(cursor, []byte(strings.Replace(string(saved), `,"key":"whole-log"`, "", 1)), 0o600)) // as 0a5b7b2 writes it, with either key
+
+	wantAck(t, in.insist(hl7Message("RDE", "second", "ann")), "\rMSA|AA|")
+	c.bridge(c.ProfilePath(), to...).reaches(hl7.Lag{Next: 2, Delivered: 1})
+	if mark := <-marks; mark != "H2-1" {
+		t.Fatalf("the mark is %s", mark)
+	}
+}

@@ -245,6 +245,11 @@ func (d *delivery) load(ctx context.Context) error {
 	if err := d.cursor.checkFilter(d.filterHash()); err != nil {
 		return fmt.Errorf("the cursor %s %w", d.CursorFile, err)
 	}
+	if c := &d.cursor; c.Key == "" && c.From < c.Next && c.Next <= c.Reached && d.givesMarks() && !d.Client.Scoped() {
+		d.Logger.Warn(`the cursor does not say whether its key was scoped, so marks cover nothing before its position: `+
+			`if it never was, you may stop the bridge and set "from" back in the cursor`, "position", uint64(c.Next), "from", uint64(c.From))
+		c.From = c.Next
+	}
 	d.cursor.goOnWith(d.filterHash(), d.Client.Scoped())
 	return nil
 }
@@ -315,10 +320,15 @@ func (m message) isAddressedTo(name string) bool {
 	})
 }
 
-// placeOf returns a delivered message's ZKR segment. It has no mark if a filter may have hidden some of the patient's messages.
+// givesMarks is false if a filter may hide some of a patient's messages.
+func (d *delivery) givesMarks() bool {
+	return d.Origin == "" && !d.byOrigin && len(d.Types)+len(d.Addressees) == 0
+}
+
+// placeOf returns a delivered message's ZKR segment.
 func (d *delivery) placeOf(m message, e *client.Entry) string {
 	mark := ""
-	if d.Origin == "" && !d.byOrigin && len(d.Types)+len(d.Addressees) == 0 {
+	if d.givesMarks() {
 		after := ledger.Mark{Era: d.cursor.Era, Position: e.Position + 1}
 		mark = condition{Mark: after, delivered: true, shownFrom: d.cursor.From, scoped: d.Client != nil && d.Client.Scoped()}.String()
 	}
