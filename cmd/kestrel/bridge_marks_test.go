@@ -122,3 +122,29 @@ func TestADeliveredMarkCoversNothingThatAnUnknownKeyPassed(t *testing.T) {
 		t.Fatalf("the mark is %s", mark)
 	}
 }
+
+func TestAMessageThatWasMovedAwayFailsNoOtherPatientsMarkAtAConsumer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0)
+	in, marks, cursor := c.inbound(c.ProfilePath()), make(chan string, 100), filepath.Join(t.TempDir(), "cursor")
+	to := []string{"--cursor", cursor, "--annotate", "--deliver", listen(t, func(message string) string {
+		if strings.Contains(message, "\rZKR|1|") {
+			return "AE"
+		}
+		if _, place, isLast := strings.Cut(message, "\rZKR|2|"); isLast {
+			marks <- strings.Split(place, "|")[0]
+		}
+		return "AA"
+	})}
+	wantAck(t, in.insist(hl7Message("RDE", "first", "ann")), "\rMSA|AA|")
+	wantAck(t, in.insist(hl7Message("RDE", "unseen", "bob")), "\rMSA|AA|")
+	out := c.bridge(c.ProfilePath(), to...)
+	out.reaches(hl7.Lag{Next: 2, Waiting: 1, Delivered: 1})
+	out.kill()
+	check(t, os.RemoveAll(cursor+".waiting"))
+
+	wantAck(t, in.insist(hl7Message("RDE", "second", "ann")), "\rMSA|AA|")
+	c.bridge(c.ProfilePath(), append(to, "--consumer", "pharmacy")...)
+	await(t, "the last message is delivered", func() bool { return len(marks) > 0 })
+	wantAck(t, in.insist(hl7Message("RDE", "third", "ann", "ZKC|"+<-marks)), "\rMSA|AA|")
+}

@@ -2,6 +2,7 @@ package hl7
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/consumer"
+	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/ledger"
 )
 
@@ -22,6 +24,7 @@ type consumption struct {
 	cursorLock io.Closer          // of a cursor that it has taken over
 	unanswered sync.Map           // the positions of the messages whose last try met silence
 	skipped    []string           // ids
+	former     *formerCursor      // nil unless CursorFile can be read
 }
 
 // Consume delivers messages as one instance of a consumer, until ctx ends or the log cannot be read on.
@@ -45,6 +48,7 @@ func (out Outbound) Consume(ctx context.Context, config consumer.Config) error {
 	config.Filter.Match = func(e *client.Entry) bool { return c.wanted(e) != nil }
 	if out.CursorFile != "" {
 		config.TakeOver = c.takeOver
+		c.former = out.readFormerCursor()
 	}
 	var last atomic.Pointer[Lag]
 	last.Store(new(Lag))
@@ -69,7 +73,7 @@ func (c *consumption) send(ctx context.Context, lease consumer.Lease, e *client.
 
 // textOf gives a mark that covers no skipped entry, since an id does not say whose that is.
 func (c *consumption) textOf(lease consumer.Lease, e *client.Entry) string {
-	shownFrom := max(lease.From, afterLast(c.skipped, e.Position))
+	shownFrom := max(c.former.shownFrom(lease, e), afterLast(c.skipped, e.Position))
 	shard := delivery{Outbound: c.Outbound, byOrigin: c.byOrigin, cursor: cursor{Era: lease.Era, From: shownFrom}}
 	text, _ := shard.choose(e) // the filter has chosen it already
 	return text
@@ -124,4 +128,31 @@ func (c *consumption) takeOver(ctx context.Context) (first, next ledger.Position
 	}
 	c.Logger.Info("the consumer takes over from the cursor, which will not move again", "position", uint64(c.cursor.Next))
 	return max(c.cursor.From, c.undelivered.unshown.allShownFrom(c.cursor.Next)), c.cursor.Next, nil
+}
+
+// A formerCursor says whose messages were left out before a takeover. The consumer's record has only one start, for all patients.
+type formerCursor struct {
+	cursor
+	unshown      unshown
+	allShownFrom ledger.Position
+}
+
+// readFormerCursor returns nil on any failure, which only fails more marks.
+func (out Outbound) readFormerCursor() *formerCursor {
+	f := new(formerCursor)
+	data, err := textfile.Read(out.CursorFile)
+	if err != nil || json.Unmarshal(data, &f.cursor) != nil || f.Key == "" || f.Log != out.Client.Genesis().ID().String() || f.unshown.open(out.CursorFile) != nil {
+		return nil
+	}
+	f.goOnWith(out.filterHash(), out.Client.Scoped())
+	f.allShownFrom = f.unshown.allShownFrom(f.Next)
+	return f
+}
+
+// shownFrom returns the start of the marks of an entry's patient. That is the consumer's, unless only the cursor's unshown messages have put that where it is.
+func (f *formerCursor) shownFrom(lease consumer.Lease, e *client.Entry) ledger.Position {
+	if f == nil || lease.Era != f.Era || lease.From != f.allShownFrom || lease.From <= f.From {
+		return lease.From
+	}
+	return max(f.From, f.unshown.shownFrom(fileName(e)))
 }

@@ -8,6 +8,9 @@
 
 **Fix.** With a cursor, the folder `CURSOR.unshown` names each message that has waited and not been accepted. A mark is mended as it is sent, to start after the patient's last such message. With a consumer, marks start after the last skipped id, and its record's `from` moves there too, so that this outlasts the flag. They also start after all that a cursor which it took over had left out.
 
+A consumer that takes a cursor over begins after all that the cursor left out. That failed other patients' marks, as an independent check of the fix found (F10).
+So an instance that has the cursor's files takes each patient's start from them. One without them still refuses too much, since the record has one start for all.
+
 **Cost.** One more sync for each message that waits. After a `--skip`, every patient's mark fails on entries from before it, and the sender must look the patient up.
 
-**Test.** `TestNoMarkCoversAMessageThatWasMovedAway`, `TestNoMarkCoversASkippedMessage`, `TestTheBeginningMovesPastASkippedEntry`, `TestAConsumersMarkCoversNothingThatWasMovedAwayFromItsCursor`.
+**Test.** `TestNoMarkCoversAMessageThatWasMovedAway`, `TestNoMarkCoversASkippedMessage`, `TestTheBeginningMovesPastASkippedEntry`, `TestAConsumersMarkCoversNothingThatWasMovedAwayFromItsCursor`, `TestAMessageThatWasMovedAwayFailsNoOtherPatientsMarkAtAConsumer`.
