@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,12 +28,15 @@ func addLossFlags(cmd *cobra.Command, r *setup.Restoration, giveUp time.Duration
 	return f
 }
 
-// readEvidence fills in the restoration's evidence. A torn bundle is what a crash leaves, so it is no error.
+// readEvidence fills in the restoration's evidence. Damage may hide how far the log went, so only the operator may pass over it.
 func (f *lossFlags) readEvidence(cmd *cobra.Command, log ledger.Hash) error {
 	if f.r.GiveUp < 0 {
 		return cli.Usagef("--give-up must not be negative")
 	}
-	s := &sources{cmd: cmd, flags: new(clientFlags), log: log, each: f.r.Evidence.Add}
+	s := &sources{cmd: cmd, flags: new(clientFlags), log: log, each: f.r.Evidence.Add, needsRecords: true}
 	s.read(f.evidence)
+	if s.failed == nil && s.damaged != nil && !f.r.DeclareLost {
+		return fmt.Errorf("%w. To count its sound records, and give up whatever the rest proved, add --declare-lost", s.damaged)
+	}
 	return s.failed
 }

@@ -23,6 +23,9 @@ import (
 // nodeStores is the folders of a data folder that its stores read, or that hold no evidence. docs/design/storage.md lists them.
 var nodeStores = []string{"access", "blanks", "chunks", "index", "keys", "keys-copy", "keys-digests", "lost+found", "packs", "scope", "segments"}
 
+// headersSuffix ends the name of each page of headers in a data folder's evidence/.
+const headersSuffix = ".proposals"
+
 // readFolder reads the store that a folder is, if it is one, and then everything else in it.
 func (s *sources) readFolder(dir string) error {
 	switch {
@@ -33,7 +36,7 @@ func (s *sources) readFolder(dir string) error {
 		return s.readEntries(dir, auditwatch.IsOwnFile)
 	case s.isDataFolder(dir):
 		return s.readDataFolder(dir)
-	case isKept(dir):
+	case isKept(dir) && !s.needsRecords:
 		s.found++
 	}
 	found, problems := s.found, len(s.problems)
@@ -46,7 +49,8 @@ func (s *sources) readFolder(dir string) error {
 
 // isDataFolder requires more than evidence/lineage.evidence, which anyone who gathers evidence may have.
 func (s *sources) isDataFolder(dir string) bool {
-	if !holds(dir, "catalog") && !holds(dir, "segments") {
+	pages, _ := fs.Glob(os.DirFS(dir), "evidence/*"+headersSuffix) // only a bad pattern fails
+	if !holds(dir, "catalog") && !holds(dir, "segments") && len(pages) == 0 {
 		return false
 	}
 	return !errors.Is(s.folderStore(dir).Read(&blockstore.Selection{}, func(audit.Record) error { return nil }), blockstore.ErrNoData)

@@ -10,6 +10,7 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/auditwatch"
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/lab/ledgertest"
@@ -256,4 +257,74 @@ func TestAForkGivesItsExitCodeThoughItsProofCannotBeSaved(t *testing.T) {
 	saveJSON(t, dir+"/south.json", attack.Receipts[1])
 	kestrel(t, "", "audit", "--genesis", saveJSON(t, t.TempDir()+"/genesis.json", attack.Left.Genesis), "--out", dir+"/missing/proof.json", dir).
 		exits(cli.ExitFork, "the proof was not saved")
+}
+
+func TestANodesHeadersAloneHideNoFork(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	other := l.Fork()
+	l.Append("take 5 mg")
+	other.Append("take 50 mg")
+	genesis, receipt := saveJSON(t, t.TempDir()+"/genesis.json", l.Genesis), saveJSON(t, t.TempDir()+"/0.json", other.Receipt(0))
+	sent := t.TempDir()
+	check(t, os.Rename(dataFolder(t, l)+"/evidence", sent+"/evidence"))
+	kestrel(t, "", "audit", "--genesis", genesis, sent, receipt).exits(cli.ExitFork, "proof of an offence")
+	kestrel(t, "", "audit", "--genesis", genesis, sent+"/evidence", receipt).exits(cli.ExitUsage, "a node's headers")
+	check(t, os.Rename(sent+"/evidence", sent+"/renamed"))
+	kestrel(t, "", "audit", "--genesis", genesis, sent, receipt).exits(cli.ExitUsage, "a node's headers")
+}
+
+// dryRecovery returns a function that drafts a recovery from an archive of a log as it stands.
+func dryRecovery(t *testing.T, l *ledgertest.Log) func(args ...string) outcome {
+	registrar, _ := registrarFolder(t, l)
+	survivor := "file://" + archiveFolder(t, l)
+	return func(args ...string) outcome {
+		return kestrel(t, "", append([]string{
+			"consortium", "recover", "--json", "--dry-run", "--dir", registrar, "--archive", survivor, "--nodes", "n1", "--despite", "n1,n2,n3",
+		}, args...)...)
+	}
+}
+
+func TestARecoveryRefusesAnEmptyKeptFolder(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	l.Append("kept")
+	draft := dryRecovery(t, l)
+	for _, name := range []string{"profile.toml.kept", "kept", "kept/ward"} {
+		empty := filepath.Join(t.TempDir(), name)
+		check(t, os.MkdirAll(empty, 0o700))
+		draft("--evidence", empty).exits(cli.ExitUsage, "holds no evidence")
+	}
+}
+
+func TestARecoveryGoesPastDamagedEvidenceOnlyByChoice(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	l.Append("kept")
+	draft := dryRecovery(t, l)
+	l.Append("proved")
+	bundle := audit.Exhibit(l.Lineage, &l.Receipt(1).Commit)
+	l.Append("rotten")
+	bundle = audit.AppendRecord(bundle, audit.Record{Commit: &l.Receipt(2).Commit})
+	bundle[len(bundle)-10] ^= 1
+	path := saveBytes(t, t.TempDir()+"/1.evidence", bundle)
+	draft("--evidence", path).exits(cli.ExitFailed, "may have been a commit", "--declare-lost")
+	var weighed struct {
+		KnownLost int `json:"known_lost"`
+	}
+	if draft("--evidence", path, "--declare-lost").decode(&weighed); weighed.KnownLost != 1 {
+		t.Errorf("the sound records prove %d lost entries", weighed.KnownLost)
+	}
+}
+
+func TestOrphansTakesNoWatchersAlarmForADamagedReceipt(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	l.Append("order")
+	genesis, alarm := saveJSON(t, t.TempDir()+"/genesis.json", l.Genesis), t.TempDir()
+	saveBytes(t, alarm+"/branch.evidence", audit.Exhibit(l.Lineage, &l.Receipt(0).Commit))
+	saveJSON(t, alarm+"/alarm.json", auditwatch.Alarm{Recovered: true})
+	kestrel(t, "", "orphans", "--genesis", genesis, "--out", t.TempDir()+"/lists", dataFolder(t, l), alarm).exits(cli.ExitDone)
+}
+
+func TestTargetsReplacesNoOtherKindOfFile(t *testing.T) {
+	for _, text := range []string{string(enrol.EncodeKey(enrol.NewKey())), `{"name":"log"}`, `[{"name":"n1"}]`} {
+		kestrel(t, "", "targets", "--out", saveBytes(t, t.TempDir()+"/file", []byte(text))).exits(cli.ExitUsage, "is no list of targets")
+	}
 }

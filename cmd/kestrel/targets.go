@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 
@@ -10,6 +11,7 @@ import (
 	"example.com/kestrel/client"
 	waiting "example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/setup"
+	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/internal/tools/cli"
 )
 
@@ -34,7 +36,7 @@ If no quorum answers, it leaves FILE as it is, and exits with 75 or, with --ever
 		if cmd.Flags().Changed("every") && (*every <= 0 || *out == "") {
 			return cli.Usagef("--every must be above 0, and needs --out")
 		}
-		return nil
+		return checkTargetsPath(*out)
 	}
 	return withClient(cmd, func(c *client.Client, _ []string) error {
 		if *every == 0 {
@@ -51,6 +53,23 @@ If no quorum answers, it leaves FILE as it is, and exits with 75 or, with --ever
 		}
 		return nil
 	})
+}
+
+// checkTargetsPath keeps a slip from writing the targets over a key, or any other kind of file.
+func checkTargetsPath(path string) error {
+	if !hasContent(path) {
+		return nil
+	}
+	text, err := textfile.Read(path)
+	if err != nil {
+		return cli.Exit(cli.ExitUsage, err)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if decoder.Decode(new([]targetGroup)) != nil {
+		return cli.Usagef("--out would overwrite %s, which is no list of targets: choose another name", path)
+	}
+	return nil
 }
 
 func writeTargets(cmd *cobra.Command, c *client.Client, path string) error {

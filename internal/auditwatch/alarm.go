@@ -24,6 +24,15 @@ const (
 	alarmFile  = "alarm.json"
 )
 
+// IsAlarm reports whether a file is an alarm's own, which holds no evidence. That lies beside it.
+func IsAlarm(path string) bool {
+	if filepath.Base(path) != alarmFile {
+		return false
+	}
+	_, err := os.Stat(filepath.Join(filepath.Dir(path), branchFile))
+	return err == nil
+}
+
 // An Alarm is two committed histories, of which the copy holds the evidence.
 type Alarm struct {
 	// Recovered says that the recovery key has given up one of the two. Nobody need have lied: a restore may lose the log's end.

@@ -44,7 +44,7 @@ func (p *Plan) Apply(genesis *ledger.Genesis, node ledger.Key, dir, keyDir strin
 	if err != nil {
 		return Outcome{}, fmt.Errorf("the recovery is damaged, or of another log: %w", err)
 	}
-	if dir, err = followLinks(dir); err != nil {
+	if dir, err = followLinks(dir, p.Era()); err != nil {
 		return Outcome{}, err
 	}
 	mark := func(in, kind string) string { return filepath.Join(in, fmt.Sprintf("era-%d.%s", p.Era(), kind)) }
@@ -491,13 +491,15 @@ func (own examined) setAside(era uint64, log ledger.Hash) error {
 const maxLinks = 40
 
 // followLinks returns the folder that a symbolic link names, so that the folder is set aside on its own volume, and the link stays.
-// The folder may be missing, if an attempt was cut short.
-func followLinks(dir string) (string, error) {
-	for range maxLinks {
+// The folder may be missing only if an attempt at the era was cut short.
+func followLinks(dir string, era uint64) (string, error) {
+	for followed := range maxLinks {
 		dir = filepath.Clean(dir)
 		target, _ := os.Readlink(dir)
-		if target == "" {
+		if target == "" && followed == 0 {
 			return dir, nil
+		} else if target == "" {
+			return dir, checkMounted(dir, era)
 		}
 		if !filepath.IsAbs(target) {
 			parent, err := filepath.EvalSymlinks(filepath.Dir(dir))
@@ -509,6 +511,16 @@ func followLinks(dir string) (string, error) {
 		dir = target
 	}
 	return "", fmt.Errorf("%s is a link that leads to no folder", dir)
+}
+
+// checkMounted requires a linked folder, or what an attempt at the era has set aside from it.
+func checkMounted(dir string, era uint64) error {
+	for _, path := range []string{dir, asideName(dir, era, 1)} {
+		if found, err := exists(path); found || err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("data_dir is a link to %s, which is not there: mount its volume or, if that is a new one, make the folder", dir)
 }
 
 // exists fails if it cannot tell.

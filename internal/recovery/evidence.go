@@ -216,7 +216,10 @@ func (s *Survivors) isRival(ctx context.Context, commit *ledger.Commit, base *le
 	block := lastOf(commit)
 	if *block == *base || s.judge.Charter(block.Charter) == nil {
 		return false, nil
-	} else if block.Height > s.last.Height {
+	}
+	// A later era may have given up the survivors' blocks above the base, so those say nothing of its own.
+	later := block.Height > base.Height && block.Round.Generation.Era() > s.last.Round.Generation.Era()
+	if later || block.Height > s.last.Height {
 		return slices.ContainsFunc(commit.Proposals, func(p ledger.Proposal) bool { return s.judge.Diverge(&p.Header, base) }), nil
 	}
 	apart, err := s.apart(ctx, block)

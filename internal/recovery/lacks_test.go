@@ -104,3 +104,22 @@ func TestALinkedDataFolderStaysOnItsVolume(t *testing.T) {
 		wantBlocks(t, l, link, 7)
 	}
 }
+
+func TestNothingIsWrittenWhileALinkedVolumeIsNotMounted(t *testing.T) {
+	useFaultyDisks(t)
+	l, snapshot := sample()
+	plan := planFrom(t, l, survivor{top: 7}.write(t, l, snapshot))
+	mountPoint, keys, link := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "data")
+	check(t, os.Symlink(filepath.Join(mountPoint, "data"), link))
+	if _, err := plan.Apply(l.Genesis, l.Seat(0).Node, link, keys); err == nil {
+		t.Error("it went on without the volume")
+	}
+	for _, dir := range []string{mountPoint, keys} {
+		if written, err := os.ReadDir(dir); err != nil || len(written) > 0 {
+			t.Fatalf("it wrote %v: %v", written, err)
+		}
+	}
+	check(t, os.Mkdir(filepath.Join(mountPoint, "data"), 0o700))
+	_, err := plan.Apply(l.Genesis, l.Seat(0).Node, link, keys)
+	check(t, err)
+}

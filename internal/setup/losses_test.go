@@ -152,3 +152,20 @@ func TestARecoveryCountsWhatTheRegistrarHasAnchored(t *testing.T) {
 		t.Errorf("it knows of %d entries", restored.Top.End())
 	}
 }
+
+func TestGoingBackToAnEraTakesItsReceiptsForLossesAndNotForAFork(t *testing.T) {
+	missed, l, _ := forkedLog()
+	l.Open(l.ByRecovery(nil, l.Seat(0), l.Group(0, 1, 2), l.Group(0, 1, 2)))
+	l.Append(slices.Repeat([]string{"of era 1"}, 20)...)
+	head := l.Head()
+	for missed.Head().Height < head.Height {
+		missed.Append("given up")
+	}
+	restored, err := sign(t, missed, Restoration{Evidence: lastReceipt(l), BackTo: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if restored.Forked || restored.Top.End() != head.End() {
+		t.Errorf("forked is %v, and the log is known to position %d of %d", restored.Forked, restored.Top.End(), head.End())
+	}
+}

@@ -37,7 +37,9 @@ func (j *Joiner) checkRenewal(key ed25519.PrivateKey, issued map[string][]byte) 
 
 var addressesBegin = regexp.MustCompile(`(?m)^[ \t]*["']?addresses["']?[ \t]*=[ \t]*\[`)
 
-// renewProfile returns the text of a client's profile, with the addresses and the enrolment that only the issued one has. The client's own settings and comments stay.
+var enrolmentLine = regexp.MustCompile(`(?m)^[ \t]*["']?enrolment["']?[ \t]*=.*\n?`)
+
+// renewProfile returns the text of a client's profile, with the addresses that only the issued one has, and an enrolment just if that has one. The client's own settings and comments stay.
 func renewProfile(path string, issuedText []byte) ([]byte, error) {
 	var held, issued struct {
 		Enrolment string
@@ -52,6 +54,8 @@ func renewProfile(path string, issuedText []byte) ([]byte, error) {
 	}
 	if held.Enrolment == "" && issued.Enrolment != "" {
 		text = fmt.Appendf(text, "\nenrolment = %q\n", enrolmentFile)
+	} else if issued.Enrolment == "" { // an operator's enrolment goes with no other certificate
+		text = enrolmentLine.ReplaceAll(text, nil)
 	}
 	added := slices.DeleteFunc(issued.Addresses, func(address string) bool { return slices.Contains(held.Addresses, address) })
 	list, err := config.Value(added)

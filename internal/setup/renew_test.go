@@ -74,3 +74,15 @@ func TestARunningClientTakesUpARenewalWithAnotherRight(t *testing.T) {
 		t.Errorf("it goes on as %+v: %v", id, err)
 	}
 }
+
+func TestAProfileLoadsAsRenewalsGiveAndTakeTheOperatorsRight(t *testing.T) {
+	w := newWorld(t)
+	j := w.reader()
+	for _, rights := range [][]string{{"reader", "operator"}, {"reader"}, {"reader", "operator"}} {
+		_, err := j.save(w.issueAgain(rights...))
+		w.must(err)
+		if _, err := client.LoadProfile(w.path("app", ProfileFile)); err != nil {
+			t.Errorf("as %v: %v", rights, err)
+		}
+	}
+}
