@@ -28,6 +28,8 @@ class Consortium:
         self.must("consortium found --dir c --name Test")
         for k, name in enumerate(names, 1):
             self.must(f"node init --dir {name} --name {name} --peer {host}:{6100 + k} --client {host}:{6200 + k}")
+            settings = self.dir / name / "node.toml"
+            settings.write_text(settings.read_text().replace('listen = ":', f'listen = "{host}:'))
             self.enrol(name, (hospitals or {}).get(name, f"h{k}"), "node,seat")
         self.must("consortium genesis --dir c --acceptors n1,n2,n3")
         for name in names:

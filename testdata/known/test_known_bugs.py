@@ -80,6 +80,14 @@ class KnownBugs(unittest.TestCase):
         c.must("scope 36500", "op1")
         until("one operator set the period", lambda: c.settle()["scope_days"] == 36500)
 
+    def test_a_half_revoked_key_gets_no_answer(self):
+        c = Consortium(self)
+        c.key("bob", "east", "operator,writer")
+        c.key("colleague", "east", "operator")
+        c.must("append", "bob", b"before\n")
+        c.must("revoke bob/certificate.pem", "colleague")
+        self.assertEqual(c.run("append --timeout 10s", "bob", b"after\n")[0], TRY_AGAIN)
+
     def test_a_narrowed_key_reads_on_with_its_old_certificate(self):
         c = Consortium(self)
         c.key("ward", "east", "reader --whole-log")

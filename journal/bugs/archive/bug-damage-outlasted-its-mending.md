@@ -10,6 +10,9 @@
 
 **A wrong guess.** [Relieving the acceptors' links](bug-acceptors-dropped-on-an-old-check.md) made two runs pass, and was taken for the whole cure.
 
+**Still open.** With the fix, one run of the story in four fails another way: nodes drop blocks during the 16 s in which none may. Other traces show the scrub first finding the log's earliest blocks, which nodes mend within seconds, and only later the rest.
+So the story's clock probably starts too soon. A correction has not been verified, and the story is unchanged and outside CI.
+
 **Cost.** The check that ends damage bears an older date, so a replica may have it made again.
 
 **Tests.** `TestDamageEndsThoughTheLeaderIsTheLastToFindItMended`. In two traced runs of the story, drops went on 7 s after the backup was back.

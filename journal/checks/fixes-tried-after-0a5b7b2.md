@@ -1,0 +1,37 @@
+# What independent checks found in 0a5b7b2, and in its fixes
+
+Each find was shown on real processes, and passed with its trigger left out. No checker wrote the code that it tried. A fixed find has its page under [Bugs](../README.md#bugs), and an open one is among [the known issues](../../docs/known-issues.md).
+
+| Part | Of | Finds | Not tried |
+|---|---|---|---|
+| The core | 0a5b7b2 | X01 to X06 | [253 promises](promise-verdicts-0a5b7b2.md) |
+| Clients and bridges | 0a5b7b2 | Y01 to Y10 | |
+| The operator's tools | 0a5b7b2 | Z01 to Z16 | |
+| Clients and consumers | the fixes | A01 to A07 | |
+| Scopes and records of access | the fixes | D01 to D06, four of them caused by the fixes | Cut links |
+| Storage and the archive | the fixes | E01 and E02, which that check saw only once | Load with kills, pauses or cuts |
+| The bridges | the fixes | F01 to F10, eight of them caused by the fixes | Webhooks, restores, silent listeners |
+| Recovery and audits | the fixes | G01 to G08, four of them caused by the fixes | Lying nodes, fast clocks, protocol 6 |
+
+The fixes of the finds from A on have had no independent check of their own.
+
+## Tests that the fixes made less strict
+
+The checks read every altered test. These are the ones that ask for less than they did.
+
+| Test | Change | Why |
+|---|---|---|
+| The stories of custody | The archive may send 9.5 times what it stores, and not 2.5. It sends 7.99 | Each acceptor reads back what it drops |
+| `TestDropsKeepUpWithSixteenSegmentsASecond` | An acceptor's link is five times as fast. A replica's limits are as they were | The same |
+| Planted bugs `restocking` and `kept-leaver` | Each turns off every hold on a release | The holds share one function |
+| The outside check of promise 75 | A hospital's lookup of its own patient may be refused for entries from before it gained the patient | One entry opened a whole history (K57). The published promise is narrower by that much, and find V18 still shows |
+| `TestFHIRWritesLandOnceWhileBridgesDie`, `TestAResendLandsOnce`, the outside check of FHIR | Their conditional resends have keys | One with no key is refused (K18, K29) |
+| `TestTwoUsersOfAHospitalDoNotBothWinAnOrder` | It does not depend on the user | No two racers win, whoever they are |
+| The forms of HL7 notes | No note ends in a bare line `BID` | That is refused (K33) |
+| `TestOrphansPassesOverNoSourceInSilence` | An archive's folder need only exit 0 | It is read, and another test checks its entries |
+
+`TestAppendReadAndVerify` required that one CRLF line among others keep its carriage return, which was find Y06. It requires the opposite.
+
+## Not explained
+
+One outside run of `scoped`, on four busy cores, broke promise 72: a FHIR write got no answer in time.
