@@ -9,13 +9,16 @@ import (
 
 // CheckCurrent finds a request spent if its operator cannot have known what it would do. Whether the log can do without
 // a member depends on who is down, which no block shows. The operator's client judges that, as of the request's Seen,
-// and its judgement ends when another seated member is revoked or removed.
+// and its judgement ends when another seated member is revoked or removed, or when the one to be revoked is given a seat.
 //
 // A block may hold such a request, so this is no part of [Membership.With]. Honest nodes neither propose nor await one.
 func (r *Membership) CheckCurrent(request *ledger.AdminRequest) error {
 	order := Parse(request.Command)
 	if !r.takesAMemberAway(order) || r.Satisfies(request) {
 		return nil
+	}
+	if m := r.Member(order.Key); order.Verb == ledger.VerbRevoke && m.Standing != Leaving && m.Changed > request.Seen {
+		return fmt.Errorf("%w: the roles of %s changed meanwhile, so look at the status, and ask again", ErrSpent, m.Name())
 	}
 	for i := range r.Members {
 		if m := &r.Members[i]; r.takenAwayAt(m) > request.Seen {

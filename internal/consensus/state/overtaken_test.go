@@ -23,3 +23,19 @@ func TestOnlyTheLossOfASeatedMemberOvertakesARevocation(t *testing.T) {
 		t.Errorf("after a seconded revocation: %v", err)
 	}
 }
+
+func TestASparesRevocationIsOvertakenWhenItIsSeated(t *testing.T) {
+	for _, command := range []ledger.Command{ledger.Replacing("n2=n4"), ledger.Adding("n4", "n5")} {
+		c := newClerk(t, 3, 2)
+		revocation := func() *ledger.AdminRequest {
+			return c.Request(c.operatorOf("n4"), ledger.Revoking(c.key("n4"))).AdminRequest
+		}
+		early := revocation()
+		check(t, c.membership().CheckCurrent(early))
+		check(t, c.try(c.Request(c.operatorOf("n2"), command)))
+		if err := c.membership().CheckCurrent(early); !errors.Is(err, state.ErrSpent) {
+			t.Errorf("after %v: %v", command, err)
+		}
+		check(t, c.membership().CheckCurrent(revocation()))
+	}
+}
