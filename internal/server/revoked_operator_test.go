@@ -6,6 +6,7 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/server"
 	"example.com/kestrel/ledger"
 )
 
@@ -19,4 +20,15 @@ func TestAnOperatorThatItsHospitalRevokedNeitherReadsNorAppends(t *testing.T) {
 		eve.post(call, `{}`, 403, "revoked")
 	}
 	eve.post("Admin/Actions", `{}`, 200) // deposing it takes a second hospital
+}
+
+func TestAnOperatorThatItsHospitalRevokedCannotAppendThroughAGateway(t *testing.T) {
+	n := start(t)
+	f := n.front(func(c *server.Config) { c.Node = frozen{c.Node, c.Node.Status()} })
+	credentials := enroltest.Credentials(t, n.authority, enrol.Identity{Name: "eve", Hospital: "north", Operator: true, Writer: true})
+	eve := (&node{T: t, url: f.address}).with(credentials, true)
+	colleague := n.with(enroltest.Credentials(t, n.authority, enrol.Identity{Name: "ada", Hospital: "north", Operator: true}), true)
+	colleague.wantStage(colleague.command(ledger.Revoking(credentials.Key)), api.Stage_STAGE_DONE)
+	eve.post("Log/Append", order(1, "one"), 403, "revoked")
+	eve.post("Log/Members", `{}`, 200)
 }
