@@ -13,3 +13,9 @@ func WasOperator(dir string, key ledger.Key) bool {
 	enrolment, err := enrol.ReadEnrolment(filepath.Join(dir, enrolmentFile))
 	return err == nil && enrolment.Key == key && enrolment.Role != ledger.RoleNode
 }
+
+// IsIssuedFolder reports whether dir is where a consortium keeps a name's files, so that [WasOperator] can be believed of it.
+func IsIssuedFolder(dir, name string) bool {
+	dir, err := filepath.Abs(dir)
+	return err == nil && filepath.Base(dir) == name && filepath.Base(filepath.Dir(dir)) == issuedDir
+}
