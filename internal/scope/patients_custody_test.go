@@ -139,6 +139,16 @@ func TestADeadNodeThatHasSaidItLacksTheSetsIsNotAwaited(t *testing.T) {
 	})
 }
 
+func TestANewcomerDoesNotWaitForTheSetsOfBlocksWhoseHeadersAreWrittenOff(t *testing.T) {
+	inWorld(t, func(_ *testing.T, w *world) {
+		w.writesOff = true
+		nodes := w.discardingAcceptors()
+		w.grow(10)
+		w.discardSpared(nodes)
+		w.add("spare", "west", false).start().awaitSets()
+	})
+}
+
 func TestAHoleThatNobodyCanFillIsNoTroubleToMend(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.grow(10)

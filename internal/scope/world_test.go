@@ -36,6 +36,7 @@ type world struct {
 
 	recoveries []*ledger.Recovery // changed only while all nodes are stopped
 	discards   bool               // the acceptors are set to
+	writesOff  bool               // discarded blocks lose their headers too
 
 	mu         sync.Mutex
 	blocks     []*ledger.Block // whole; block 0 stands for genesis
@@ -155,7 +156,12 @@ func (w *world) GapAt(ctx context.Context, height ledger.Height) error {
 	return err
 }
 
-func (w *world) Header(_ context.Context, height ledger.Height) (*ledger.Header, error) {
+func (w *world) Header(ctx context.Context, height ledger.Height) (*ledger.Header, error) {
+	if w.writesOff {
+		if err := w.GapAt(ctx, height); err != nil {
+			return nil, err
+		}
+	}
 	return &w.all()[height].Header, nil
 }
 

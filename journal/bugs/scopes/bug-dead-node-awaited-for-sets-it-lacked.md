@@ -6,6 +6,6 @@
 
 **The fix.** A node remembers who has said that it lacks a hole, and does not wait for that one. A header that is gone ends the wait.
 
-**The test.** `TestADeadNodeThatHasSaidItLacksTheSetsIsNotAwaited`. The header's case has none.
+**The test.** `TestADeadNodeThatHasSaidItLacksTheSetsIsNotAwaited`. The header's case has [its own page](bug-written-off-headers-held-every-release.md).
 
 **The cost.** A node that restarts after the death has forgotten, and the release then takes a waiver.
