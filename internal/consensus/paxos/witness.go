@@ -78,12 +78,17 @@ func (w *witness) takesOver() bool {
 // Witnesses that each have their share of all that they retain have every such block between them.
 // While the archive is failing a share is not enough, and nor is the retention: the leaver may have kept more.
 func (h Holding) holdsUp(v *view, leaver *state.Member) bool {
-	var leaverFrom ledger.Position // unless it says otherwise, it may have every entry
-	if p := v.peer(leaver.Key()); p != nil && p.Holding.Oldest != math.MaxUint64 {
-		leaverFrom = p.Holding.Oldest
-	}
+	leaverFrom := v.copiesFrom(leaver)
 	needsLeaver := h.Restocking > 0 && (leaverFrom == 0 || leaverFrom < h.Oldest) || h.Unsure || h.ArchiveFault && h.Lacking > 0
 	return needsLeaver && !v.membership().Waived(leaver)
+}
+
+// copiesFrom returns the first position that a leaver may have. Unless it says otherwise, it may have every entry.
+func (v *view) copiesFrom(leaver *state.Member) ledger.Position {
+	if p := v.peer(leaver.Key()); p != nil && p.Holding.Oldest != math.MaxUint64 {
+		return p.Holding.Oldest
+	}
+	return 0
 }
 
 // watchFor is how long an acceptor goes on watching a member after the leader last asked about it.

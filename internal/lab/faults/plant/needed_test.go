@@ -49,7 +49,10 @@ var fixes = []fix{
 	},
 	{
 		"kept-leaver", commands, "TestALeaverIsKeptWhileTheArchiveFailsUntilItsCopiesAreMade", "of 400 orders can be read",
-		edit("internal/consensus/paxos/witness.go", "return needsLeaver &&", "return false && needsLeaver &&"),
+		slices.Concat(
+			edit("internal/consensus/paxos/witness.go", "return needsLeaver &&", "return false && needsLeaver &&"),
+			edit("internal/consensus/paxos/release.go", "return copying &&", "return false && copying &&"),
+		),
 	},
 	{
 		"status-of-copies", commands, "TestTheStatusSaysWhatOnlyTheArchiveHasUntilNodesHaveCopiedIt", "the status owns up",
