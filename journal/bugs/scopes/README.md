@@ -32,3 +32,4 @@ Scoped keys, and records of access. These causes recur:
 - [The report forgot nodes that had held every order](bug-report-forgot-holders.md)
 - [The report left out reads, and denied patients, whose gain was older than the index](bug-report-forgot-old-gains.md)
 - [The status said healthy while a scoped node could not get its entries](bug-healthy-with-a-stuck-scoped-node.md)
+- [A newcomer waited for ever for the sets of blocks that were written off](bug-written-off-headers-held-every-release.md)
