@@ -12,6 +12,7 @@ Each find was shown on real processes, and passed with its trigger left out. No 
 | Storage and the archive | the fixes | E01 and E02, which that check saw only once | Load with kills, pauses or cuts |
 | The bridges | the fixes | F01 to F10, eight of them caused by the fixes | Webhooks, restores, silent listeners |
 | Recovery and audits | the fixes | G01 to G08, four of them caused by the fixes | Lying nodes, fast clocks, protocol 6 |
+| Revocations, power cuts and vouches | the fixes | H01 to H07, one of them caused by the fixes | Failing writes to disk |
 
 The fixes of the finds from A on have had no independent check of their own.
 
@@ -24,6 +25,8 @@ The checks read every altered test. These are the ones that ask for less than th
 | The stories of custody | The archive may send 9.5 times what it stores, and not 2.5. It sends 7.99 | Each acceptor reads back what it drops |
 | `TestDropsKeepUpWithSixteenSegmentsASecond` | An acceptor's link is five times as fast. A replica's limits are as they were | The same |
 | Planted bugs `restocking` and `kept-leaver` | Each turns off every hold on a release | The holds share one function |
+| Planted bug `early-release` | It also turns off the wait for records of access | With that wait, four runs lost nothing |
+| `TestRevokedLeaderIsCutOffAndReplaced` | The client refuses before the nodes can | `membership_test.go` has the nodes' refusal |
 | The outside check of promise 75 | A hospital's lookup of its own patient may be refused for entries from before it gained the patient | One entry opened a whole history (K57). The published promise is narrower by that much, and find V18 still shows |
 | `TestFHIRWritesLandOnceWhileBridgesDie`, `TestAResendLandsOnce`, the outside check of FHIR | Their conditional resends have keys | One with no key is refused (K18, K29) |
 | `TestTwoUsersOfAHospitalDoNotBothWinAnOrder` | It does not depend on the user | No two racers win, whoever they are |

@@ -27,6 +27,15 @@ func (l *leader) admit(nodeInfo state.NodeInfo) error {
 	return nil
 }
 
+// hasLater reports whether this node leads, and has committed or proposed node info that supersedes the given one.
+func (l *leader) hasLater(nodeInfo *state.NodeInfo) bool {
+	if !l.view.leads() {
+		return false
+	}
+	logged := l.proposedMembership().Member(nodeInfo.Enrolment.Key)
+	return logged != nil && supersedes(&logged.NodeInfo, nodeInfo)
+}
+
 // change queues a change for the leader's next block. If the queue is full it is dropped, and
 // whoever wants it asks again. Admissions, of which there may be thousands, leave room for the rest.
 func (l *leader) change(change state.Change) {

@@ -62,6 +62,8 @@ func (s *Store) file() error {
 	if err := disk.ReplaceItems(s.folder, catalogFile, catalog); err != nil {
 		return err
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.saved = catalog
 	return nil
 }

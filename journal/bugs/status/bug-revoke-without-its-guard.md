@@ -16,3 +16,5 @@ It has not been tried, since a stolen key would then go on reading orders for as
 **Looked at again, and still open.** With one disk of three lost, every quorum has the revoked node in it: of holders, of voters and of matchmakers. To shut it out of everything but consensus is no cure,
 since a holder is sent orders, and its word would decide what is committed. So the log can go on only by trusting the stolen key, or by the recovery key. Replacing the dead node first does the former, for about a second.
 A revocation that takes effect for a seat only once the rest are a quorum would do that unasked. It needs a change to the replicated state, and is not what `--force` asks for.
+
+**Since then** `--force` [needs the other members' own word](../keys/bug-revocation-took-the-last-copy.md), and `TestNoRevocationStopsTheLogAfterALostDisk` has taken that test's place.

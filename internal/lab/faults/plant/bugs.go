@@ -114,7 +114,8 @@ var bugs = []Bug{
 		Breaks: "acknowledged appends can never be read again",
 		Exposure: "with no archive and some seconds of log, slow the disks of as many spares as there are acceptors by 100 ms, " +
 			"replace all the acceptors in one request, and erase them the moment that it returns",
-		edits: []Edit{{"internal/consensus/paxos/witness.go", " && w.holding.Covers(w.membership(), last)", ""}},
+		edits: []Edit{{"internal/consensus/paxos/witness.go", " && w.holding.Covers(w.membership(), last)", ""},
+			{"internal/consensus/paxos/witness.go", " && !w.holding.Inheriting", ""}},
 	},
 	{
 		Name:     "outage-counts-as-archived",
