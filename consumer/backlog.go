@@ -149,8 +149,8 @@ func (b *backlog) place(readTo ledger.Position) Shard {
 	}
 	place.Waiting = nil
 	for _, w := range b.waiting {
-		if first := w.entries[0].Position; first < place.Next {
-			place.Waiting = append(place.Waiting, first)
+		if len(w.entries) > 0 && w.entries[0].Position < place.Next { // a key that has caught up stays until requeue
+			place.Waiting = append(place.Waiting, w.entries[0].Position)
 		}
 	}
 	slices.Sort(place.Waiting)

@@ -35,7 +35,8 @@ type feed struct {
 	mu        sync.Mutex
 	workers   []*worker // by shard; nil for another instance's
 	stopping  bool      // it starts no worker
-	bytes     int       // of their backlogs
+	handedAt  map[handing]time.Time
+	bytes     int // of their backlogs
 	delivered uint64
 	record    record          // in force
 	end       ledger.Position // of the log, when that record was last looked for
@@ -53,7 +54,7 @@ func newFeed(l log, config *Config, open Opener, end ledger.Position) *feed {
 		log: l, key: recordKey(l.Hospital(), config.Name), filter: config.Filter, filterHash: config.Filter.hash(), open: open, logger: config.Logger,
 		lease: leaseClock{renewed: make(chan struct{})}, attention: await.NewSignal(), room: await.NewSignal(), backfill: semaphore.NewWeighted(1),
 		workers: make([]*worker, config.Shards), afterChosen: make([]ledger.Position, config.Shards),
-		readTo: end, endRead: func() {},
+		readTo: end, endRead: func() {}, handedAt: map[handing]time.Time{},
 	}
 }
 
@@ -245,6 +246,12 @@ func (f *feed) report(r *record, lastRecord ledger.Position) (p progress) {
 	return p
 }
 
+// A handing is not repeated within shareAfter, since an heir that gives the shard back sooner is stopping too.
+type handing struct {
+	shard int
+	heir  string
+}
+
 // handOver has a stopping instance give away the shards that it is done with, so that none waits for another's slow delivery.
 func (f *feed) handOver(r *record, id string) (changed bool) {
 	f.mu.Lock()
@@ -253,8 +260,10 @@ func (f *feed) handOver(r *record, id string) (changed bool) {
 		if !f.stopping || r.Shards[i].Holder != id || w != nil && !w.reportedStopped {
 			continue
 		}
-		if heir := r.shortestBut(id); heir != nil {
+		tried := func(other string) bool { return other == id || time.Since(f.handedAt[handing{i, other}]) < shareAfter }
+		if heir := r.shortestBut(tried); heir != nil {
 			r.give(&r.Shards[i], heir)
+			f.handedAt[handing{i, heir.ID}] = time.Now()
 			changed = true
 		}
 	}

@@ -175,10 +175,10 @@ func (r *record) rescue(writer *member) {
 	}
 }
 
-// shortestBut returns the member that is furthest below its share, besides the given one, or nil.
-func (r *record) shortestBut(id string) (shortest *member) {
+// shortestBut returns the member that is furthest below its share, besides those that are left out, or nil.
+func (r *record) shortestBut(leftOut func(id string) bool) (shortest *member) {
 	for i := range r.Instances {
-		if m := &r.Instances[i]; m.ID != id && (shortest == nil || r.surplus(m.ID) < r.surplus(shortest.ID)) {
+		if m := &r.Instances[i]; !leftOut(m.ID) && (shortest == nil || r.surplus(m.ID) < r.surplus(shortest.ID)) {
 			shortest = m
 		}
 	}

@@ -108,3 +108,31 @@ func TestASlowStopHoldsUpNoOtherShard(t *testing.T) {
 		}
 	})
 }
+
+func TestAPlaceIsSavedOnceAWaitingKeysLastEntryIsDelivered(t *testing.T) {
+	b := newBacklog(Shard{})
+	var e client.Entry
+	e.Key = "ann"
+	b.add(&e)
+	b.refused("ann", time.Now(), time.Now())
+	entries, _ := b.next(time.Now().Add(time.Hour))
+	b.delivered(entries)
+	if place := b.place(1); place.Next != 1 || len(place.Waiting) > 0 {
+		t.Errorf("the place is %+v", place)
+	}
+}
+
+func TestTwoStoppingInstancesPassAShardOnToAThird(t *testing.T) {
+	r := &record{Shards: []Shard{{Holder: "a"}, {Holder: "c"}, {Holder: "c"}}, Instances: []member{{ID: "a"}, {ID: "b"}, {ID: "c"}}}
+	stopping := func() *feed {
+		return &feed{stopping: true, workers: make([]*worker, 3), handedAt: map[handing]time.Time{}}
+	}
+	a, b := stopping(), stopping()
+	for range 3 {
+		a.handOver(r, "a")
+		b.handOver(r, "b")
+	}
+	if holder := r.Shards[0].Holder; holder != "c" {
+		t.Errorf("the shard is with %s", holder)
+	}
+}

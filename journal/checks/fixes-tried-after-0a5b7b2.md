@@ -13,8 +13,9 @@ Each find was shown on real processes, and passed with its trigger left out. No 
 | The bridges | the fixes | F01 to F10, eight of them caused by the fixes | Webhooks, restores, silent listeners |
 | Recovery and audits | the fixes | G01 to G08, four of them caused by the fixes | Lying nodes, fast clocks, protocol 6 |
 | Revocations, power cuts and vouches | the fixes | H01 to H07, one of them caused by the fixes | Failing writes to disk |
+| Consumers, bridges and recovery | the fixes of A, F and G | J01 and J02, both caused by those | |
 
-The fixes of the finds from A on have had no independent check of their own.
+The fixes of the finds D, E, H and J have had no independent check of their own.
 
 ## Tests that the fixes made less strict
 
