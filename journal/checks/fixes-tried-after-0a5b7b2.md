@@ -28,7 +28,7 @@ The checks read every altered test. These are the ones that ask for less than th
 | Planted bugs `restocking` and `kept-leaver` | Each turns off every hold on a release | The holds share one function |
 | Planted bug `early-release` | It also turns off the wait for records of access | With that wait, four runs lost nothing |
 | `TestRevokedLeaderIsCutOffAndReplaced` | The client refuses before the nodes can | `membership_test.go` has the nodes' refusal |
-| The outside check of promise 75 | A hospital's lookup of its own patient may be refused for entries from before it gained the patient | One entry opened a whole history (K57). The published promise is narrower by that much, and find V18 still shows |
+| The outside check of promise 75 | A hospital's lookup of its own patient may be refused for entries from before it gained the patient | One entry opened a whole history (K57). That breaks the promise, and find V18 still shows |
 | `TestFHIRWritesLandOnceWhileBridgesDie`, `TestAResendLandsOnce`, the outside check of FHIR | Their conditional resends have keys | One with no key is refused (K18, K29) |
 | `TestTwoUsersOfAHospitalDoNotBothWinAnOrder` | It does not depend on the user | No two racers win, whoever they are |
 | The forms of HL7 notes | No note ends in a bare line `BID` | That is refused (K33) |
