@@ -43,19 +43,17 @@ func readPayload(path string, stdin io.Reader) ([]byte, error) {
 }
 
 // eachLine visits each line of a text, without its line end. A carriage return is part of that end if it is the
-// line's only one, or the first line's was. So lines that use carriage returns themselves, as HL7 messages do, keep every one.
+// line's only one, or follows another. So a line that uses carriage returns itself, as an HL7 message does, keeps its last.
+// No line depends on an earlier one, since a resend may begin anywhere.
 func eachLine(r io.Reader, visit func(line []byte) error) error {
 	lines := bufio.NewReaderSize(textfile.NewReader(r), ledger.MaxPayloadBytes+len(crlf))
-	windows := false
 	for number := 1; ; number++ {
 		line, err := lines.ReadSlice('\n')
 		last := errors.Is(err, io.EOF)
 		if last && len(line) == 0 {
 			return nil
 		}
-		plainCRLF := bytes.HasSuffix(line, []byte(crlf)) && bytes.Count(line, []byte("\r")) == 1
-		windows = windows || number == 1 && plainCRLF
-		if windows || plainCRLF {
+		if bytes.Count(line, []byte("\r")) == 1 || bytes.HasSuffix(line, []byte("\r"+crlf)) {
 			line = bytes.TrimSuffix(line, []byte(crlf))
 		}
 		line = bytes.TrimSuffix(line, []byte("\n"))

@@ -115,3 +115,11 @@ func TestALineIsTheSameBehindOneWithAnotherEnd(t *testing.T) {
 		t.Errorf("the lines are %q", got)
 	}
 }
+
+func TestAResendOfPartOfAWindowsFileHasTheSameLines(t *testing.T) {
+	const messages = "MSH|1\rPID|1\r\nMSH|2\rPID|2\r\r\n"
+	want := []string{"MSH|1\rPID|1\r", "MSH|2\rPID|2\r"}
+	if whole, rest := linesOf(t, "FHS|batch\r\n"+messages), linesOf(t, messages); !slices.Equal(whole[1:], want) || !slices.Equal(rest, want) {
+		t.Errorf("the file gives %q, and its rest %q", whole, rest)
+	}
+}

@@ -1,5 +1,4 @@
 """Open bugs that take several hospitals' operators. Each test passes only while its bug shows: see docs/known-issues.md."""
-import re
 import shutil
 import signal
 import subprocess
@@ -109,11 +108,3 @@ class KnownBugs(unittest.TestCase):
         c.kill("n2")
         c.start("n2")
         until("the key read again", lambda: "warfarin" in c.run(read, "kiosk")[1])
-
-    def test_a_resend_of_part_of_a_windows_file_is_a_conflict(self):
-        c = Consortium(self)
-        messages = b"MSH|1\rPID|1\r\nMSH|2\rPID|2\r\n"
-        c.must("append --writer w --first-seq 1", "op1", b"FHS|batch\r\n" + messages)
-        code, output = c.run("append --writer w --first-seq 2", text=messages)
-        self.assertEqual(code, 2)
-        self.assertRegex(output, re.compile("conflict|another|other", re.IGNORECASE))

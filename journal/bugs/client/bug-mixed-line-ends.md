@@ -10,6 +10,6 @@
 
 **Cost.** A payload that ends in its only carriage return needs `--file`.
 
-**Left.** If only the first line of a Windows file has no other carriage return, a resend from a later line is still a conflict (A05).
+**Again.** A check of that fix (A05) found that a plain first line still made later HL7 lines lose their last carriage return. Each line is now judged alone. One with other carriage returns keeps one at its end, whatever came before it.
 
-**Test.** `TestALineIsTheSameBehindOneWithAnotherEnd`.
+**Test.** `TestALineIsTheSameBehindOneWithAnotherEnd`, `TestAResendOfPartOfAWindowsFileHasTheSameLines`.
