@@ -181,6 +181,9 @@ func (f forwarder) ReadPage(ctx context.Context, req *api.ReadRequest) (res *api
 		return f.server.ReadPage(ctx, req)
 	}
 	err = f.use(ctx, func(ctx context.Context) error {
+		if err := awaitTime(ctx, req); err != nil {
+			return err
+		}
 		read, err := f.pinRead(ctx, req)
 		if err != nil {
 			return err
@@ -192,6 +195,7 @@ func (f forwarder) ReadPage(ctx context.Context, req *api.ReadRequest) (res *api
 			}
 			return page, cmp.Or(read.checkPage(page), f.bearOutAfter(ctx, a, read.ReadRequest))
 		})
+		dropEarly(res, req.SinceUnixMs)
 		cutPage(res)
 		return err
 	})
@@ -247,6 +251,7 @@ func (f forwarder) passRead(ctx context.Context, read passedRead, client *connec
 		rest.AfterBlock = page.LastBlock
 		rest.Last = 0
 		rest.SinceUnixMs = 0
+		dropEarly(page, read.SinceUnixMs)
 		if !read.Spans && page.From == page.Next && time.Since(sentAt) < api.Heartbeat-spansHeartbeat {
 			continue // a plain reader expects fewer signs of life
 		}

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/history"
 	"example.com/kestrel/ledger"
 )
@@ -26,6 +29,48 @@ func (c *cursor) seek(ctx context.Context, top ledger.Height) error {
 		c.before = ledger.Marshal(commit)
 	}
 	return err
+}
+
+// errTimeToCome takes the place of an empty page, whose position a reader would go on from.
+var errTimeToCome = errors.New("the time has yet to come, so the read has no position: ask again")
+
+// timeToCome returns how long a plain read that follows the log must wait for its time, up to longPoll.
+func timeToCome(req *api.ReadRequest) time.Duration {
+	now := uint64(time.Now().UnixMilli())
+	if !req.Follow || req.Spans || req.SinceUnixMs <= now {
+		return 0
+	}
+	return time.Duration(min(req.SinceUnixMs-now, uint64(longPoll.Milliseconds()))) * time.Millisecond
+}
+
+// awaitTime is for a node with no log, whose acceptor would answer a page at the next entry.
+func awaitTime(ctx context.Context, req *api.ReadRequest) error {
+	if wait := timeToCome(req); wait > 0 && (!await.Sleep(ctx, wait) || wait == longPoll) {
+		return errTimeToCome
+	}
+	return nil
+}
+
+// dropEarly is for the same node. It takes the plain entries that are before a time out of a page.
+func dropEarly(page *api.ReadResponse, unixMs uint64) {
+	for len(page.GetEntries()) > 0 && page.Entries[0].UnixMs < unixMs {
+		page.From = page.Entries[0].Position + 1
+		page.Entries = page.Entries[1:]
+	}
+}
+
+// passEarly moves an early cursor over the new blocks that are still before its time, and returns an empty page there.
+func (c *cursor) passEarly(ctx context.Context) (*api.ReadResponse, error) {
+	head := c.server.holder.Head()
+	c.early = head.Time < c.request.SinceUnixMs
+	if c.early {
+		c.next = head.End()
+	} else if err := c.seek(ctx, head.Height); err != nil {
+		return nil, err
+	}
+	c.setStop()
+	c.lastBlock = c.server.startBlock(c.request, c.next)
+	return c.server.emptyPage(ctx, c.next, c.lastBlock), c.server.checkBranch(ctx)
 }
 
 // lastBefore returns the header of the last block, up to top, that is earlier than a time. It is zero if there is none.

@@ -162,3 +162,32 @@ func TestANodeThatIsBehindStartsNoReadBeforeItsTime(t *testing.T) {
 		t.Errorf("the read begins at %d, want %d", page.From, last.First)
 	}
 }
+
+func TestAFollowerIsGivenNothingFromBeforeItsTime(t *testing.T) {
+	t.Run("at an acceptor", func(t *testing.T) { followFromALaterTime(t, false) })
+	t.Run("at a gateway", func(t *testing.T) { followFromALaterTime(t, true) })
+}
+
+func followFromALaterTime(t *testing.T, atGateway bool) {
+	n := start(t)
+	c := n.grpc()
+	if atGateway {
+		c, _ = n.front().client("north")
+	}
+	n.fill("first", "second")
+	page := pageFrom(c, &api.ReadRequest{Fresh: true, Last: 1})
+	since := page.Entries[0].UnixMs + 20 // each block takes a millisecond
+	call, err := c.log.Read(t.Context(), &api.ReadRequest{SinceUnixMs: since, Follow: true})
+	n.must(err)
+	call.Receive()
+	n.fill(slices.Repeat([]string{"order"}, 40)...)
+	pageFrom(c, &api.ReadRequest{Fresh: true})
+	var got []*api.Entry
+	for len(got) == 0 && call.Receive() {
+		got = call.Msg().Entries
+	}
+	if len(got) == 0 || got[0].UnixMs != since {
+		t.Errorf("the first entries are %v: %v", got, call.Err())
+	}
+	_ = call.Close()
+}

@@ -10,6 +10,4 @@
 
 **Cost.** Such a read needs a quorum.
 
-**Left.** A JSON read that follows since a time that has yet to come is given earlier entries (A04).
-
 **Test.** `TestANodeThatIsBehindStartsNoReadBeforeItsTime`.
