@@ -117,6 +117,7 @@ func (in *instance) serve(ctx context.Context, open Opener) error {
 	})
 	group.Go(func() error { return retry(running, in.Logger, in.coordinate) })
 	group.Go(func() error { return retry(running, in.Logger, in.feed.follow) })
+	group.Go(func() error { return in.feed.watchRetention(running) })
 	err := group.Wait()
 	in.feed.stop()
 	if ctx.Err() != nil {

@@ -3,7 +3,6 @@ package consumer
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
@@ -23,15 +22,5 @@ func TestKnownBugAnyOfItsHospitalsWritersCanMoveAConsumersPlace(t *testing.T) {
 			broken = errors.New("the order was skipped")
 		}
 		knownbug.Expect(t, broken, "the order was skipped")
-	})
-}
-
-func TestKnownBugAnIdleScopedConsumersRecordIsDiscarded(t *testing.T) {
-	story(t, func(t *testing.T, w *world) {
-		first := w.startOn(&machine{world: w, scoped: true}, pharmacy)
-		w.load(time.Minute)
-		first.fail(true, true)
-		w.do(func() { w.discarded = ledger.Position(len(w.entries) / 2) })
-		knownbug.Expect(t, w.startOn(&machine{world: w, scoped: true}, pharmacy).stop(), "may have one before that")
 	})
 }

@@ -217,8 +217,11 @@ func (m *machine) Read(ctx context.Context, query client.Query) iter.Seq2[client
 
 func (m *machine) ReadWithProgress(ctx context.Context, query client.Query, passed func(client.Landmark)) iter.Seq2[client.Entry, error] {
 	return func(yield func(client.Entry, error) bool) {
-		if query.From < m.discarded {
-			yield(client.Entry{}, &client.GoneError{First: m.discarded})
+		m.mu.Lock()
+		discarded := m.discarded
+		m.mu.Unlock()
+		if query.From < discarded {
+			yield(client.Entry{}, &client.GoneError{First: discarded})
 			return
 		}
 		stop := cmp.Or(int(query.Before), math.MaxInt32)

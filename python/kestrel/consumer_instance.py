@@ -38,6 +38,7 @@ SAVE_EVERY, SAVE_EVERY_ENTRIES = 10, 10_000
 TICK, BUSY_POLL = 0.1, 0.5
 SHARE_AFTER = DEAD_AFTER + ANSWER_WITHIN  # a peer's death, since one in a crash loop joins again and again
 CALL_SECONDS = 5  # after which a call to the log is made again, unless the instance is stopping
+LEAST_PASSED, CHECK_RETENTION_EVERY = 16, 2  # entries, and seconds
 MAX_BACKLOG_BYTES = 64 << 20
 RECEIPT_BYTES = 2048  # in memory, beside its payload
 
@@ -171,6 +172,8 @@ class Instance:
         self._read_from(self._store.end)
         coordinator = threading.Thread(target=self._persist, args=[self._coordinate], daemon=True)
         coordinator.start()
+        if self._client._profile.scoped:
+            threading.Thread(target=self._persist, args=[self._watch_retention], daemon=True).start()
         try:
             while not self._stopping.is_set() and not self._failure:
                 self._deliver_next(handle)
@@ -290,6 +293,20 @@ class Instance:
             with self._changed:
                 if self._is_reader():
                     self._read_to = page.next  # past what a scoped key is not given
+
+    def _watch_retention(self) -> None:
+        """Has a place saved once it is in the older half of what the log keeps. A scoped key cannot tell whether it passes orders or only records."""
+        checked = 0
+        while not self._stopped.wait(CHECK_RETENTION_EVERY):
+            with self._changed:
+                read_to = self._read_to
+                saved = min((self._record.shards[i].next for i in self._held), default=read_to)
+            if read_to == checked or read_to < saved + LEAST_PASSED:
+                continue
+            checked, passed = read_to, read_to - saved
+            if passed > saved or self._client._is_discarded(saved - passed, self._store.key, CALL_SECONDS):
+                with self._changed:
+                    self._after_order = max(self._after_order, read_to)
 
     def _check_era(self, era: int) -> None:
         if era > self._era:

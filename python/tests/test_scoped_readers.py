@@ -2,6 +2,7 @@
 
 import shutil
 import threading
+import time
 import unittest
 from unittest import mock
 
@@ -57,3 +58,31 @@ class ScopedReadersTest(unittest.TestCase):
         with mock.patch.object(self.scoped, "_await_page", return_value=both), self.assertRaises(kestrel.NewEra) as raised:
             list(self.scoped.follow(0, HANG_SECONDS))
         self.assertEqual(raised.exception.position, after)
+
+    def test_a_consumer_that_is_owed_nothing_saves_its_place_before_that_is_discarded(self):
+        self.other.writer().append_batch([b"order"] * 100, HANG_SECONDS)
+        consumer = kestrel.Consumer(self.scoped, "pharmacy", start=102)
+        with mock.patch.object(self.scoped, "_is_discarded", return_value=True):
+            running = threading.Thread(target=consumer.run, args=[self.fail], daemon=True)
+            running.start()
+            self.addCleanup(running.join)
+            self.addCleanup(consumer.stop)
+            wait_until(lambda: (lag := consumer.lag()) and lag.shards and not consumer._instance._record.instances[0].due)
+            self.other.writer().append_batch([b"order"] * 30, HANG_SECONDS)
+            wait_until(lambda: consumer._instance._record.shards[0].next > 120)
+        self.assertFalse(self.scoped._is_discarded(0, "any", HANG_SECONDS))
+
+    def test_a_follower_that_is_behind_leaves_a_slow_node(self):
+        asked = []
+
+        def page(node, before, *_, **__):
+            asked.append(node)
+            if node is asked[0]:
+                time.sleep(1.1 * kestrel.client.LAGGING_PAGE_SECONDS)
+            return kestrel.client.Page([], before.next + (1 if node is asked[0] else 1000), None, 1 << 40)
+
+        last = kestrel.client.Page([], 0, None)
+        with mock.patch.object(self.scoped, "_whole_page", page):
+            for _ in range(4):
+                last = self.scoped._await_page(last, HANG_SECONDS)
+        self.assertIsNot(asked[-1], asked[0])
