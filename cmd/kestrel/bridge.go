@@ -68,6 +68,9 @@ docs/use/hl7.md has the fields and the acknowledgements.`,
 	addNodelessFlag(cmd, &f.nodeless)
 	flags.StringSliceVar(&f.out.Addressees, "addressee", nil, "deliver only the messages to the facilities (MSH-6) with these `NAMES` or OIDs")
 	flags.StringSliceVar(&f.out.Types, "type", nil, "deliver only messages of these `TYPES`, such as RDE,RDS^O13")
+	// Suits a listener that refuses MDM messages. Off, since the listener would miss orders and cancellations; turn it on only if its pharmacy
+	// reads FHIR resources by other means. See journal/bugs/hl7/bug-feed-passed-over-fhir.md.
+	flags.BoolVar(&f.out.WithoutFHIR, "without-fhir", false, "pass over FHIR orders and cancellations, which are otherwise delivered as MDM^T02 documents")
 	// Gives the listener each message's position, mark and first control id. Off, since a delivered message is promised to have no segment
 	// that its sender did not write; turn it on if the listener needs those. See journal/design/hl7-safe-defaults.md.
 	flags.BoolVar(&f.out.Annotate, "annotate", false, "end each delivered message with a ZKR segment: its position, mark, hospital and first control id")
@@ -161,6 +164,7 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 		f.out.Metrics = metrics
 		f.out.OnLag = showLag(cmd)
 		f.out.AllowTraining = f.in.AllowTraining
+		f.out.Authority, f.out.IdentifierType = f.in.Authority, f.in.IdentifierType
 		f.out.ByPatient = f.order == "patient" || f.out.Connections > 1
 		f.out.Dial = func(ctx context.Context) (net.Conn, error) { return dial(ctx, "tcp", f.deliver) }
 		group.Go(func() error { return f.runDelivery(ctx, c) })

@@ -130,7 +130,6 @@ func TestBridgeAnswers(t *testing.T) {
 	b.answers(strings.Replace(first, "120000", "120500", 1), "\rMSA|AA|m1|already", "\rZKR|0|1|")
 	b.answers(hl7Message("RDE^O11", "m1", "ann", "NTE|other"), "\rMSA|AE|m1|", "ERR|||205^")
 	b.answers(hl7Message("RDE^O11", "m2", "ann", "ZKC|0"), "\rMSA|AE|m2|", "position 0", "ERR|||206^", "\rZKW|0|1|")
-	b.answers(hl7Message("RDE^O11", "m2", "ann", "ZKC|9"), "\rMSA|AE|m2|", "beyond the end")
 	b.answers(hl7Message("RDS^O13", "m2", "ann", "ZKC|1"), "\rMSA|AA|m2|", "\rZKR|1|2|")
 	b.answers(strings.Replace(first, "CPOE", "WARD", 1), "\rMSA|AE|m1|", "\rZKW|0|") // another sender's m1
 	for message, why := range map[string]string{
@@ -171,6 +170,11 @@ func TestBridgeAnswers(t *testing.T) {
 	short.answers(hl7Message("ORM", "m8", "cy"), "\rZKR|4|")
 	short.answers(hl7Message("ORM", "m8", "cy"), "already")
 	short.answers(late, "|appended", "\rZKR|5|")
+
+	beyond := hl7Message("RDE^O11", "m9", "ann", "ZKC|9")
+	short.answers(beyond, "\rMSA|AE|m9|", "beyond the end")
+	c.run("a\nb\nc\n", "append").exits(0)
+	wantAck(t, impatient.insist(beyond), "\rMSA|AE|m9|", "beyond the end")
 }
 
 // Each message goes to two bridges at once, which have different certificates, while a node is replaced.

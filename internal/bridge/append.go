@@ -8,6 +8,12 @@ import (
 	"example.com/kestrel/ledger"
 )
 
+// A Cluster is all that a bridge asks of the log.
+type Cluster struct {
+	*client.Client
+	*Appender
+}
+
 // An Appender gives each append in flight a writer of its own, so that no patient's condition holds up another's.
 type Appender struct {
 	client *client.Client
@@ -20,7 +26,16 @@ func NewAppender(c *client.Client, inFlight int) *Appender {
 }
 
 // AppendIf is [client.Writer.AppendIf].
-func (a *Appender) AppendIf(ctx context.Context, key string, since ledger.Mark, payload []byte) (_ *ledger.Receipt, err error) {
+func (a *Appender) AppendIf(ctx context.Context, key string, since ledger.Mark, payload []byte) (*ledger.Receipt, error) {
+	return a.withWriter(ctx, func(w *client.Writer) (*ledger.Receipt, error) { return w.AppendIf(ctx, key, since, payload) })
+}
+
+// Append is [client.Writer.Append].
+func (a *Appender) Append(ctx context.Context, key string, payload []byte) (*ledger.Receipt, error) {
+	return a.withWriter(ctx, func(w *client.Writer) (*ledger.Receipt, error) { return w.Append(ctx, key, payload) })
+}
+
+func (a *Appender) withWriter(ctx context.Context, write func(*client.Writer) (*ledger.Receipt, error)) (_ *ledger.Receipt, err error) {
 	var writer *client.Writer
 	select {
 	case writer = <-a.idle:
@@ -29,7 +44,7 @@ func (a *Appender) AppendIf(ctx context.Context, key string, since ledger.Mark, 
 			return nil, err
 		}
 	}
-	receipt, err := writer.AppendIf(ctx, key, since, payload)
+	receipt, err := write(writer)
 	if err == nil || errors.Is(err, client.ErrConditionFailed) { // any other error stops the writer
 		a.idle <- writer
 	}

@@ -1,4 +1,4 @@
-// Package bridge has what the HL7 and FHIR bridges must do alike: spell a patient's key, and append on a condition.
+// Package bridge has what the HL7 and FHIR bridges must do alike: spell a patient's key, append on a condition, and keep notes.
 package bridge
 
 import (

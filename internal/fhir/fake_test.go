@@ -23,6 +23,7 @@ type fakeLog struct {
 	entries      []client.Entry
 	completeFrom ledger.Position
 	scopedTo     string          // if set, a lookup with no user is given only this hospital's entries
+	notes        int             // among the entries
 	given        int             // entries, by all lookups
 	lookupErr    error           // if set, of every lookup
 	failFrom     ledger.Position // if set, a lookup from there on runs out of time
@@ -63,7 +64,7 @@ func (l *fakeLog) Lookup(_ context.Context, key string, options client.LookupOpt
 		}
 		l.given++
 		h.Entries = append(h.Entries, e)
-		if options.Until(e) {
+		if options.Until != nil && options.Until(e) {
 			h.AsOf.Position = e.Position + 1
 			break
 		}
@@ -92,9 +93,17 @@ func (c fakeClient) AppendIf(ctx context.Context, key string, since ledger.Mark,
 	return &ledger.Receipt{Position: position, Commit: ledger.Commit{Proposals: make([]ledger.Proposal, 1)}}, nil
 }
 
+func (c fakeClient) Append(_ context.Context, key string, payload []byte) (*ledger.Receipt, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.notes++
+	return &ledger.Receipt{Position: c.add(c.hospital, key, string(payload))}, nil
+}
+
+// has does not count notes.
 func (l *fakeLog) has(t *testing.T, entries int) {
 	t.Helper()
-	if len(l.entries) != entries {
+	if len(l.entries)-l.notes != entries {
 		t.Fatalf("the log has %d entries, want %d", len(l.entries), entries)
 	}
 }

@@ -163,6 +163,8 @@ func (v *version) hadIdempotencyKey(key string) bool {
 	return v.request == sent.hash(v.id)
 }
 
+const codeMultipleMatches = "multiple-matches"
+
 // judgeAmbiguous refuses a change whose criteria match several resources, unless a copy of it landed before they did.
 func (ch *change) judgeAmbiguous(c *chart, matches []*entry) (verdict, error) {
 	for _, e := range c.versions(ch.kind, ch.made) {
@@ -170,7 +172,7 @@ func (ch *change) judgeAmbiguous(c *chart, matches []*entry) (verdict, error) {
 			return ch.judgeRepeat(e)
 		}
 	}
-	return verdict{}, problemf(http.StatusPreconditionFailed, "multiple-matches", "the criteria match %d resources", len(matches))
+	return verdict{}, problemf(http.StatusPreconditionFailed, codeMultipleMatches, "the criteria match %d resources", len(matches))
 }
 
 const mayBeResend = "this may be a resend of a resource that was created before that, so search for it"
@@ -330,7 +332,7 @@ func (ch *change) checkChart(c *chart) error {
 	case mark.Era != c.asOf.Era && mark.Position > 0: // "no entry at all" means the same in every era
 		return conditionFailed("If-Match is of another era, and the log is in era %d: search again", c.asOf.Era)
 	case mark.Position > c.asOf.Position:
-		return conditionFailed("If-Match is beyond the end of the log")
+		return errMarkBeyond
 	case mark.Position < c.completeFrom:
 		return c.incomplete("If-Match is older than that, and cannot be judged: search again")
 	}

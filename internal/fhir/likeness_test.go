@@ -74,29 +74,6 @@ func TestAKeyServesOneOfAPatientsRequests(t *testing.T) {
 	l.has(t, 1)
 }
 
-func TestKnownBugAnIdempotencyKeyServesAnotherPatientToo(t *testing.T) {
-	b := new(fakeLog).bridge(t, "north")
-	b.create(orderFor(ann), keyA).is(201)
-	var broken error
-	if b.create(orderFor(`{"reference":"Patient/bob"}`), keyA).Code == http.StatusCreated {
-		broken = errors.New("both patients have the order")
-	}
-	knownbug.Expect(t, broken, "both patients")
-}
-
-// The copy lies in a paused bridge while the entry that stood in its way leaves the index.
-func TestKnownBugARefusedWriteLandsOnceItsRivalHasLeftTheIndex(t *testing.T) {
-	l := new(fakeLog)
-	l.bridge(t, "north").create(order("1"), keyA).is(201)
-	l.bridge(t, "north").create(order("1"), keyB).is(409)
-	l.age(1)
-	var broken error
-	if l.bridge(t, "north").create(order("1"), keyB).Code == http.StatusCreated {
-		broken = errors.New("the refused write has landed")
-	}
-	knownbug.Expect(t, broken, "has landed")
-}
-
 func TestAWriteThatCanLandLaterIsNotRefused(t *testing.T) {
 	l := new(fakeLog)
 	b := l.bridge(t, "north")
@@ -135,18 +112,6 @@ func TestADispenseContainsNoOtherPatientsOrder(t *testing.T) {
 			`"subject":{"reference":"Patient/77",`+annByNumber[1:]+`,"authorizingPrescription":[{"reference":"#rx"}],"contained":[`+
 			withID("rx", orderFor(subject))+`,{"resourceType":"Patient","id":"bob","identifier":[{"system":"urn:nhs","value":"bob"}]}]}`).is(status)
 	}
-}
-
-func TestKnownBugAWriteOnATagBeyondTheLogLandsAfterIts412(t *testing.T) {
-	l := new(fakeLog)
-	const beyond = `If-Match: W/"chart-1"`
-	l.bridge(t, "north").create(order("1"), beyond).is(412, "beyond the end")
-	l.add("south", "bob", "x")
-	var broken error
-	if l.bridge(t, "north").create(order("1"), beyond).Code == http.StatusCreated { // from a paused bridge
-		broken = errors.New("the refused write has landed")
-	}
-	knownbug.Expect(t, broken, "has landed")
 }
 
 func TestKnownBugAnOrderBeyondTheIndexCannotBeCancelled(t *testing.T) {

@@ -17,7 +17,8 @@ type act struct {
 	headers            []string
 	began              int // the log's length when it was first sent
 	landed, refused    bool
-	judgedFrom         ledger.Position // where the refusal's chart began: see TestKnownBugARefusedWriteLandsOnceItsRivalHasLeftTheIndex
+	judgedFrom         ledger.Position // where the refusal's chart began
+	refusedAt          int             // the log's length then
 }
 
 // A model knows which act made each entry, and so what each resource's latest version is.
@@ -59,8 +60,8 @@ func (m *model) newAct() *act {
 func (m *model) send(b testBridge, a *act) {
 	end := len(m.log.entries)
 	r := b.do(a.method, a.path, a.body, a.headers...)
-	if len(m.log.entries) > end {
-		if a.landed || a.refused && a.judgedFrom == m.log.completeFrom {
+	if len(m.log.entries) > end && m.log.entries[end].Key == "ann" {
+		if a.landed || a.refused && (a.judgedFrom == m.log.completeFrom || end-a.refusedAt <= modelWindow/2) {
 			m.t.Fatalf("%+v has landed after all", a)
 		}
 		a.landed = true
@@ -77,6 +78,7 @@ func (m *model) send(b testBridge, a *act) {
 		m.t.Fatalf("%+v got %d, and is not in the log", a, r.Code)
 	}
 	if r.Code/100 == 4 && !a.refused {
+		a.refusedAt = end
 		a.refused, a.judgedFrom = true, b.charts.get((&change{key: "ann"}).chartName()).completeFrom
 	}
 }

@@ -51,15 +51,9 @@ type Bridge struct {
 
 // A sharedLog is what the bridge needs of the cluster.
 type sharedLog interface {
-	Hospital() string
+	bridge.NoteLog
 	Scoped() bool
-	Lookup(ctx context.Context, key string, options client.LookupOptions) (*client.History, error)
 	AppendIf(ctx context.Context, key string, since ledger.Mark, payload []byte) (*ledger.Receipt, error)
-}
-
-type clusterLog struct {
-	*client.Client
-	*bridge.Appender
 }
 
 type server struct {
@@ -73,6 +67,7 @@ type server struct {
 	warnings rate.Sometimes
 
 	charts    chartCache
+	usedKeys  usedKeys
 	longReads *semaphore.Weighted
 	seed      maphash.Seed
 	turns     [patientTurns]chan struct{} // by the key's hash; they only keep one patient's writes from failing each other's appends
@@ -109,7 +104,7 @@ func BaseURL(address string, secure bool) string {
 func (b Bridge) Serve(ctx context.Context, listener net.Listener) error {
 	serving, stop := context.WithCancelCause(ctx)
 	web := &http.Server{
-		Handler:        b.newServer(clusterLog{b.Client, bridge.NewAppender(b.Client, maxRequests)}, stop),
+		Handler:        b.newServer(bridge.Cluster{Client: b.Client, Appender: bridge.NewAppender(b.Client, maxRequests)}, stop),
 		ConnState:      limitConnections(),
 		MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout:    transferTimeout,

@@ -67,7 +67,12 @@ func (s *server) apply(ctx context.Context, ch *change, by reader) (_ *entry, ap
 	for cached := s.charts.get(name); ; cached = nil {
 		c, v, err := s.decide(ctx, ch, cached, by)
 		s.charts.forgetIfIncomplete(name, err)
-		if err != nil || v.next == nil {
+		if err == nil && v.next != nil {
+			err = s.heedNotes(ctx, ch, c, c == cached)
+		}
+		if err = s.makeFinal(ctx, ch, c, err); bridge.DecideAgain(err) {
+			continue
+		} else if err != nil || v.next == nil {
 			return v.existing, false, err
 		}
 		receipt, err := s.log.AppendIf(ctx, ch.key, c.asOf, v.next.payload())

@@ -24,6 +24,7 @@ type order struct {
 	message
 	payload []byte
 	key     string
+	expired []string // the patient's former numbers
 	digest  *digest
 	since   *condition // the sender's, if any
 	stored  *answer    // in a batch, for a message that is unfit, and is in the log all the same
@@ -91,7 +92,7 @@ func (s *server) check(payload []byte) (order, *answer) {
 		return unfit(codeSegment, "a line after a line feed may be a segment or part of a field: end every segment with a carriage return, and escape the line feeds in fields")
 	}
 	var err error
-	o.key, err = m.patient(s.Authority, s.IdentifierType)
+	o.key, o.expired, err = m.patient(s.Authority, s.IdentifierType)
 	if err != nil {
 		return unfit(codeMissing, "%v", err)
 	}
@@ -151,13 +152,16 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	known := slot.last
 	slot.last = nil
 	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id) && (!known.cancelled || !o.digest.places())
-	if !usable || o.since != nil && *o.since != (condition{Mark: known.mark}) {
-		history, err := s.confirmedHistory(ctx, o)
-		if err != nil {
+	var history *history
+	if !usable || len(o.expired) > 0 || o.since != nil && *o.since != (condition{Mark: known.mark}) {
+		var err error
+		if history, err = s.confirmedHistory(ctx, o); err != nil {
 			return answer{}, err
 		}
 		a, decided, err := s.decide(o, history)
-		if decided || err != nil {
+		if a == markBeyond {
+			return s.refuseMark(ctx, o, history)
+		} else if decided || err != nil {
 			return a, err
 		}
 		known = &chart{key: strings.Clone(o.key), mark: history.asOf}
@@ -166,6 +170,11 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 				known.add(maphash.Comparable(s.seed, e.digest.id), e.digest)
 			}
 		}
+	}
+	if refusal, err := s.heedNotes(ctx, o, known, history); err != nil {
+		return answer{}, err
+	} else if refusal != nil {
+		return *refusal, nil
 	}
 	position, err := s.appendIf(ctx, o, known.mark)
 	if err != nil {
@@ -303,7 +312,7 @@ func (o order) judge(history *history, window ledger.Position) (_ answer, decide
 	case o.since.Era != era && o.since.Position > 0: // "no entry at all" means the same in every era
 		return refuse(codeLocked, "the condition failed: ZKC-1 is of another era, and the log is in era %d: look the patient up again", era), true
 	case o.since.Position > history.asOf.Position:
-		return refuse(codeLocked, "the condition failed: ZKC-1 is beyond the end of the log"), true
+		return markBeyond, true
 	}
 	for _, e := range history.entries {
 		if !o.since.failedBy(e) {

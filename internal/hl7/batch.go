@@ -129,6 +129,10 @@ func (s *server) answerBatch(ctx context.Context, logger *slog.Logger, frame []b
 		}
 		return s.settle(ctx, o)
 	}), held...)
+	if err := s.holdReplacements(ctx, orders, answers); err != nil {
+		logger.Warn("hanging up, so that the batch is sent again whole", "why", s.answerError(err).text)
+		return "", false
+	}
 	var acks []string
 	for i, o := range orders {
 		acks = append(acks, s.ack(logger, o.message, answers[i]))

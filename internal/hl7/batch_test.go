@@ -98,7 +98,7 @@ func TestNoOrderOfABatchPassesOneThatWasNotAccepted(t *testing.T) {
 // statusesOf returns the answers to a batch's messages, none of which may be appended.
 func statusesOf(t *testing.T, x *fakeIndex, messages ...string) (statuses string) {
 	t.Helper()
-	s := &server{Inbound: Inbound{ResendWindow: DefaultResendWindow, Metrics: NewMetrics()}, index: x, seed: maphash.MakeSeed()}
+	s := &server{Inbound: Inbound{ResendWindow: DefaultResendWindow, Metrics: NewMetrics()}, index: x, notes: new(noteBook).notes(), seed: maphash.MakeSeed()}
 	s.appendIf = func(context.Context, order, ledger.Mark) (ledger.Position, error) {
 		t.Error("a message was appended")
 		return 0, nil

@@ -45,7 +45,10 @@ func (out Outbound) Consume(ctx context.Context, config consumer.Config) error {
 	}
 	config.Logger = out.Logger
 	config.Filter.Label = fmt.Sprintf("hl7 %q %q", sorted(out.Types), sorted(out.Addressees))
-	config.Filter.Match = func(e *client.Entry) bool { return c.wanted(e) != nil }
+	config.Filter.Match = func(e *client.Entry) bool {
+		m, _ := c.wanted(e)
+		return m != nil
+	}
 	if out.CursorFile != "" {
 		config.TakeOver = c.takeOver
 		c.former = out.readFormerCursor()

@@ -15,7 +15,7 @@ func TestKnownBugAFloodOfOnePatientsKeyKeepsItsOrdersOut(t *testing.T) {
 	const triesInTime = 100
 	x := new(fakeIndex)
 	x.afterLookup = func() { x.add("south", "x") }
-	s := &server{Inbound: Inbound{ResendWindow: DefaultResendWindow}, index: x, seed: maphash.MakeSeed()}
+	s := &server{Inbound: Inbound{ResendWindow: DefaultResendWindow}, index: x, notes: new(noteBook).notes(), seed: maphash.MakeSeed()}
 	s.appendIf = func(_ context.Context, o order, mark ledger.Mark) (ledger.Position, error) {
 		switch {
 		case len(x.entries) > triesInTime:

@@ -47,6 +47,7 @@ type Inbound struct {
 type server struct {
 	Inbound
 	index    keyIndex
+	notes    bridge.Notes
 	scoped   bool // the client's key is
 	appendIf func(context.Context, order, ledger.Mark) (ledger.Position, error)
 	entryAt  func(context.Context, ledger.Position) (*ledger.Entry, error) // verified
@@ -65,6 +66,7 @@ func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 	serving, stop := context.WithCancelCause(ctx)
 	s := &server{Inbound: in, stop: stop, appender: bridge.NewAppender(in.Client, maxConnections*batchPatientsAtOnce), seed: maphash.MakeSeed()}
 	s.index = in.Client
+	s.notes = bridge.Notes{Log: bridge.Cluster{Client: in.Client, Appender: s.appender}, Window: in.ResendWindow}
 	s.scoped = in.Client != nil && in.Client.Scoped()
 	s.appendIf = s.appendByWriter
 	s.entryAt = s.readEntry
@@ -160,7 +162,7 @@ func (s *server) converse(ctx context.Context, conn net.Conn) {
 			return
 		}
 		text, settled := s.answerFrame(ctx, logger, payload)
-		if !reply(text) {
+		if text == "" || !reply(text) {
 			return
 		}
 		unsettled = nil
@@ -193,7 +195,7 @@ func hangUpGently(conn net.Conn) {
 	_, _ = io.Copy(io.Discard, conn)
 }
 
-// answerFrame also reports whether every message of the frame has a final answer.
+// answerFrame also reports whether every message of the frame has a final answer. With no text, the sender is to send the frame again.
 func (s *server) answerFrame(ctx context.Context, logger *slog.Logger, payload []byte) (_ string, settled bool) {
 	if len(payload) > maxMessageBytes {
 		return s.ackBroken(logger, payload, errTooLarge, false), true

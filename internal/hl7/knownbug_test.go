@@ -25,29 +25,6 @@ func expectKnown(t *testing.T, shows bool, symptom string) {
 	knownbug.Expect(t, broken, symptom)
 }
 
-func TestKnownBugAMessageOnAMarkBeyondTheLogLandsAfterItsAE(t *testing.T) {
-	l, text := new(lateLog), anOrder+"ZKC|2\r"
-	l.bridge().wants(t, text, "AE")
-	l.others = 2
-	l.bridge().statuses(t, text) // from a paused bridge
-	expectKnown(t, l.copies(text) > 0, "the refused message has landed")
-}
-
-func TestKnownBugAReplacementThatIsResentAloneLandsWithoutItsCancellation(t *testing.T) {
-	l := new(lateLog)
-	l.add("south", anOrder)
-	replacement := anOrder + "ORC|NW|8\r"
-	l.bridge().wants(t, batchOf(numbered("18")+"ORC|CA|7\rZKC|0\r", replacement), "AE AR")
-	l.bridge().statuses(t, replacement)
-	expectKnown(t, l.copies(replacement) > 0, "the replacement has landed alone")
-}
-
-func TestKnownBugAnHL7FeedPassesOverAFHIRCancellation(t *testing.T) {
-	d := new(delivery)
-	_, wanted := d.choose(entryOf(`{"resourceType":"MedicationRequest","status":"cancelled","subject":{"reference":"Patient/ann"}}`))
-	expectKnown(t, !wanted && d.notHL7.Load() == 1, "the cancellation is passed over")
-}
-
 func TestKnownBugAFalseDigestIsBelievedIfItsEntryCannotBeRead(t *testing.T) {
 	l := &lateLog{fakeIndex: fakeIndex{digestedTo: 1}}
 	l.add("north", anOrder) // as the node claims

@@ -31,18 +31,18 @@ func deliveryID(e *client.Entry) string {
 
 // forDelivery returns an entry's message with the bridge's own control id and standard line ends. It empties the other fields of MSH that
 // govern the exchange and not the order, so that no sender can tell the listener not to answer.
-func forDelivery(m message, e *client.Entry) string {
+func forDelivery(m message, payload []byte, controlID string) string {
 	fields := strings.Split(m[0], "|")
 	for len(fields) < mshControlID {
 		fields = append(fields, "")
 	}
-	fields[mshControlID-1] = deliveryID(e)
+	fields[mshControlID-1] = controlID
 	for _, field := range []int{mshSequence, mshAcceptAck, mshApplicationAck} {
 		if field <= len(fields) {
 			fields[field-1] = ""
 		}
 	}
-	body := bytes.TrimPrefix(e.Payload, []byte(byteOrderMark))[len(unmask(m[0])):]
+	body := payload[len(unmask(m[0])):]
 	return strings.TrimSuffix(withCarriageReturns(unmask(strings.Join(fields, "|"))+string(body)), "\r") + "\r"
 }
 

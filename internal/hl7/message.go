@@ -29,6 +29,8 @@ const (
 // delimiters follow the name of a header segment. Only the standard ones are taken.
 const delimiters = `|^~\&`
 
+const timeLayout = "20060102150405-0700"
+
 // A message is the segments of an HL7v2 message, with its MSH first. Nothing in it is unescaped.
 // It may hold masks, so text that is taken from it goes through unmask.
 type message []string
@@ -178,8 +180,8 @@ func (m message) unstamped() message {
 
 // patient returns the identifier in PID-3 that the authority assigned, or with no authority the first.
 // If a type is given, it passes over identifiers of any other.
-// An expired identifier counts: it may have open orders, and an append cannot be conditional on a second key.
-func (m message) patient(authority, identifierType string) (string, error) {
+// It also returns the expired identifiers that stand beside that one.
+func (m message) patient(authority, identifierType string) (key string, expired []string, _ error) {
 	var ids []string
 	unnamed := false // a PID has none of the wanted identifiers
 	for _, pid := range m.segments("PID") {
@@ -200,28 +202,34 @@ func (m message) patient(authority, identifierType string) (string, error) {
 			}
 		}
 		unnamed = unnamed || len(chosen) == 0
-		for _, identifier := range unlessAll(chosen, isBlank) {
-			ids = append(ids, piece(identifier, "^", 0))
+		chosen = unlessAll(chosen, isBlank)
+		present := unlessAll(chosen, m.hasExpired)
+		for _, identifier := range chosen {
+			id := piece(identifier, "^", 0)
+			if len(present) < len(chosen) && m.hasExpired(identifier) && bridge.CheckKey(id) == nil && len(expired) < maxExpired {
+				expired = append(expired, id)
+			} else {
+				ids = append(ids, id)
+			}
 		}
 	}
 	ids = slices.Compact(ids)
 	switch {
 	case len(ids) > 1 && identifierType == "":
-		return "", errors.New("PID-3 names more than one patient: if they are one patient's numbers of several types, start the bridge with --identifier-type. " +
-			"If one has expired, cancel any open orders under it alone, and then leave it out")
+		return "", nil, errors.New("PID-3 names more than one patient: if they are one patient's numbers of several types, start the bridge with --identifier-type")
 	case len(ids) > 1, len(ids) == 1 && unnamed:
-		return "", errors.New("PID-3 names more than one patient")
+		return "", nil, errors.New("PID-3 names more than one patient")
 	case len(ids) == 0 && identifierType != "":
-		return "", fmt.Errorf("PID-3 has no patient identifier whose type is %s and whose assigning authority is %s", identifierType, cmp.Or(authority, "any"))
+		return "", nil, fmt.Errorf("PID-3 has no patient identifier whose type is %s and whose assigning authority is %s", identifierType, cmp.Or(authority, "any"))
 	case len(ids) == 0 && authority != "":
-		return "", fmt.Errorf("PID-3 has no patient identifier whose assigning authority is %s", authority)
+		return "", nil, fmt.Errorf("PID-3 has no patient identifier whose assigning authority is %s", authority)
 	case len(ids) == 0 || ids[0] == "" || ids[0] == `""`:
-		return "", errors.New("PID-3 has no patient identifier")
+		return "", nil, errors.New("PID-3 has no patient identifier")
 	}
 	if err := bridge.CheckKey(ids[0]); err != nil {
-		return "", fmt.Errorf("the identifier in PID-3 %w", err)
+		return "", nil, fmt.Errorf("the identifier in PID-3 %w", err)
 	}
-	return ids[0], nil
+	return ids[0], slices.DeleteFunc(expired, func(id string) bool { return id == ids[0] }), nil
 }
 
 // unlessAll leaves out the identifiers of some kind, if there are others.
@@ -301,7 +309,7 @@ func (m message) replyHeader(name string) string {
 		name + delimiters,
 		m.header(mshReceivingApplication), m.header(mshReceivingFacility),
 		m.header(mshSendingApplication), m.header(mshSendingFacility),
-		time.Now().Format("20060102150405-0700"),
+		time.Now().Format(timeLayout),
 	}, "|")
 }
 

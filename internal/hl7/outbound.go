@@ -47,23 +47,25 @@ const (
 // Outbound delivers the log's HL7 messages to one listener. It reads and verifies
 // every entry that its key is given, and applies the filters itself, so no node can leave a message out.
 type Outbound struct {
-	Client        *client.Client
-	Dial          func(context.Context) (net.Conn, error) // connects to the listener
-	CursorFile    string                                  // undelivered messages are kept in two folders beside it
-	From          ledger.Position                         // where to start if there is no cursor file yet
-	Origin, Key   string                                  // if set, only one hospital's messages, or one patient's
-	CheckOrigin   func(context.Context) error             // if set, refuses an Origin that the log does not know, before any cursor is made
-	Types         []string                                // if set, only these, each as [ValidType] requires
-	Addressees    []string                                // if set, only messages to these facilities (MSH-6)
-	AllowTraining bool                                    // deliver training and test messages too
-	Annotate      bool                                    // end each message with a ZKR segment
-	Reconnect     bool                                    // use a new connection for each message
-	ByPatient     bool                                    // keep only each patient's order, so that other patients' messages pass a refused one
-	Connections   int                                     // with ByPatient, how many patients' messages may be on their way at once; 0 is one
-	RetryEvery    time.Duration                           // the pause between rounds of retries of the waiting messages
-	OnLag         func(Lag)                               // is called every two seconds, while the log can be reached
-	Metrics       *Metrics
-	Logger        *slog.Logger
+	Client                    *client.Client
+	Dial                      func(context.Context) (net.Conn, error) // connects to the listener
+	CursorFile                string                                  // undelivered messages are kept in two folders beside it
+	From                      ledger.Position                         // where to start if there is no cursor file yet
+	Origin, Key               string                                  // if set, only one hospital's messages, or one patient's
+	CheckOrigin               func(context.Context) error             // if set, refuses an Origin that the log does not know, before any cursor is made
+	Types                     []string                                // if set, only these, each as [ValidType] requires
+	Addressees                []string                                // if set, only messages to these facilities (MSH-6)
+	AllowTraining             bool                                    // deliver training and test messages too
+	WithoutFHIR               bool                                    // deliver no notices of FHIR resources
+	Authority, IdentifierType string                                  // of the patient in such a notice, as for [Inbound]
+	Annotate                  bool                                    // end each message with a ZKR segment
+	Reconnect                 bool                                    // use a new connection for each message
+	ByPatient                 bool                                    // keep only each patient's order, so that other patients' messages pass a refused one
+	Connections               int                                     // with ByPatient, how many patients' messages may be on their way at once; 0 is one
+	RetryEvery                time.Duration                           // the pause between rounds of retries of the waiting messages
+	OnLag                     func(Lag)                               // is called every two seconds, while the log can be reached
+	Metrics                   *Metrics
+	Logger                    *slog.Logger
 }
 
 // Lag says how far the listener is behind the log.
@@ -280,33 +282,42 @@ func (d *delivery) follow(ctx context.Context) error {
 
 // choose returns the text to send for an entry, if it is wanted.
 func (d *delivery) choose(e *client.Entry) (text string, wanted bool) {
-	m := d.wanted(e)
+	m, payload := d.wanted(e)
 	switch {
 	case m == nil:
 		return "", false
 	case d.Annotate:
-		return annotate(forDelivery(m, e), d.placeOf(m, e)), true
+		return annotate(forDelivery(m, payload, deliveryID(e)), d.placeOf(m, e)), true
 	}
-	return forDelivery(m, e), true
+	return forDelivery(m, payload, deliveryID(e)), true
 }
 
-// wanted returns an entry's message, or nil if it is not to be delivered.
-func (d *delivery) wanted(e *client.Entry) message {
+// wanted returns an entry's message and its bytes, or nil if it is not to be delivered.
+func (d *delivery) wanted(e *client.Entry) (message, []byte) {
 	if d.Origin != "" && e.Origin != d.Origin || d.Key != "" && e.Key != d.Key || consumer.IsRecord(e) {
-		return nil
+		return nil, nil
 	}
-	m, err := parse(bytes.TrimPrefix(e.Payload, []byte(byteOrderMark)))
+	payload := bytes.TrimPrefix(e.Payload, []byte(byteOrderMark))
+	m, err := parse(payload)
+	if err != nil && !d.WithoutFHIR && d.chooses(noticeHeader) {
+		payload = d.notice(e)
+		m, err = parse(payload)
+	}
 	switch {
 	case err != nil:
 		d.notHL7.Add(1)
-	case len(d.Types) > 0 && !slices.ContainsFunc(d.Types, m.isOfType):
-	case len(d.Addressees) > 0 && !slices.ContainsFunc(d.Addressees, m.isAddressedTo):
+	case !d.chooses(m):
 	case m.training() && !d.AllowTraining:
 		d.training.Add(1)
 	default:
-		return m
+		return m, payload
 	}
-	return nil
+	return nil, nil
+}
+
+func (out Outbound) chooses(m message) bool {
+	return (len(out.Types) == 0 || slices.ContainsFunc(out.Types, m.isOfType)) &&
+		(len(out.Addressees) == 0 || slices.ContainsFunc(out.Addressees, m.isAddressedTo))
 }
 
 // isAddressedTo compares a name with the receiving facility: with its name, its universal id, or all of it.

@@ -48,7 +48,7 @@ func longStay(origin string, messages int) (*server, *slowIndex) {
 		x.add(origin, withID(id))
 	}
 	in := Inbound{ResendWindow: DefaultResendWindow, Timeout: 10 * time.Second, Metrics: NewMetrics()}
-	s := &server{Inbound: in, index: x, seed: maphash.MakeSeed()}
+	s := &server{Inbound: in, index: x, notes: new(noteBook).notes(), seed: maphash.MakeSeed()}
 	s.appendIf = func(_ context.Context, o order, mark ledger.Mark) (ledger.Position, error) {
 		if int(mark.Position) != len(x.entries) {
 			return 0, client.ErrConditionFailed

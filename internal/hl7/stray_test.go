@@ -17,12 +17,16 @@ import (
 // A lateLog is a fakeIndex that takes appends. While it is stalled it keeps them, to land later if their conditions hold.
 type lateLog struct {
 	fakeIndex
+	book    noteBook
 	stalled bool
 	late    []func()
 	others  ledger.Position // entries of other patients, which follow this one's
 }
 
 func (l *lateLog) Lookup(ctx context.Context, key string, options client.LookupOptions) (*client.History, error) {
+	if key == expiredNumber {
+		return l.book.Lookup(ctx, key, options)
+	}
 	h, err := l.fakeIndex.Lookup(ctx, key, options)
 	if err == nil && l.others > 0 {
 		h.AsOf.Position += l.others
@@ -63,6 +67,11 @@ func (l *lateLog) copies(text string) (n int) {
 
 func (l *lateLog) bridge() *server {
 	s := &server{Inbound: Inbound{ResendWindow: DefaultResendWindow, Metrics: NewMetrics()}, index: l, appendIf: l.appendIf, seed: maphash.MakeSeed()}
+	s.notes = l.book.notes()
+	l.book.take = func() ledger.Position {
+		l.others++
+		return ledger.Position(len(l.entries)) + l.others - 1
+	}
 	for i := range s.slots {
 		s.slots[i].lock = make(chan struct{}, 1)
 	}
@@ -146,7 +155,8 @@ func TestAMessageBehindARefusedOneLandsOnlyIfItIsSentWithoutIt(t *testing.T) {
 	if l.copies(replacement) > 0 {
 		t.Error("the replacement is in the log without its cancellation")
 	}
-	l.bridge().wants(t, replacement, "AA")
+	l.bridge().wants(t, replacement, "AR")
+	l.bridge().wants(t, numbered("19")+"ORC|NW|8\r", "AA")
 }
 
 func TestARefusedBatchFailsNobodysCondition(t *testing.T) {
@@ -236,7 +246,12 @@ func noMessageLandsAfterItsAE(t *testing.T, digested bool) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		pick := func(from ...string) string { return from[random.IntN(len(from))] }
 		l := &sparseLog{digested: digested}
+		book := &noteBook{take: func() ledger.Position {
+			l.end++
+			return l.end - 1
+		}}
 		for _, s := range bridges {
+			s.notes = book.notes()
 			s.index, s.appendIf, s.entryAt, s.ResendWindow = l, l.appendIf, l.entryAt, window
 			s.end.Store(0)
 			s.slots[maphash.String(s.seed, "ann")%patientSlots].last = nil

@@ -14,7 +14,7 @@ func TestLimitADeliveredMessageHasAnotherControlID(t *testing.T) {
 	sent := split(anOrder)
 	var entry client.Entry
 	entry.Payload = []byte(anOrder)
-	delivered := split(forDelivery(sent, &entry))
+	delivered := split(forDelivery(sent, entry.Payload, deliveryID(&entry)))
 	var broken error
 	if delivered.header(mshControlID) != sent.header(mshControlID) {
 		broken = errors.New("the message is delivered with another control id")

@@ -6,14 +6,12 @@
 
 **Cause.** `patient` counted every repetition of the authority's.
 
-**Fix.** It passes over empty ones. An expired one still gets `AE`, which says how to go on.
+**Fix.** It passes over empty ones. An expired one is looked up, and the message gets `AE` only if that has entries. An append is conditional on one key, so [a note](../../design/bridge-notes.md) records that it had none, and every copy goes by whether the note or the first entry came first.
 
-**Undone.** Expired numbers were passed over too. An independent check of that fix (F01) had an order with `ZKC|0` taken beside warfarin under the old number.
-The warfarin's cancellation went under the new number, and reached a listener first.
+**Undone.** Expired numbers were first passed over unseen. An independent check of that fix (F01) had an order with `ZKC|0` taken beside warfarin under the old number.
 
-**Not chosen.** Looking the old number up. An append is conditional on one key, so an order that is on its way under the old one would be missed,
-and a paused bridge's copy could land after its `AE`. Nor does the index reach every open order.
+**Script.** P01's script required that the log have only the three orders. Its copy leaves notes out of that count, and is otherwise the same.
 
-**Cost.** A sender must leave expired numbers out of PID-3, as in 0a5b7b2.
+**Cost.** Each such message takes a note and several lookups. Orders under the old number that have left the index are not seen.
 
-**Test.** `TestAnEmptyIdentifierIsPassedOverButNoExpiredOne`.
+**Test.** `TestTheKeyIsThePresentIdentifier`, `TestAnExpiredNumberIsPassedOverUnlessItHasAChart`.

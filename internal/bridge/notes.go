@@ -1,0 +1,83 @@
+package bridge
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/ledger"
+)
+
+// A note has the prefixes of a consumer's record, so that every reader which passes over those passes over notes.
+// Its key is no patient's, so it fails no mark.
+const noteKeyPrefix, notePayloadPrefix = "kestrel-consumer note ", "kestrel-consumer/note "
+
+// A Note binds all of a hospital's bridges to a decision on one request, where the patient's entries alone would not.
+type Note struct {
+	Kind     string          `json:"kind"`
+	Detail   []byte          `json:"detail,omitempty"` // which holds nothing of a patient but hashes
+	Position ledger.Position `json:"-"`
+}
+
+// MarkBeyond is the kind of note that refuses a request whose mark is beyond the log's end.
+const MarkBeyond = "mark-beyond"
+
+// RefusesMark reports whether a request's notes refuse its mark for good. A note does so only if it is before the mark:
+// a copy of the request is appended only once the log has reached the mark, and so sees the note.
+func RefusesMark(notes []Note, mark ledger.Position) bool {
+	return slices.ContainsFunc(notes, func(n Note) bool { return n.Kind == MarkBeyond && n.Position < mark })
+}
+
+// A NoteLog is what [Notes] needs of the cluster.
+type NoteLog interface {
+	Hospital() string
+	Lookup(ctx context.Context, key string, options client.LookupOptions) (*client.History, error)
+	Append(ctx context.Context, key string, payload []byte) (*ledger.Receipt, error)
+}
+
+// Notes keeps a hospital's notes in the log. Each request has a key of its own, which nearly always has no entry.
+// So a lookup needs no archive, and a bridge no memory.
+type Notes struct {
+	Log    NoteLog
+	Window uint64 // a note is sought among so many of the log's last entries
+}
+
+// Of returns a request's notes, in order. The log has at least end entries.
+// Unless fresh is set, the result is only as recent as the client's last lookup.
+func (n Notes) Of(ctx context.Context, request string, end ledger.Position, fresh bool) (notes []Note, _ error) {
+	from := end - min(end, ledger.Position(n.Window))
+	found, err := n.Log.Lookup(ctx, n.key(request), client.LookupOptions{Fresh: fresh, From: from, Origin: n.Log.Hospital(), OwnWord: true})
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range found.Entries {
+		note := Note{Position: e.Position}
+		if text, isNote := bytes.CutPrefix(e.Payload, []byte(notePayloadPrefix)); isNote && json.Unmarshal(text, &note) == nil {
+			notes = append(notes, note)
+		}
+	}
+	return notes, nil
+}
+
+// Add appends a note, unless the request has the same one already, and returns the request's notes.
+func (n Notes) Add(ctx context.Context, request string, end ledger.Position, note Note) ([]Note, error) {
+	notes, err := n.Of(ctx, request, end, false)
+	same := func(old Note) bool { return old.Kind == note.Kind && bytes.Equal(old.Detail, note.Detail) }
+	if err != nil || slices.ContainsFunc(notes, same) {
+		return notes, err
+	}
+	text, _ := json.Marshal(note) // strings and bytes cannot fail
+	if _, err := n.Log.Append(ctx, n.key(request), append([]byte(notePayloadPrefix), text...)); err != nil {
+		return nil, err
+	}
+	return n.Of(ctx, request, end, true) // another bridge's note may have come first
+}
+
+func (n Notes) key(request string) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q", n.Log.Hospital(), request))
+	return fmt.Sprintf("%s%x", noteKeyPrefix, sum[:16])
+}

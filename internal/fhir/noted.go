@@ -1,0 +1,80 @@
+package fhir
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/bridge"
+)
+
+// Some refusals rest on no entry of the patient, or on one that may soon leave the index.
+// Each is put in a [bridge.Note], which every copy of its request heeds.
+
+const refusedNote = "refused"
+
+var (
+	// errJudgeAgain has a change judged afresh, as a lost race does.
+	errJudgeAgain = fmt.Errorf("%w: the log has moved on", client.ErrConditionFailed)
+	errMarkBeyond = conditionFailed("If-Match is beyond the end of the log, or was so when this request was first sent")
+	errKeyReused  = problemf(http.StatusConflict, "duplicate", "a request for another patient had the same Idempotency-Key: give this one its own")
+	errWasRefused = problemf(http.StatusConflict, "duplicate", "the same request has been refused, for its Idempotency-Key or for an earlier resource")
+)
+
+// noteName is the same for every resend.
+func (ch *change) noteName() string {
+	return fmt.Sprintf("FHIR %q %x %v %v", []string{ch.kind, ch.key, ch.id, ch.senderID, ch.idempotencyKey, ch.query}, ch.sum, ch.ifVersion, ch.ifChart)
+}
+
+// makeFinal returns a change's error once no copy can land, if the error is a refusal.
+func (s *server) makeFinal(ctx context.Context, ch *change, c *chart, refusal error) error {
+	p, isProblem := errors.AsType[*problem](refusal)
+	switch {
+	case !isProblem || c == nil:
+	case errors.Is(refusal, errMarkBeyond):
+		notes, err := s.notes().Add(ctx, ch.noteName(), c.asOf.Position, bridge.Note{Kind: bridge.MarkBeyond})
+		if err != nil {
+			return err
+		} else if !bridge.RefusesMark(notes, ch.ifChart.Position) {
+			return errJudgeAgain
+		}
+	case p == errKeyReused, (p.status == http.StatusConflict || p.code == codeMultipleMatches) && c.hasOlderThan(s.ResendWindow/2):
+		recent := bridge.Notes{Log: s.log, Window: s.ResendWindow / 2} // an older note may be about to leave the index too
+		if _, err := recent.Add(ctx, ch.noteName(), c.asOf.Position, bridge.Note{Kind: refusedNote}); err != nil {
+			return err
+		}
+	}
+	return refusal
+}
+
+// heedNotes refuses a change that its patient's chart would let in, if anything else keeps it out.
+// A cached chart may lack the change's first copy, so it leads to no refusal.
+func (s *server) heedNotes(ctx context.Context, ch *change, c *chart, cached bool) error {
+	if ch.idempotencyKey == "" && c.completeFrom == 0 && (ch.ifChart == nil || ch.ifChart.Position == 0) {
+		return nil
+	}
+	notes, err := s.notes().Of(ctx, ch.noteName(), c.asOf.Position, cached)
+	switch {
+	case err != nil:
+		return err
+	case ch.ifChart != nil && bridge.RefusesMark(notes, ch.ifChart.Position):
+		err = errMarkBeyond
+	case slices.ContainsFunc(notes, func(n bridge.Note) bool { return n.Kind == refusedNote }):
+		err = errWasRefused
+	case ch.idempotencyKey != "" && !s.usedKeys.claim(ch.idempotencyKey, ch.key):
+		err = errKeyReused
+	}
+	if err != nil && cached {
+		return errJudgeAgain
+	}
+	return err
+}
+
+func (s *server) notes() bridge.Notes { return bridge.Notes{Log: s.log, Window: s.ResendWindow} }
+
+func (c *chart) hasOlderThan(entries uint64) bool {
+	return len(c.entries) > 0 && uint64(c.asOf.Position-c.entries[0].position) >= entries
+}

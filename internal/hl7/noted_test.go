@@ -1,0 +1,126 @@
+package hl7
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/bridge"
+	"example.com/kestrel/ledger"
+)
+
+// A noteBook is the part of a log that is under other keys than the patient's.
+type noteBook struct {
+	mu      sync.Mutex
+	entries []client.Entry
+	take    func() ledger.Position // the next position
+}
+
+func (b *noteBook) notes() bridge.Notes { return bridge.Notes{Log: b, Window: DefaultResendWindow} }
+
+func (*noteBook) Hospital() string { return "north" }
+
+func (b *noteBook) Lookup(_ context.Context, key string, _ client.LookupOptions) (*client.History, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	h := new(client.History)
+	for _, e := range b.entries {
+		if e.Key == key {
+			h.Entries = append(h.Entries, e)
+		}
+	}
+	return h, nil
+}
+
+func (b *noteBook) Append(_ context.Context, key string, payload []byte) (*ledger.Receipt, error) {
+	if b.take == nil {
+		return nil, client.ErrOutcomeUnknown
+	}
+	position := b.take()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.entries = append(b.entries, client.Entry{Position: position, Entry: ledger.Entry{Origin: "north", Key: key, Payload: payload}})
+	return &ledger.Receipt{Position: position}, nil
+}
+
+func TestAMessageOnAMarkBeyondTheLogStaysOutAfterItsAE(t *testing.T) {
+	l, text := new(lateLog), anOrder+"ZKC|2\r"
+	l.bridge().wants(t, text, "AE")
+	l.bridge().wants(t, text, "AE")
+	l.others += 2
+	l.bridge().wants(t, text, "AE") // from a paused bridge
+	if l.copies(text) > 0 || len(l.book.entries) != 1 {
+		t.Errorf("the log has %d copies and %d notes", l.copies(text), len(l.book.entries))
+	}
+}
+
+// A copy may be on its way already, so the note comes too late.
+func TestAMarkThatTheLogReachesBeforeItsRefusalIsNotRefused(t *testing.T) {
+	l := new(lateLog)
+	s := l.bridge()
+	take := l.book.take
+	l.book.take = func() ledger.Position {
+		l.others += 2
+		return take()
+	}
+	s.wants(t, anOrder+"ZKC|2\r", "AA")
+}
+
+func TestAReplacementWaitsForItsCancellation(t *testing.T) {
+	replacement := anOrder + "ORC|NW|8\r"
+	for _, c := range []struct{ refused, mended string }{
+		{numbered("18") + "ORC|CA|7\rZKC|0\r", numbered("18") + "ORC|CA|7\r"},
+		{numbered("18") + "ORC|CA|7\rZKC|misspelt\r", numbered("19") + "ORC|DC|7\r"},
+		{numbered("18") + "ORC|CA\rZKC|0\r", numbered("18") + "ORC|CA\r"},
+	} {
+		l := new(lateLog)
+		s := l.bridge()
+		l.add("south", anOrder)
+		l.bridge().wants(t, batchOf(c.refused, replacement), "AE AR")
+		s.wants(t, numbered("20")+"ORC|NW|9\r", "AA") // so that it has a chart
+		s.wants(t, replacement, "AR")
+		s.wants(t, numbered("21")+"ORC|CA|9\r", "AA")
+		l.bridge().wants(t, batchOf(replacement), "AR")
+		if l.copies(replacement) > 0 {
+			t.Error("the replacement is in the log without its cancellation")
+		}
+		l.bridge().wants(t, batchOf(c.mended, replacement), "AA AA")
+	}
+}
+
+func TestABatchWhoseHoldIsNotInTheLogGetsNoAnswer(t *testing.T) {
+	l := new(lateLog)
+	s := l.bridge()
+	l.book.take = nil
+	s.wants(t, batchOf(numbered("18")+"ORC|CA|7\rZKC|misspelt\r", anOrder+"ORC|NW|8\r"), "")
+}
+
+const expiredNumber = "900"
+
+func (l *lateLog) bridgeOfNHS() *server {
+	s := l.bridge()
+	s.Authority = "NHS"
+	return s
+}
+
+func renumbered(id string) string {
+	return strings.Replace(numbered(id), "ann", expiredNumber+"^^^NHS^^^^2015~ann^^^NHS", 1)
+}
+
+func TestAnExpiredNumberIsPassedOverUnlessItHasAChart(t *testing.T) {
+	l := new(lateLog)
+	s := l.bridgeOfNHS()
+	s.wants(t, renumbered("1"), "AA")
+	l.stalled = true
+	l.bridgeOfNHS().wants(t, renumbered("2"), "AR")
+	l.stalled = false
+	_, _ = l.book.Append(t.Context(), expiredNumber, []byte(anOrder))
+	s.wants(t, renumbered("3"), "AE")
+	s.wants(t, renumbered("1"), "AA")
+	s.wants(t, renumbered("2"), "AA") // since its first copy may still land
+	if l.copies(renumbered("2")) != 1 || l.copies(renumbered("3")) != 0 {
+		t.Errorf("the log has %d entries", len(l.entries))
+	}
+}

@@ -1,0 +1,17 @@
+# A replacement landed without its refused cancellation
+
+**Found by** an independent check of the bridges (K42).
+
+**How it showed.** A batch cancelled warfarin and ordered apixaban, and got `AE` and `AR`. The engine resent the second alone, and both drugs stood.
+
+**Cause.** Nothing in the log said that the order had been held back.
+
+**Fix.** Before it answers, the bridge puts a note in the log for each order that is left behind a cancellation of its patient's. Every bridge then answers that order `AR` until the cancellation is in. See [the design](../../design/bridge-notes.md).
+
+**Not chosen.** `AE` would be false once the cancellation is corrected. Holding every later message would keep out dispenses, which are facts.
+
+**Left.** If the log settles none of a batch, no note can be written. Messages that are then sent one by one are judged as if they had never been in a batch.
+
+**Cost.** A lookup for each message that places an order. An engine that repeats an `AR` for ever waits for a person.
+
+**Test.** `TestAReplacementWaitsForItsCancellation`, `TestABatchWhoseHoldIsNotInTheLogGetsNoAnswer`.
