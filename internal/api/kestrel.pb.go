@@ -3213,7 +3213,11 @@ type CopyPatientsResponse struct {
 	// In the encoding of the package internal/scope.
 	Page []byte `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
 	// The answer to writers_by.
-	Writers       []string `protobuf:"bytes,2,rep,name=writers,proto3" json:"writers,omitempty"`
+	Writers []string `protobuf:"bytes,2,rep,name=writers,proto3" json:"writers,omitempty"`
+	// In place of a page: the node has no sets for that block, and cannot make them from outlines.
+	Lacks bool `protobuf:"varint,3,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	// In place of a page: the node is still reading its sets or the outlines.
+	NotYet        bool `protobuf:"varint,4,opt,name=not_yet,json=notYet,proto3" json:"not_yet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3260,6 +3264,20 @@ func (x *CopyPatientsResponse) GetWriters() []string {
 		return x.Writers
 	}
 	return nil
+}
+
+func (x *CopyPatientsResponse) GetLacks() bool {
+	if x != nil {
+		return x.Lacks
+	}
+	return false
+}
+
+func (x *CopyPatientsResponse) GetNotYet() bool {
+	if x != nil {
+		return x.NotYet
+	}
+	return false
 }
 
 type ReceiptRequest struct {
@@ -5637,10 +5655,12 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x01(\fR\x05after\x12\x10\n" +
 	"\x03low\x18\x05 \x01(\x04R\x03low\x12\x1d\n" +
 	"\n" +
-	"writers_by\x18\x06 \x01(\x04R\twritersBy\"D\n" +
+	"writers_by\x18\x06 \x01(\x04R\twritersBy\"s\n" +
 	"\x14CopyPatientsResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x18\n" +
-	"\awriters\x18\x02 \x03(\tR\awriters\"O\n" +
+	"\awriters\x18\x02 \x03(\tR\awriters\x12\x14\n" +
+	"\x05lacks\x18\x03 \x01(\bR\x05lacks\x12\x17\n" +
+	"\anot_yet\x18\x04 \x01(\bR\x06notYet\"O\n" +
 	"\x0eReceiptRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fwith_lineage\x18\x02 \x01(\bR\vwithLineage\"+\n" +

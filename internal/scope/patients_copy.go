@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/ask"
 	"example.com/kestrel/internal/await"
@@ -23,6 +21,7 @@ import (
 
 // A new node copies the sets as of some block. That is far less to read than the outlines, and those may have been discarded.
 // Nothing proves a copy, so each page takes the word of the node's own hospital, or of two others.
+// The last copy is the exception: see patients_last.go.
 
 const (
 	copyPageRows       = 1 << 14
@@ -37,7 +36,7 @@ var errCopyUnsettled = errors.New("the sets of patients changed while they were 
 // A noCopyError says that the nodes which answer cannot give a copy.
 type noCopyError struct {
 	through ledger.Height
-	silent  []string // seated nodes whose word would be enough
+	silent  []string // seated nodes whose answer may allow a copy
 }
 
 func (noCopyError) Error() string {
@@ -67,7 +66,8 @@ func (p *Patients) CopyPatients(ctx context.Context, req *api.CopyPatientsReques
 	below, _ := v.holeBelow(height)
 	runs := slices.DeleteFunc(slices.Clone(v.runs), func(r run) bool { return r.extent().Low <= below.high || r.extent().Low > height })
 	if height > v.high || len(runs) == 0 {
-		return nil, ErrIncomplete
+		lacks := v.gone[below.high] && height <= v.high || p.keepsNone()
+		return &api.CopyPatientsResponse{Lacks: lacks, NotYet: !lacks}, nil
 	}
 	last, err := p.config.Log.Header(ctx, height)
 	if err != nil {
@@ -155,10 +155,13 @@ type copier struct {
 	low        ledger.Height   // if not 0, where the copy begins, since only one source reaches further back
 	narrowings int             // how often low has been raised
 	recovered  bool            // the log has been
+	holeLow    ledger.Height   // where a last copy is cut, or 0 if that header is gone
+	lastHolder string          // the node whose word alone was taken, if any
 }
 
-// copyThrough replaces the runs up to a height, as far down as other nodes' sets are unbroken.
-func (p *Patients) copyThrough(ctx context.Context, height ledger.Height) error {
+// copyThrough replaces the runs up to the top of a hole, as far down as other nodes' sets are unbroken.
+func (p *Patients) copyThrough(ctx context.Context, h hole) error {
+	height := h.high
 	last, err := ask.Within(ctx, copyPageTimeout, func(ctx context.Context) (*ledger.Header, error) { return p.config.Log.Header(ctx, height) })
 	if isGone(err) {
 		return noCopyError{through: height}
@@ -167,6 +170,11 @@ func (p *Patients) copyThrough(ctx context.Context, height ledger.Height) error 
 	}
 	c := newCopier(&p.config)
 	c.lacking = &p.lacking
+	if h.low > 1 {
+		if _, err := p.header(ctx, h.low); !isGone(err) {
+			c.holeLow = h.low
+		}
+	}
 	page, err := c.page(ctx, last.Tip(), new(copyPage))
 	if err != nil {
 		return err
@@ -195,6 +203,9 @@ func (p *Patients) copyThrough(ctx context.Context, height ledger.Height) error 
 	})
 	if err != nil {
 		return err
+	}
+	if c.lastHolder != "" {
+		p.config.Logger.Warn("took the last copy of the sets of patients on one node's word", "from", c.lastHolder, "low", covered.Low, "high", height)
 	}
 	return p.install(file)
 }
@@ -232,20 +243,23 @@ func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*c
 	tally := ask.NewTally(c.agree)
 	var silent []string
 	var lows []ledger.Height // of each page that is given
+	var last lastCopy
 	for _, m := range slices.Clone(c.sources) {
 		page, err := c.askOne(ctx, m, req)
 		switch lacked, _ := c.lacking.Load(m.Key()); {
 		case err == nil:
 			c.lacking.Delete(m.Key())
-		case connect.IsWireError(err):
+		case refusesForGood(err):
 			c.lacking.Store(m.Key(), tip.Height)
-		case m.Seated() && lacked != tip.Height:
+		case m.Seated() && (lacked != tip.Height || errors.Is(err, errNotYet)):
 			silent = append(silent, m.Name())
 		}
 		if err != nil || !page.follows(before) {
+			last.noteFailure(m, err)
 			c.sources = append(slices.DeleteFunc(c.sources, func(other *state.Member) bool { return other == m }), m)
 			continue
 		}
+		last.notePage(m, page)
 		lows = append(lows, page.covered.Low)
 		if agreed, ok := tally.Add(c.speaker(m), page); ok {
 			return agreed, nil
@@ -257,8 +271,19 @@ func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*c
 		c.narrowings++
 		return c.page(ctx, tip, before)
 	}
-	if len(lows) >= 2 || len(lows)+len(silent) < 2 {
+	switch {
+	case last.rivalled:
 		silent = nil
+	case last.page == nil || last.doubted:
+	case len(last.silent) > 0:
+		silent = last.silent
+	case last.page.covered.Low < c.holeLow && c.low < c.holeLow && len(before.rows) == 0:
+		c.low = c.holeLow
+		return c.page(ctx, tip, before)
+	case last.page.covered.Low >= c.holeLow:
+		c.lastHolder = last.holder.Name()
+		page, _ := c.agree(last.page, last.page) // which cuts the visits at the first block
+		return page, nil
 	}
 	slices.Sort(silent)
 	return nil, noCopyError{tip.Height, silent}
@@ -275,6 +300,10 @@ func (c *copier) askOne(ctx context.Context, m *state.Member, req *api.CopyPatie
 	res, err := c.config.Source(m).CopyPatients(ctx, req)
 	if err != nil {
 		return nil, err
+	} else if res.GetLacks() {
+		return nil, errLacks
+	} else if res.GetNotYet() {
+		return nil, errNotYet
 	}
 	page := new(copyPage)
 	return page, ledger.Unmarshal(res.GetPage(), page)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
@@ -159,22 +158,5 @@ func TestAHoleThatNobodyCanFillIsNoTroubleToMend(t *testing.T) {
 		if !errors.Is(e.Problem(), ErrIncomplete) || e.Mendable() {
 			t.Errorf("its problem is %v, and that it can be mended is %v", e.Problem(), e.Mendable())
 		}
-	})
-}
-
-func TestKnownBugTheLastCopyOfTheSetsOfPatientsIsNeverCopied(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
-		nodes := w.discardingAcceptors()
-		w.grow(10)
-		w.discardSpared(nodes)
-		for _, n := range nodes[1:] {
-			n.powerOff()
-			n.files = vfs.NewMem()
-		}
-		for _, n := range nodes[1:] {
-			n.start()
-		}
-		time.Sleep(time.Minute)
-		knownbug.Expect(t, nodes[1].awaitSets().patients.Load().Whole(), "it lacks blocks")
 	})
 }

@@ -78,7 +78,7 @@ func (f *filler) drop(damaged run) error {
 func (f *filler) fillHole(ctx context.Context, v *view) bool {
 	h, ok := v.holeBelow(v.high)
 	if ok && (h.entries > maxReadEntries || f.unreadable || v.gone[h.high]) && time.Now().After(f.copyAt) {
-		err := f.copyThrough(ctx, h.high)
+		err := f.copyThrough(ctx, h)
 		if err == nil {
 			f.config.Logger.Info("copied the sets of patients", "through", h.high)
 			return f.note(ctx, nil)
