@@ -13,6 +13,7 @@ import (
 func (c *Client) StandAlone(receipt *ledger.Receipt) (*ledger.Receipt, error) {
 	lineage := c.verifier.lineage
 	whole := *receipt
+	whole.Incomplete = nil
 	commit := &receipt.Commit
 	c.lookForAnchor(commit.Proposals[0].Charter)
 	// Charters that the disk has lost are fetched again. The background copy mends the lineage too,
@@ -34,9 +35,11 @@ func (c *Client) StandAlone(receipt *ledger.Receipt) (*ledger.Receipt, error) {
 	return &whole, fmt.Errorf("%w: a charter that the receipt needs is lost from this client's disk, and no node gave it", ErrUnavailable)
 }
 
-// WithLineage is [Client.StandAlone] for a caller that will verify the copy, and so needs no error.
+// WithLineage is [Client.StandAlone] for a caller that will verify the copy or save it. If a charter is lacking, both fail:
+// the error is in the copy's Incomplete, and encoding the copy as JSON returns it.
 func (c *Client) WithLineage(receipt *ledger.Receipt) *ledger.Receipt {
-	whole, _ := c.StandAlone(receipt)
+	whole, err := c.StandAlone(receipt)
+	whole.Incomplete = err
 	return whole
 }
 

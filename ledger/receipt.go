@@ -18,6 +18,9 @@ type Receipt struct {
 	// Lineage is the charters from genesis to the certified block's, oldest
 	// first. With them the receipt can be checked against genesis alone.
 	Lineage []*Charter
+
+	// Incomplete, if it is set, says why Lineage lacks charters that were asked for. Such a receipt cannot be encoded as JSON, since the file would not verify.
+	Incomplete error
 }
 
 // CheckReceipt adds the receipt's charters to the lineage and checks the rest.
@@ -143,6 +146,9 @@ func (r *Receipt) fromJSON(j *listedJSON, format, want string) error {
 }
 
 func (r Receipt) MarshalJSON() ([]byte, error) {
+	if r.Incomplete != nil {
+		return nil, r.Incomplete
+	}
 	return json.Marshal(receiptJSON{ReceiptFormat, r.Position, r.toJSON()})
 }
 
@@ -156,6 +162,9 @@ func (r *Receipt) UnmarshalJSON(data []byte) error {
 }
 
 func (r Refusal) MarshalJSON() ([]byte, error) {
+	if r.Listing.Incomplete != nil {
+		return nil, r.Listing.Incomplete
+	}
 	return json.Marshal(refusalJSON{RefusalFormat, r.Reason.String(), r.Detail, r.Listing.toJSON()})
 }
 

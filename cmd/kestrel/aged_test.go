@@ -18,6 +18,7 @@ import (
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/age"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
@@ -88,7 +89,7 @@ func TestBlameAndRestoresWorkOnceOldHeadersAreDropped(t *testing.T) {
 	wants(offline(honest+" "+address+" "+n2.DataDir), cli.ExitDone, `"fork":false`, `"whole":true`)
 	offline("--quick "+address).exits(cli.ExitUsage, "needs a receipt")
 
-	restored, err := c.Restore(deadline(t))
+	restored, err := c.Restore(deadline(t), setup.Restoration{GiveUp: 10 * time.Minute, GiveUpPending: true})
 	check(t, err)
 	if aside, _ := filepath.Glob(restored.Plan.Holder + ".before-recovery-*"); restored.Plan.Holder == "" || aside != nil {
 		t.Errorf("the folder %q, which has only dropped old headers, was set aside as %v", restored.Plan.Holder, aside)

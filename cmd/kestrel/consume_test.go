@@ -186,7 +186,7 @@ func (c cluster) backup() (restore func()) {
 			check(c.t, os.RemoveAll(n.DataDir))
 			check(c.t, os.Rename(filepath.Join(copies, n.Name), n.DataDir))
 		}
-		kestrel(c.t, "", "dev", "restore", "--dir", filepath.Dir(c.ProfilePath())).exits(0)
+		kestrel(c.t, "", "dev", "restore", "--give-up", "10m", "--give-up-pending", "--dir", filepath.Dir(c.ProfilePath())).exits(0)
 		up()
 	}
 }

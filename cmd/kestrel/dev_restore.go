@@ -24,19 +24,15 @@ func (f *devFlags) restoreCommand() *cobra.Command {
 			if err := losses.readEvidence(cmd, genesis.ID()); err != nil {
 				return err
 			}
-			if len(losses.evidence) > 0 && !cmd.Flags().Changed("give-up") {
-				r.GiveUp = 0
-			}
 			if !cmd.Flags().Changed("timeout") { // the default is for starting nodes, and an old archive alone is read for a minute
 				ctx = cmd.Context()
 			}
-			restored, err := cluster.RestoreWith(ctx, r)
+			restored, err := cluster.Restore(ctx, r)
 			if err != nil {
 				return err
 			}
 			return printRestored(cmd, restored, "Every node has it: run `kestrel dev up`.")
 		})
-	losses = addLossFlags(cmd, &r, dev.DefaultGiveUp)
-	cmd.Flags().Lookup("give-up").Usage += "; with --evidence, the default is none"
+	losses = addLossFlags(cmd, &r)
 	return cmd
 }

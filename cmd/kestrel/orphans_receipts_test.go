@@ -20,12 +20,12 @@ func TestOrphansSaysWhatAReceiptProvesAndNoSourceHolds(t *testing.T) {
 	stale := filepath.Join(t.TempDir(), "data")
 	check(t, os.CopyFS(stale, os.DirFS(d.node("n2").DataDir)))
 	check(t, os.RemoveAll(d.ProfilePath()+".kept"))
-	kestrel(t, "", "dev", "restore", "--dir", d.options.Dir).exits(cli.ExitDone)
+	kestrel(t, "", "dev", "restore", "--give-up", "10m", "--give-up-pending", "--dir", d.options.Dir).exits(cli.ExitDone)
 	d.up()
 	orphans := func(sources string) outcome {
 		return d.run("", "orphans --out "+filepath.Join(t.TempDir(), "lists")+" "+sources)
 	}
 	orphans(stale+" "+latest).exits(cli.ExitFailed, "no source has")
-	orphans(latest).exits(cli.ExitDone, "Only receipts were given", "no source has")
+	orphans(latest).exits(cli.ExitFailed, "no source has")
 	orphans(stale + " " + latest + " " + earlier).exits(cli.ExitDone)
 }

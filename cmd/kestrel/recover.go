@@ -74,12 +74,7 @@ See "The last resort" in docs/operate/runbook.md.`,
 	flags.BoolVar(&r.NewRoot, "new-root", false, "replace a root key that is lost or stolen, and enrol every other key again")
 	flags.StringVar(&profile, "profile", "", "the `FILE` of a client with which to ask the old log's nodes (default: the root key enrols one)")
 	flags.StringSliceVar(&r.Despite, "despite", nil, "the `NAME`s of running nodes that cannot be asked, or whose claim to hold more is not believed")
-	losses = addLossFlags(cmd, &r, 0)
-	// Lets an era begin where a plain start is stuck. Off, since that start keeps entries which a recovery gives up; turn it on once the start has failed.
-	// See journal/design/kept-or-listed.md.
-	flags.BoolVar(&r.GiveUpPending, "give-up-pending", false, "give up pending entries that have no certificate, though the folders are those of most acceptors")
-	flags.UintSliceVar(&r.Unused, "unused", nil, "the `ERA`s that were signed and never given to any node or client, so that what they gave up may be kept")
-	flags.Uint64Var(&r.BackTo, "back-to", 0, "go on from the base of this `ERA`, if nothing of it is left and the survivors go beyond that base")
+	losses = addLossFlags(cmd, &r)
 	// Shows what would be lost before anything is signed. Off, since the command is for signing; turn it on for a first look. No gain was measured.
 	// journal/bugs/storage/bug-unreadable-taken-for-lost.md only mentions it.
 	flags.BoolVar(&r.DryRun, "dry-run", false, "say where the log would go on from, and sign nothing")
@@ -117,7 +112,7 @@ func findVerdict(path string, folders []string) (all ledger.Verdict, unreadable 
 func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	named := audit.Findings(r.Verdict)
 	atRisk := r.Base.End()
-	if r.Unlinked > 0 || r.Forked || r.Damage.Unsearched > 0 {
+	if r.Unlinked > 0 || r.Forked {
 		atRisk = 0
 	}
 	text := fmt.Sprintf("The log is to go on from position %d, after block %d. ENTRIES FROM POSITION %d ON MAY BE LOST, though they were acknowledged.",
@@ -130,7 +125,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	if r.Startable {
 		text += "\nMost acceptors' folders were given, and hold pending entries that a recovery gives up. A plain start of those nodes would commit them."
 	}
-	if r.Forked {
+	if r.Forked && r.Damage.Unsearched == 0 {
 		text += "\nThe log has had a second branch. Entries that only that has are lost, at whatever position: `kestrel orphans` lists them."
 	}
 	text += "\nAny later revocation or change of members is undone too. Name such keys with --revoke, or revoke them again once the log goes on."
@@ -185,7 +180,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	if len(r.Saved) > 0 {
 		result["nodes_saved_in"] = r.Saved
 	}
-	result["end_in_doubt"] = r.Damage.Doubt != nil || r.Damage.Unverified != nil
+	result["end_in_doubt"] = r.Damage.Doubt != nil || r.Damage.Unverified != nil || len(r.Damage.Bundles) > 0
 	if r.Plan != nil {
 		result["recovery"], result["era"] = r.File, r.Plan.Era()
 		history := r.Plan.History(r.Damage)
@@ -223,6 +218,9 @@ func describeDamage(d recovery.Damage) (text string) {
 	if d.Unverified != nil {
 		text += fmt.Sprintf("\nTHE LOG MAY HAVE GONE FURTHER: %v.", d.Unverified)
 	}
+	if len(d.Bundles) > 0 {
+		text += fmt.Sprintf("\nTHE LOG MAY HAVE GONE FURTHER: %q have torn or damaged bytes, which may have been commits.", d.Bundles)
+	}
 	for _, run := range d.Missing {
 		text += fmt.Sprintf("\nNO SURVIVOR HAS THE ENTRIES OF BLOCKS %d TO %d. They are lost, unless they were discarded on purpose or are in an archive that was not given.",
 			run.Low, run.High)
@@ -232,7 +230,7 @@ func describeDamage(d recovery.Damage) (text string) {
 			"Add a folder that goes beyond the gap. Failing that, `kestrel archive read --unlinked` prints the archive's, and `kestrel orphans --genesis` a folder's.", run.Low, run.High)
 	}
 	if d.Unsearched > 0 {
-		text += fmt.Sprintf("\nTHE LOG MAY HAVE FORKED at or below block %d: there was no time to search the archive there for a second branch. "+
+		text += fmt.Sprintf("\nTHE LOG MAY HAVE FORKED at or below block %d: there was no time to search the archive there for a second branch, and the era tells its readers so. "+
 			"Once the log goes on, give the archive to `kestrel orphans`, which searches all of it.", d.Unsearched)
 	}
 	if d.Unlisted.High > 0 {

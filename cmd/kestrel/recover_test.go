@@ -270,7 +270,9 @@ func (f forked) wantOrphan(loser *forks.Reader, aside []string) {
 	}
 	receipt, err := json.Marshal(loser.Receipt)
 	check(t, errors.Join(err, os.WriteFile(out+".json", receipt, 0o600)))
-	f.run("", "orphans", "--out", out+"-of-receipt", out+".json").exits(cli.ExitDone)
+	if o := f.run("", "orphans", "--out", out+"-of-receipt", out+".json"); o.code != cli.ExitDone { // its block may not be the branch's first
+		o.exits(cli.ExitFailed, "no source has")
+	}
 	if alone, _ := os.ReadFile(filepath.Join(out+"-of-receipt", loser.Receipt.Entry.Origin+".jsonl")); f.Name != "altered-entry" &&
 		(len(alone) == 0 || !strings.Contains(string(lines), string(alone))) {
 		t.Errorf("from the receipt alone, the orphans are %q", alone)

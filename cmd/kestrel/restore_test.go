@@ -73,7 +73,7 @@ type restored struct {
 
 func (d disaster) restore() (r restored) {
 	d.t.Helper()
-	kestrel(d.t, "", "dev", "restore", "--json", "--dir", d.options.Dir).decode(&r)
+	kestrel(d.t, "", "dev", "restore", "--give-up", "10m", "--give-up-pending", "--json", "--dir", d.options.Dir).decode(&r)
 	d.up()
 	return r
 }
@@ -415,7 +415,7 @@ func TestDevRestoreNamesTheFoldersThatNodesSaved(t *testing.T) {
 	pending.Count = 1
 	store.Write([]chain.Write{{Block: pending}}, nil)
 	check(t, store.Close())
-	said := kestrel(t, "", "dev", "restore", "--dir", d.options.Dir).exits(cli.ExitDone).stdout
+	said := kestrel(t, "", "dev", "restore", "--give-up-pending", "--dir", d.options.Dir).exits(cli.ExitDone).stdout
 	if !strings.Contains(said, givenup.Path(dir, 1)) {
 		t.Errorf("it says:\n%s", said)
 	}

@@ -69,7 +69,7 @@ func TestAScopedNodeTakesAppendsAndGoesThroughARecoveryWithOnlyItsPatients(t *te
 		check(t, os.RemoveAll(filepath.Join(dir, name, "data")))
 		check(t, os.CopyFS(filepath.Join(dir, name, "data"), os.DirFS(filepath.Join(backups, name))))
 	}
-	restored := kestrel(t, "", "dev", "restore", "--dir", dir).exits(0)
+	restored := kestrel(t, "", "dev", "restore", "--give-up", "10m", "--give-up-pending", "--dir", dir).exits(0)
 	if _, err := os.Stat(filepath.Join(dir, c.scoped.Node, "data", disclosure.Folder)); err != nil {
 		t.Errorf("the recovery has taken the node's records of access: %v", err)
 	}

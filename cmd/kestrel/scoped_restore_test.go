@@ -42,7 +42,7 @@ func TestARecoveryBringsAScopedNodesEntriesAndRecordsEvenWhenRunAgain(t *testing
 		check(t, os.RemoveAll(filepath.Join(dir, name, "data")))
 		check(t, os.CopyFS(filepath.Join(dir, name, "data"), os.DirFS(filepath.Join(backups, name))))
 	}
-	kestrel(t, "", "dev", "restore", "--dir", dir).exits(0)
+	kestrel(t, "", "dev", "restore", "--give-up", "10m", "--give-up-pending", "--dir", dir).exits(0)
 
 	// This is what a kill just before the last step leaves.
 	records := filepath.Join(own.DataDir, disclosure.Folder)

@@ -23,7 +23,7 @@ func TestAVouchBeginsAnEraOfNewNodesOfWhichOneIsAway(t *testing.T) {
 	for _, name := range []string{"n1", "n2", "n3", "n4"} {
 		check(t, os.RemoveAll(filepath.Dir(d.node(name).Config)))
 	}
-	kestrel(t, "", "dev", "restore", "--dir", d.options.Dir).exits(cli.ExitDone)
+	kestrel(t, "", "dev", "restore", "--give-up", "10m", "--give-up-pending", "--dir", d.options.Dir).exits(cli.ExitDone)
 	nodes, err := d.Nodes()
 	check(t, err)
 	var addresses string

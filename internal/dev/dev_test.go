@@ -249,7 +249,7 @@ func TestRestoreDoesNotLeaveOutAFolderThatItCannotRead(t *testing.T) {
 	r.must(r.Down())
 	catalog := filepath.Join(r.node("n1").DataDir, "catalog")
 	r.must(errors.Join(os.Remove(catalog), os.Symlink(catalog, catalog))) // which cannot be opened
-	if _, err := r.Restore(r.ctx); !errors.Is(err, syscall.ELOOP) {
+	if _, err := r.Restore(r.ctx, setup.Restoration{}); !errors.Is(err, syscall.ELOOP) {
 		t.Errorf("it gave %v", err)
 	}
 	if _, err := os.Stat(filepath.Join(r.options.Dir, "consortium", "recovery-1")); err == nil {

@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,20 +19,13 @@ import (
 	"example.com/kestrel/internal/store/blockstore"
 )
 
-// DefaultGiveUp is how much of a throwaway cluster's log a restore gives up unasked. It is more than an archive usually lags.
-const DefaultGiveUp = 10 * time.Minute
-
 // Consortium returns the cluster's registrar.
 func (c *Cluster) Consortium() *setup.Consortium { return c.consortium }
 
 // Restore begins a new era from whatever disks and archive a stopped cluster has left, and brings every node into it.
 // Spares, and then new nodes, take the places of acceptors whose keys are gone.
-func (c *Cluster) Restore(ctx context.Context) (*setup.Restored, error) {
-	return c.RestoreWith(ctx, setup.Restoration{GiveUp: DefaultGiveUp})
-}
-
-// RestoreWith is Restore with the caller's evidence, and its choice of what may be lost. It fills in the rest.
-func (c *Cluster) RestoreWith(ctx context.Context, r setup.Restoration) (*setup.Restored, error) {
+// The caller gives any evidence beyond the cluster's own clients', and its choice of what may be lost. The rest is filled in.
+func (c *Cluster) Restore(ctx context.Context, r setup.Restoration) (*setup.Restored, error) {
 	genesis, err := config.ReadGenesis(c.GenesisPath())
 	if err != nil {
 		return nil, err
@@ -40,9 +34,11 @@ func (c *Cluster) RestoreWith(ctx context.Context, r setup.Restoration) (*setup.
 	if err != nil {
 		return nil, err
 	}
+	if err := c.addClientsEvidence(&r.Evidence); err != nil {
+		return nil, err
+	}
 	var seated []string
 	r.Archive = c.settings.Archive
-	r.GiveUpPending = true // they are saved, and the caller is told where
 	r.Choose = func(membership *state.Membership, holder string) (_ []string, err error) {
 		seated, err = c.chooseSeats(nodes, membership, holder)
 		if err != nil {
@@ -63,14 +59,24 @@ func (c *Cluster) RestoreWith(ctx context.Context, r setup.Restoration) (*setup.
 		}
 	}
 	restored, err := c.consortium.Recover(ctx, r)
-	if errors.Is(err, recovery.ErrNoBase) && !r.DeclareLost {
-		r.DeclareLost = true
-		restored, err = c.consortium.Recover(ctx, r)
-	}
 	if err != nil {
 		return nil, err
 	}
 	return restored, c.beginEra(restored, seated)
+}
+
+// addClientsEvidence adds what the clients whose profiles are in the cluster's folder have seen committed.
+func (c *Cluster) addClientsEvidence(e *recovery.Evidence) error {
+	dir := filepath.Dir(c.ProfilePath())
+	for _, pattern := range []string{"*.kept", "*/*.kept"} {
+		folders, _ := fs.Glob(os.DirFS(dir), pattern) // only a bad pattern fails
+		for _, folder := range folders {
+			if err := e.AddBundles(filepath.Join(dir, folder)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // drawSeats has each node draw a seat for the next recovery.

@@ -26,6 +26,7 @@ type archived struct {
 func openMarked(ctx context.Context, address string, log ledger.Hash) (*archive.Archive, error) {
 	place, err := archive.Open(address, log)
 	if err == nil {
+		place.RememberRot()
 		_, err = place.Marker(ctx)
 	}
 	return place, err

@@ -77,15 +77,18 @@ func TestRotInTheLastBlockCostsOnlyThatBlock(t *testing.T) {
 	}, "certificate")
 }
 
-func TestADraftSaysWhereItHadNoTimeToLookForAFork(t *testing.T) {
+func TestASearchForAForkThatIsCutShortIsToldToReaders(t *testing.T) {
 	l, _ := sample()
 	_, address := newArchive(t, l, l.Span(1, 10))
-	for searchFor, want := range map[time.Duration]ledger.Height{0: 10, time.Hour: 0} {
+	for searchFor, want := range map[time.Duration]ledger.Height{-time.Second: 10, time.Hour: 0, 0: 0} {
 		survivors := openArchived(t, l, address)
-		survivors.searchFor = searchFor
+		survivors.Search.For = searchFor
 		d, err := survivors.Draft(t.Context(), false)
 		if check(t, err); d.Damage.Unsearched != want {
 			t.Errorf("given %v, it has not searched through block %d", searchFor, d.Damage.Unsearched)
+		}
+		if proof := signed(t, l, d).Recovery.Signed.Proof; len(proof) > 0 != (want > 0) {
+			t.Errorf("given %v, the recovery's word of a fork is %q", searchFor, proof)
 		}
 	}
 }

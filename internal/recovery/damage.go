@@ -41,6 +41,8 @@ type Damage struct {
 	Doubt error
 	// Unverified names the folders whose last blocks have been declared lost for want of a charter. It may be nil.
 	Unverified error
+	// Bundles is the paths of the kept bundles that are torn or damaged. They may have proved a later block, or a fork.
+	Bundles []string
 }
 
 // damageBelow looks for the blocks that a plan does not need, since the log had left them to its archive.

@@ -31,6 +31,7 @@ type Evidence struct {
 	charters map[ledger.Hash]*ledger.Charter
 	commits  map[ledger.Hash]*ledger.Commit
 	loose    looseParts
+	damaged  map[string]bool // the paths of the bundles of which some could not be read
 }
 
 // Add takes one record.
@@ -70,17 +71,18 @@ func (e *Evidence) addBases(lineage *ledger.Lineage) {
 }
 
 // addFolder takes the commits that a data folder's node had passed on, and those of its alarms.
-// It passes over damage, and fails at what it cannot read.
+// It notes damage, and fails at what it cannot read.
 func (e *Evidence) addFolder(dir string) error {
 	for _, name := range []string{kept.NodeFolder, forkdetector.Folder} {
-		if err := e.addBundles(filepath.Join(dir, name)); err != nil {
+		if err := e.AddBundles(filepath.Join(dir, name)); err != nil {
 			return fmt.Errorf("%s could not all be read: %w. Try again. If that lasts, give a copy of it, with zeros for what cannot be read", dir, err)
 		}
 	}
 	return nil
 }
 
-func (e *Evidence) addBundles(dir string) error {
+// AddBundles takes the bundles in a folder, which need not exist, and notes those that are damaged.
+func (e *Evidence) AddBundles(dir string) error {
 	if info, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) || err == nil && !info.IsDir() {
 		return nil
 	}
@@ -92,14 +94,24 @@ func (e *Evidence) addBundles(dir string) error {
 		if !entry.Type().IsRegular() || !strings.HasSuffix(entry.Name(), audit.BundleSuffix) {
 			continue
 		}
-		bundle, err := os.ReadFile(filepath.Join(dir, entry.Name()))
-		if err != nil {
+		path := filepath.Join(dir, entry.Name())
+		bundle, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) { // a running client has put another in its place
+			return e.AddBundles(dir)
+		} else if err != nil {
 			return err
 		}
-		_, _ = audit.ReadBundle(bytes.NewReader(bundle), e.Add) // only junk fails it
+		if skipped, junk := audit.ReadBundle(bytes.NewReader(bundle), e.Add); skipped > 0 || junk != nil {
+			if e.damaged == nil {
+				e.damaged = map[string]bool{}
+			}
+			e.damaged[path] = true
+		}
 	}
 	return nil
 }
+
+func (e *Evidence) damagedBundles() []string { return slices.Sorted(maps.Keys(e.damaged)) }
 
 // teachEvidence adds to a lineage the charters of some evidence that pass its check, and makes commits of the evidence's loose parts.
 func teachEvidence(lineage *ledger.Lineage, all ...*Evidence) {

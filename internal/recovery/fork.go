@@ -50,17 +50,48 @@ func (s *Survivors) showFork(ctx context.Context, base *ledger.Header) (bool, er
 			return false, fmt.Errorf("the archive: %w", err)
 		}
 	}
-	if s.Rival != nil || s.passedOver.Load() {
+	if s.Rival != nil || s.passedOver.Load() || s.unsearched > 0 {
 		return true, nil
 	}
+	if dropped, err := s.wasDropped(ctx, base); dropped || err != nil {
+		return dropped, err
+	}
 	return s.apart(ctx, &s.Top)
+}
+
+// wasDropped reports whether the archive has the charter of a later round that went on without a block. The acceptors archive a charter
+// before any segment of its round, so nothing else may show that the archive ends on a block which a corrupt leader dropped.
+func (s *Survivors) wasDropped(ctx context.Context, block *ledger.Header) (bool, error) {
+	if s.archive == nil {
+		return false, nil
+	}
+	later, err := s.archive.place.ChartersAfter(ctx, block.Round)
+	if err != nil {
+		return false, fmt.Errorf("the archive: %w", err)
+	}
+	lineage := s.lineage.Branch()
+	learn(lineage, slices.Clone(later))
+	return slices.ContainsFunc(later, func(c *ledger.Charter) bool {
+		return lineage.Has(c.Link()) && (c.Base.Height < block.Height || lineage.Diverge(&c.Base.Header, block))
+	}), nil
+}
+
+// A Search says how an archive is searched for a second branch. The zero value searches all of it.
+type Search struct {
+	For  time.Duration            // if it is not 0 and runs out, the recovery says that the log may have forked
+	Slow func(left ledger.Height) // is told once a minute how many blocks are left; it may be nil
 }
 
 // seekRival has the archive's reader judge each segment that overlaps another, since a read stops at the first that is sound.
 // A rival sets passedOver. Like the search for gaps, it takes the newest blocks first, and notes those that it has no time to list.
 func (s *Survivors) seekRival(ctx context.Context) error {
 	rest := blockstore.Range{Low: 1, High: max(s.Top.Height, s.last.Height)}
-	for began := time.Now(); rest.Len() > 0 && time.Since(began) < s.searchFor; {
+	began, told := time.Now(), time.Now()
+	for rest.Len() > 0 && (s.Search.For == 0 || time.Since(began) < s.Search.For) {
+		if s.Search.Slow != nil && time.Since(told) > listFor {
+			s.Search.Slow(rest.High)
+			told = time.Now()
+		}
 		heights := rest.Top(listBlocks)
 		names, err := s.archive.reader.Contested(ctx, heights)
 		if err != nil {

@@ -24,14 +24,3 @@ func TestKnownBugDeclaringOneBlockLostWritesOffAllBeforeIt(t *testing.T) {
 	}
 	knownbug.Expect(t, broken, "below block 9")
 }
-
-// A corrupt leader had a block certified, archived it by itself, and dropped it. The log's own block there was never archived.
-func TestKnownBugARestoreFromTheArchiveCanGoOnFromADroppedBlock(t *testing.T) {
-	l, dropped, _, _ := haunted(8)
-	_, address := newArchive(t, l, l.Span(1, 7), dropped.Span(8, 8))
-	var broken error
-	if base := draftFrom(t, l, address).Base(); *base != l.Block(base.Height).Header {
-		broken = fmt.Errorf("the base, block %d, was never in the log", base.Height)
-	}
-	knownbug.Expect(t, broken, "block 8, was never")
-}

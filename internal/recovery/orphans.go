@@ -64,7 +64,6 @@ type Orphans struct {
 	taken              map[ledger.Hash]bool                     // the committed blocks that have been read
 	positions          map[ledger.Hash]map[ledger.Position]bool // of each block's entries that have been found
 	dirs               []string                                 // the data folders
-	hasArchive         bool
 	evidence, receipts Evidence
 	listed             map[ledger.Hash]uint64 // the eras of the entries of earlier lists, by leaf; nil if no list was given
 
@@ -77,9 +76,6 @@ type Orphans struct {
 	lostPending []ledger.Header // of those that a folder names, and cannot read
 
 	gaps []string // that no other source can fill
-
-	// Beyond is what would be in Gaps of the other entries that receipts prove committed, if only receipts were given.
-	Beyond []string
 }
 
 // placed is an entry's leaf hash and its position.
@@ -256,7 +252,6 @@ func (o *Orphans) AddArchive(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	o.hasArchive = true
 	abandoned := archive.NewAbandoned(a, o.lineage)
 	abandoned.NoneKept = o.era == 0
 	var cutOff ledger.Height

@@ -197,7 +197,7 @@ func TestAReceiptFromBelowAGapKeepsNoOrphanOffTheLists(t *testing.T) {
 		check(t, o.AddReceipt(l.Receipt(position)))
 	}
 	list, err := o.List(t.Context())
-	if check(t, err); len(list) != 3 || len(o.Gaps()) != 1 {
+	if check(t, err); len(list) != 3 || len(o.Gaps()) != 3 || !strings.Contains(o.Gaps()[2], "could not be read from position 0") {
 		t.Errorf("it lists %d entries, and its gaps are %q", len(list), o.Gaps())
 	}
 	wantFates(t, o, Moved, Unknown, Unknown)

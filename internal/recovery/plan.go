@@ -40,7 +40,7 @@ type Draft struct {
 	Membership *state.Membership // at the base
 	Lost       blockstore.Range  // from the first block that is declared lost to the last, or zero
 	Damage     Damage
-	Forked     bool          // the survivors or the evidence show a second branch
+	Forked     bool          // the survivors or the evidence show a second branch, or the search for one was cut short
 	Proved     ledger.Header // the furthest block that the evidence proves committed, or the base
 	Startable  bool          // pending entries follow the base, and a plain start of the folders would commit them
 	AtCeiling  bool          // the base is the highest block that may be kept
@@ -85,6 +85,7 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 		return nil, err
 	}
 	damage.Unverified, damage.Unsearched = s.unverified, s.unsearched
+	damage.Bundles = slices.Concat(s.held.damagedBundles(), s.Given.damagedBundles())
 	d := &Draft{Plan: *p, Membership: base.membership, Lost: s.lost, Damage: damage, Forked: forked, lineage: s.lineage, eras: s.eras}
 	if err := s.weighEvidence(ctx, d); err != nil {
 		return nil, err

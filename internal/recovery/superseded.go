@@ -154,17 +154,8 @@ func (o *Orphans) addProved() error {
 	for _, b := range found {
 		wanted = append(wanted, &b.Header)
 	}
-	if unlisted := o.describeUnlisted(wanted); o.onlyReceipts() {
-		o.Beyond = unlisted
-	} else {
-		o.gaps = append(o.gaps, unlisted...)
-	}
+	o.gaps = append(o.gaps, o.describeUnlisted(wanted)...)
 	return err
-}
-
-// onlyReceipts reports whether the sources are those of a hospital that asks about its own receipts, and not about other entries.
-func (o *Orphans) onlyReceipts() bool {
-	return len(o.dirs) == 0 && len(o.evidence.commits)+len(o.evidence.charters) == 0 && !o.hasArchive
 }
 
 // describeUnlisted names the abandoned blocks that are proved committed, and of which no source has given all the entries.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
@@ -26,8 +25,7 @@ type Survivors struct {
 	unverified error // names the folders whose last blocks need a charter that no survivor has, or is nil
 
 	passedOver atomic.Bool      // the archive has a segment of another branch
-	searchFor  time.Duration    // for such a segment
-	unsearched ledger.Height    // the highest that there was no time for, or 0
+	unsearched ledger.Height    // the highest that there was no time to search for such a segment, or 0
 	withheld   withheldStart    // the highest that has been met
 	lost       blockstore.Range // from the first block that is declared lost to the last
 
@@ -35,6 +33,8 @@ type Survivors struct {
 	Ceiling *ledger.Certificate
 	// Given, if it is set before a draft is made, is evidence from elsewhere, such as receipts and clients' kept folders.
 	Given Evidence
+	// Search, if it is set before a draft is made, limits the search for a second branch.
+	Search Search
 	// Top is the highest block that any of them shows to be committed.
 	Top ledger.Header
 	// Rival is the archive's last block if that is on another branch than the folders, and otherwise nil.
@@ -44,7 +44,7 @@ type Survivors struct {
 // Open reads the data folders, which must all be of one branch, and the archive at a URL unless that is empty.
 // Earlier is the recoveries that are known to have been signed.
 func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveURL string, earlier ...*ledger.Recovery) (_ *Survivors, err error) {
-	s := &Survivors{index: index{lineage: ledger.NewLineage(genesis)}, dirs: dirs, earlier: earlier, searchFor: listFor}
+	s := &Survivors{index: index{lineage: ledger.NewLineage(genesis)}, dirs: dirs, earlier: earlier}
 	defer func() {
 		if err != nil {
 			_ = s.Close() // nothing was written

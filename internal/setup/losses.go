@@ -50,6 +50,10 @@ func (r *Restored) checkLosses(draft *recovery.Draft, earliest time.Time) error 
 			"A plain start commits those, and a recovery would give them up: start the nodes, as in \"A lost quorum\" in the runbook. " +
 			"If the log cannot go on that way, or the folders are old backups, add --give-up-pending")
 	}
+	if len(r.Damage.Bundles) > 0 && !r.GiveUpPending && !r.DeclareLost {
+		return fmt.Errorf("%q have torn or damaged bytes, which may have proved later entries committed. Use another copy if there is one. "+
+			"Failing that, give the hospitals' latest receipts with --evidence, and give up whatever those bytes proved with --give-up-pending", r.Damage.Bundles)
+	}
 	top := recovery.TimeOf(&r.Top)
 	lost := max(top.Sub(r.BaseTime()), min(top.Sub(earliest), time.Since(earliest)))
 	if r.Top.End() <= r.Base.End() || draft.AtCeiling || r.GiveUp > 0 && lost <= r.GiveUp {

@@ -30,6 +30,7 @@ type Restoration struct {
 	Folders  []string          // of stopped nodes on the branch to keep
 	Archive  string            // a URL, or empty
 	Evidence recovery.Evidence // from receipts, clients' kept folders and the like
+	Search   recovery.Search
 
 	// Nodes names the next acceptors and matchmakers, as [recovery.DrawSeat] does. If it is empty, Choose is asked, given the membership
 	// at the base and the folder that has the history.
@@ -106,7 +107,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	if err != nil {
 		return nil, inputError{err}
 	}
-	survivors.Given = r.Evidence
+	survivors.Given, survivors.Search = r.Evidence, r.Search
 	var forgotten signedEras
 	shown, err := survivors.ErasInEvidence()
 	if err == nil {

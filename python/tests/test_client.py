@@ -191,7 +191,7 @@ class EraTest(unittest.TestCase):
         cluster.dev("down")
         for name in ("n1", "n2", "n4", "n5"):
             shutil.rmtree(cluster.dir / name / "data")
-        cluster.dev("restore")
+        cluster.dev("restore", "--give-up", "10m")
         cluster.dev("up")
         with kestrel.Client(cluster.profile) as later:
             later.writer(timeout=HANG_SECONDS).append(b"new", timeout=HANG_SECONDS)

@@ -129,7 +129,7 @@ class ConsumerTest(unittest.TestCase):
         for folder in folders:
             shutil.rmtree(folder)
             shutil.move(folder + ".copy", folder)
-        self.cluster.dev("restore")
+        self.cluster.dev("restore", "--give-up", "10m", "--give-up-pending")
         self.cluster.dev("up")
         self.append()
         self.assert_all_in_order()

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -17,6 +18,7 @@ import (
 	"example.com/kestrel/internal/lab/faults/plant"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/packer"
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/ledger"
 )
 
@@ -128,7 +130,7 @@ func recoverFrom(ctx context.Context, s *Scene, survivors []string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := s.Restore(ctx); err != nil {
+	if _, err := s.Restore(ctx, setup.Restoration{GiveUp: 10 * time.Minute, GiveUpPending: true}); err != nil {
 		return err
 	}
 	var starts errgroup.Group

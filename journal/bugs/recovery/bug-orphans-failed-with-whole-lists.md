@@ -8,8 +8,6 @@
 
 **Fix.** Lacks are judged once, after all sources. One without a header is let go by its height only after a first recovery with no fork, when no two abandoned blocks can share a height.
 
-**What was tried, and what is left.** Given only receipts, the command names the other entries that they prove and exits 0, as the runbook says: that is a hospital asking about its own orders.
-
 **Cost.** None is known.
 
 **Tests.** `TestWhatOneSourceLacksIsNoGapIfAnotherHasIt`.

@@ -9,4 +9,4 @@ A recovery that names no fork tells readers that all below its base was kept.
 
 **Test.** `TestARivalSegmentShowsAForkThoughNoReadMeetsIt`.
 
-**Left.** The listing goes from the newest blocks down, and stops after a minute. A rival whose evidence object is gone, or that overlaps no other segment, is still met only by a read. `kestrel audit` reads everything.
+**Left.** A rival that overlaps no other segment is met only by a read. `kestrel audit` reads everything. The search [once had a limit](bug-unfinished-search-for-a-fork.md) too.

@@ -1,15 +1,15 @@
-# A recovery did not say that its search for a fork was unfinished
+# A recovery whose search for a fork was unfinished told readers of none
 
 **Found by** a reading of the journal and the documents for what was still open (K35).
 
-**How it showed.** By the code, the search of an archive for rival segments ended after a minute, and the command then said that only later entries may be lost.
+**How it showed.** The search of an archive for rival segments ended after a minute. The era then told readers that all below its base was kept.
 
-**Cause.** The limit left no trace.
+**Cause.** The limit left no trace. A rival whose evidence object was gone was not looked for at all.
 
-**Fix.** The command names the blocks that it has not searched, says that any entry may be lost, and sends the operator to `orphans`, which reads them all.
+**Fix.** The search has no limit, says each minute how much is left, and covers outlines and bodies too. With `--search-for` the operator can cut it short, and the era then says that the log may have forked.
 
-**What was tried, and what is left.** A search with no limit was written and taken out: an old archive takes hours to list, and the log is down meanwhile. The signed recovery still names no fork then, since that would send every consumer of an old log back to position 0. A rival whose evidence object is gone is still met only by a read.
+**What was tried.** A first fix kept the minute, and told only the operator. To keep the minute and tell readers would send every consumer of an old log back to position 0, unasked.
 
-**Cost.** None is known.
+**Cost.** The log is down while the whole archive is listed three times. By arithmetic, at 80 ms for 1,000 names, that is 4 minutes for each million segments.
 
-**Tests.** `TestADraftSaysWhereItHadNoTimeToLookForAFork`.
+**Tests.** `TestASearchForAForkThatIsCutShortIsToldToReaders`, `TestARivalSegmentThatHasNoEvidenceShowsAFork`.
