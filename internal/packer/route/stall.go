@@ -40,6 +40,7 @@ func (s *stall) notePassed(probe uint64, now time.Duration) {
 func (r *Router) Tick() {
 	switch s := &r.stall; {
 	case len(r.flights) == 0 || r.now < s.dueAt:
+	case r.uplink.full(r.now): // the packs have not left yet, and more copies would only queue behind them
 	case !s.probing:
 		s.probe++
 		s.probing = true

@@ -19,6 +19,9 @@ const (
 	// A burst may spend what the budget has saved in savedFor, if the link then has a queue of at most burstQueue.
 	savedFor   = 500 * time.Millisecond
 	burstQueue = 2 * uplinkQueue
+	// The link carries more than copies, so it can have a queue that they do not account for. That shows in how many are unanswered.
+	// There is no room while those would take it longer than mostUnanswered to send.
+	mostUnanswered = StallAfter
 )
 
 // An Uplink says how many copies of each pack a packer can send. The zero value sends them all.
@@ -31,20 +34,42 @@ type Uplink struct {
 type uplink struct {
 	Uplink
 	budget, link pace.Bucket // the debt of each is the queue at its rate
+	sentBytes    int         // of all the copies of the packs that are on their way
 }
 
-// admit counts a pack that should have so many copies, and reports whether there is room for more than one.
+// admit budgets for a pack that should have so many copies, and reports whether there is room for more than one.
 func (u *uplink) admit(now time.Duration, bytes, copies int) (room bool) {
 	if u.OneCopy || u.BytesPerSecond == 0 {
 		return !u.OneCopy
 	}
-	room = u.budget.Debt(now) <= uplinkQueue && u.link.Debt(now) <= burstQueue
+	room = u.budget.Debt(now) <= uplinkQueue && !u.full(now) && u.timeFor(u.sentBytes) <= mostUnanswered
 	if room {
 		bytes *= copies
-	} else if max(u.budget.Debt(now), u.link.Debt(now)) > maxUplinkDebt {
+	} else if u.budget.Debt(now) > maxUplinkDebt {
 		return false
 	}
 	u.budget.Charge(now, pace.TimeFor(float64(bytes), float64(u.BytesPerSecond)), savedFor)
-	u.link.Charge(now, pace.TimeFor(float64(bytes), float64(cmp.Or(u.LinkBytesPerSecond, u.BytesPerSecond))), 0)
 	return room
+}
+
+// full reports whether the link has as long a queue as it may.
+func (u *uplink) full(now time.Duration) bool { return u.link.Debt(now) > burstQueue }
+
+// send counts a copy, whatever it is sent for.
+func (u *uplink) send(now time.Duration, bytes int) {
+	u.sentBytes += bytes
+	u.link.Charge(now, u.timeFor(bytes), 0)
+}
+
+// end takes back a pack's copies. Only those of other packs can be in the queue, so a link that is faster than it is said to be runs up no debt.
+func (u *uplink) end(now time.Duration, bytes int) {
+	u.sentBytes -= bytes
+	u.link.Forgive(now, u.timeFor(u.sentBytes))
+}
+
+func (u *uplink) timeFor(bytes int) time.Duration {
+	if rate := cmp.Or(u.LinkBytesPerSecond, u.BytesPerSecond); rate > 0 {
+		return pace.TimeFor(float64(bytes), float64(rate))
+	}
+	return 0
 }

@@ -103,3 +103,52 @@ func TestASingleCopyGoesToAnAcceptorThatKeepsUp(t *testing.T) {
 		t.Errorf("%d acceptors forwarded, and those that lag had %d and %d packs", len(forwarded), forwarded[s.links[2]], forwarded[s.links[4]])
 	}
 }
+
+// add adds a pack that is not listed, and returns how many bodies have left since the last call.
+func (s *sender) add(bytes int) int {
+	s.Add(&ledger.Pack{PackHeader: ledger.PackHeader{Bytes: uint64(bytes)}, Body: make([]byte, bytes)})
+	return s.pass(0)
+}
+
+// pass lets time go by, in which the log goes on, and returns how many bodies have left since the last call.
+func (s *sender) pass(d time.Duration) (copies int) {
+	for end := s.now + d; ; s.now += 10 * time.Millisecond {
+		s.SetTime(s.now)
+		s.Tick()
+		for _, l := range s.links {
+			for request, ok := l.Next(); ok; request, ok = l.Next() {
+				if request.Body {
+					copies++
+				}
+				s.Hear(l, l.standing, request.Probe)
+			}
+		}
+		if s.now >= end {
+			return copies
+		}
+	}
+}
+
+func TestPacksThatWaitForTheUplinkAreNotSentAgain(t *testing.T) {
+	s := newSender()
+	s.send(1)
+	for range 100 {
+		s.add(testPackBytes)
+	}
+	if again := s.pass(900 * time.Millisecond); again > 0 {
+		t.Errorf("%d copies were sent behind a queue of a second", again)
+	}
+	if again := s.pass(time.Second); again == 0 {
+		t.Error("the packs have left, and none is listed, yet none is sent again")
+	}
+}
+
+func TestManyUnansweredCopiesLeaveRoomForOnlyOne(t *testing.T) {
+	s := newSender()
+	s.send(1)
+	s.add(4 * testPackBytes) // its copies take 200 ms, if they have the link to themselves
+	s.pass(250 * time.Millisecond)
+	if copies := s.add(testPackBytes); copies != 1 {
+		t.Errorf("the next pack had %d copies", copies)
+	}
+}

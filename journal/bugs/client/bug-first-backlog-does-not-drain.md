@@ -1,11 +1,18 @@
-# On a narrow uplink, a load's first backlog may not drain
+# On a narrow uplink, a backlog fed itself and never drained
 
-**Open.** It makes `TestStories` of the whole nodes fail now and then, in CI too.
+**Found by** the story `narrow-uplink`, which failed now and then, in CI too.
 
-**Found by** the story `narrow-uplink`.
+**How it showed.** "Waited 20s for the backlog of the start to drain", in 7 runs of 118 at 0a5b7b2, and 5 of 119 at 37342f3e.
+The hospital's link was full at 12 MiB/s, and under 3 MiB/s were committed.
 
-**How it shows.** "Waited 20s for the backlog of the start to drain". Side by side on one busy machine, that ended 7 runs of 118 at 0a5b7b2, and 5 of 119 at 37342f3e.
+**Cause.** The router's account of the uplink's queue left out three things: copies that were sent again, single copies beyond a debt of 100 ms, and all other traffic.
+So it saw room for five copies while a queue of 300 ms stood. No pack was then listed for 150 ms, which is a stall, and its remedy sent the whole window again, behind the same queue.
 
-**Cause.** Not traced. No fix has been tried, and the story is unchanged.
+**Fix.** Every copy is charged to the link, and debt is forgiven only as packs end. No stall is remedied while the packs are still in the queue.
+A pack gets one copy while the unanswered copies would take the link over 150 ms, which is how other traffic shows.
 
-**Test.** `go test ./internal/lab/sim/whole -run 'TestStories/narrow-uplink$' -count 60 -timeout 1h`.
+**Tried.** The first two changes alone left 2 starts of 60 undrained after 4 s, against 5 of 40 before. With the third, all of 30 had drained in 2.5 s.
+
+**Cost.** While the log stands still, packs go to one copy sooner. If `link` is set far too low, a remedy comes later by the time that such a link would take for the window.
+
+**Tests.** `TestPacksThatWaitForTheUplinkAreNotSentAgain`, `TestManyUnansweredCopiesLeaveRoomForOnlyOne`, and the story, which is unchanged.
