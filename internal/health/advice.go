@@ -37,12 +37,7 @@ func advise(s *admin.Status, view *api.StatusResponse) (advice []string, working
 
 // adviseMembers has a cure for each member that should have a role, and is down, barred or stuck.
 func adviseMembers(s *admin.Status) (advice []string) {
-	var spares []string
-	for _, m := range s.Members {
-		if m.Heartbeat != nil && m.Heartbeat.Alive && slices.Contains(s.Spares, m.Name) {
-			spares = append(spares, m.Name)
-		}
-	}
+	plan := newPlan(s)
 	for _, m := range s.Members {
 		var cure string
 		switch {
@@ -57,10 +52,12 @@ func adviseMembers(s *admin.Status) (advice []string) {
 		default:
 			continue
 		}
-		if len(spares) > 0 {
-			cure += fmt.Sprintf("replace it: kestrel member replace %s=%s", m.Name, spares[0])
-			spares = spares[1:]
-		} else {
+		switch spare := plan.replace(m); {
+		case spare != "":
+			cure += fmt.Sprintf("replace it: kestrel member replace %s=%s", m.Name, spare)
+		case len(plan.spares) > 0:
+			cure += "enrol and start another hospital's spare to replace it: each that is up would give its hospital most of the seats."
+		default:
 			cure += "enrol and start a spare to replace it."
 		}
 		advice = append(advice, cure)
