@@ -17,6 +17,8 @@ const (
 
 	fetchTimeout    = time.Second // before another node is asked; it doubles if the link proves slow
 	maxFetchTimeout = 16 * fetchTimeout
+
+	maxSilentSources = 2 // before the leader is asked; one may simply be down
 )
 
 // catchUp is the follower's state for fetching what it lacks, from one node at a time.
@@ -28,6 +30,7 @@ type catchUp struct {
 	timeout  pace.Backoff[time.Duration] // grows, so that a thin link is not filled with copies of one reply
 	askAt    time.Duration               // no fetch is sent before this
 	failures int                         // each moves it on to the next source
+	silent   int                         // how many sources in a row, other than the leader, have not answered in time
 	known    ledger.Round                // the last round of a lineage that takes several replies, or zero
 }
 
@@ -46,6 +49,7 @@ func (f *follower) giveUp(base need) ledger.Key {
 	}
 	if late {
 		f.timeout.Grow()
+		f.silent++
 	}
 	return f.fetchFailed()
 }
@@ -64,6 +68,9 @@ func (f *follower) hasBetterSource(base need) bool {
 }
 
 func (f *follower) fetchFailed() ledger.Key {
+	if f.source == f.leader {
+		f.silent = 0
+	}
 	f.failed = f.source
 	f.source = ledger.Key{}
 	f.failures++
@@ -109,6 +116,9 @@ func (f *follower) chooseSource(m *Fetch, base need) ledger.Key {
 	case f.now >= f.view.fedUntil: // the leader sends this node no proposals
 		m.Poll = true
 	case len(f.early) == 0 && (f.now < f.grewAt+stuckAfter || f.reached(leader)): // nothing is missing, or not for long
+		if f.reached(leader) {
+			f.silent = 0
+		}
 		return ledger.Key{}
 	case leader.Committed <= committed+maxUncertifiedBlocks:
 		m.Want = leader.Leading.Tip.Hash
@@ -117,11 +127,11 @@ func (f *follower) chooseSource(m *Fetch, base need) ledger.Key {
 		}
 	}
 	// Ask another acceptor, to save the leader the work. But if the round has changed,
-	// the acceptors that this node knows of may be long gone.
+	// the acceptors that this node knows of may be long gone. And if they are silent, it may reach only the leader.
 	acceptors := slices.DeleteFunc(f.others(f.chain.Charter().Acceptors.Nodes()), func(node ledger.Key) bool {
 		return node == leading || f.view.suspects(node)
 	})
-	if len(acceptors) == 0 || leader.Leading.Tip.Round != f.chain.Committed().Round && f.failed != leading {
+	if f.silent >= min(len(acceptors), maxSilentSources) || leader.Leading.Tip.Round != f.chain.Committed().Round && f.failed != leading {
 		return leading
 	}
 	return f.inTurn(acceptors)
@@ -174,6 +184,9 @@ func (f *follower) onBlocks(from ledger.Key, m *Blocks) (failed ledger.Key, _ er
 	if from == f.source && helped {
 		if f.now < f.askedAt+fetchTimeout/2 {
 			f.timeout.Ease(2)
+		}
+		if from != f.leader {
+			f.silent = 0
 		}
 		f.source = ledger.Key{}
 	} else if from == f.source {

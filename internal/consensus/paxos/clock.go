@@ -39,7 +39,24 @@ func (e *env) checkClock(h *ledger.Header) error {
 	return nil
 }
 
-// blockTime is the time that a leader gives its next block: its own clock's, unless most of the acceptors would refuse
+// Clocks that differ by less than clockTolerance may only seem to, since a heartbeat takes time to come.
+const clockTolerance = 5 * time.Second
+
+// correctedClock returns a leader's own time, unless most acceptors' clocks are all ahead of it, or all behind.
+// It is then the nearest time of which that is not so. No minority can move it, and nor can clocks that are out of step with it.
+func correctedClock(own uint64, clocks []uint64, majority int) uint64 {
+	if len(clocks) < majority {
+		return own
+	}
+	slices.Sort(clocks)
+	agreed := min(max(own, clocks[len(clocks)-majority]), clocks[majority-1])
+	if max(own, agreed)-min(own, agreed) < uint64(clockTolerance.Milliseconds()) || skewOf(own, agreed) != inStep {
+		return own
+	}
+	return agreed
+}
+
+// blockTime is the time that a leader gives its next block: its corrected clock's, unless most of the acceptors would refuse
 // that. It is then theirs. A refused block would stay the leader's tip, which later rounds must build on, after its clock is right again.
 func (v *view) blockTime() uint64 {
 	own := v.clock()
@@ -50,7 +67,7 @@ func (v *view) blockTime() uint64 {
 		case seat.Node == v.seat.Node:
 			all, live = append(all, own), append(live, own)
 		case p != nil:
-			clock := max(p.Clock, p.Clock+uint64((v.now-p.heardAt).Milliseconds())) //nolint:gosec // not negative
+			clock := max(p.Clock, p.Clock+uint64((v.ran-p.clockAt).Milliseconds())) //nolint:gosec // not negative
 			all = append(all, clock)
 			if v.now < p.aliveUntil && skewOf(clock, v.chain.Committed().Time) != slow {
 				live = append(live, clock)
@@ -70,7 +87,7 @@ func (v *view) blockTime() uint64 {
 	if skewOf(own, agreed) == fast {
 		return agreed
 	}
-	return own
+	return correctedClock(own, all, v.led.Acceptors.Majority())
 }
 
 // A skew says how one clock stands to another, in words that fit "over a day ... the other".

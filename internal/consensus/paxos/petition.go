@@ -16,6 +16,7 @@ type petition struct {
 	change       state.Change
 	since, askAt time.Duration
 	completeAt   time.Duration // when it had enough witnesses, or 0
+	secondChoice bool          // another petition would do the same job better
 }
 
 // seek starts a petition for the deed, unless there is one, and returns it.
@@ -101,10 +102,12 @@ func (r *reconciler) onWitnessed(m *Witnessed) error {
 
 // queueWitnessed queues the changes that have their witnesses. Releases wait a moment for each other, so that they
 // share a block: a released node hears no more of the log, and may be reporting on the whole replacement.
+// A second choice waits as long for the first.
 func (r *reconciler) queueWitnessed() {
 	more := slices.ContainsFunc(r.petitions, func(p *petition) bool { return p.change.Kind == state.Release && p.completeAt == 0 })
 	r.petitions = slices.DeleteFunc(r.petitions, func(p *petition) bool {
-		due := p.completeAt > 0 && (p.change.Kind != state.Release || !more || r.now > p.completeAt+aliveFor)
+		waits := p.change.Kind == state.Release && more || p.secondChoice
+		due := p.completeAt > 0 && (!waits || r.now > p.completeAt+aliveFor)
 		if due {
 			r.leader.change(p.change)
 		}

@@ -36,6 +36,7 @@ func (v *view) noteTrip(p *peer, m *Heartbeat) {
 	}
 	if m.Reply && m.Sent > 0 && m.Sent <= v.ran {
 		p.trip = trip{took: v.ran - m.Sent, until: v.ran + tripLife}
+		p.noteDistance(v.ran)
 	}
 }
 

@@ -37,7 +37,7 @@ func (w *witness) onPetition(from ledger.Key, m *Petition) {
 		return
 	}
 	if deed.Kind == state.Heal {
-		w.watch(deed.Node, deed.Spare)
+		w.watch(deed.Node)
 	}
 	if w.membership().CheckDeed(deed, w.place()) == nil && w.findsTrue(deed) {
 		w.send(&Witnessed{Round: m.Round, Deed: deed, Witness: w.signer.Witness(deed.Testimony(m.Round))}, from)
@@ -95,19 +95,17 @@ func (v *view) copiesFrom(leaver *state.Member) ledger.Position {
 const watchFor = 3 * petitionFor
 
 // A watch is one acceptor's own look at a member that the leader takes for failed. Acceptors
-// do not otherwise hear from each other, so it sends heartbeats to that member and to the spare.
+// do not otherwise hear from each other, so it sends heartbeats to that member and to the spares.
 type watch struct {
-	spare   ledger.Key
 	soundAt time.Duration // by env.ran, since ReplaceAfter is not stretched
 	until   time.Duration
 }
 
 // watch starts or prolongs the watch on a member that has a role.
-func (w *witness) watch(node, spare ledger.Key) {
+func (w *witness) watch(node ledger.Key) {
 	if m := w.membership().Member(node); m != nil && m.HasRole() && w.ReplaceAfter > 0 {
 		watched := cmp.Or(w.watches[node], &watch{soundAt: w.ran})
 		w.watches[node] = watched
-		watched.spare = spare
 		watched.until = w.now + watchFor
 	}
 }
@@ -120,12 +118,14 @@ func (w *witness) keepWatch() {
 			delete(w.watches, node)
 			continue
 		}
-		if w.view.keepsUp(node) {
+		if w.view.sound(node) {
 			watched.soundAt = w.ran
 		}
 		w.view.sendHeartbeat(node)
-		if m := w.membership().Member(watched.spare); m != nil && m.Spare() {
-			w.view.sendHeartbeat(watched.spare)
+	}
+	if len(w.watches) > 0 {
+		for _, spare := range w.membership().Keys((*state.Member).Spare) {
+			w.view.sendHeartbeat(spare)
 		}
 	}
 }
