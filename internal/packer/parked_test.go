@@ -1,14 +1,14 @@
 package packer_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
 
-func TestKnownBugAStreamForgetsTheLinksOfManyWriters(t *testing.T) {
+func TestAStreamKeepsTheLinksOfManyWriters(t *testing.T) {
 	c := newCluster(t, 1)
 	stream := c.newPacker().Open("pharmacy")
 	defer stream.Close()
@@ -21,11 +21,12 @@ func TestKnownBugAStreamForgetsTheLinksOfManyWriters(t *testing.T) {
 		for !stream.Settled() {
 			<-stream.Ready()
 			for _, a := range stream.Take() {
-				last = a.Err
+				last = cmp.Or(a.Err, last)
 			}
 		}
 		return last
 	}
 	c.must(send(5000, 1))
-	knownbug.Expect(t, send(1, 2), "has no link")
+	c.must(send(5000, 2))
+	c.must(send(5000, 3))
 }
