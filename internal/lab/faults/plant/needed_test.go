@@ -80,7 +80,7 @@ var fixes = []fix{
 	},
 	{
 		"own-control-ids", commands, "TestBridgeNeverMakesAListenerDropAnOrder", `the listener has ["warfarin" "do not answer" "morphine"]`,
-		edit(bridge+"listener.go", "fields[mshControlID-1] = deliveryID(e)", ""),
+		edit(bridge+"listener.go", "fields[mshControlID-1] = controlID", ""),
 	},
 	{
 		"listener-must-answer", commands, "TestBridgeNeverMakesAListenerDropAnOrder", "Waiting:2 GivenUp:0 Delivered:3",
