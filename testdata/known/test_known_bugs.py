@@ -53,12 +53,6 @@ class KnownBugs(unittest.TestCase):
             c.run("member add n4 --timeout 3s")
         self.assertEqual(other.returncode, TRY_AGAIN)
 
-    def test_the_status_advises_a_replacement_that_is_refused(self):
-        c = Consortium(self, spares=2, hospitals={"n4": "h1"})
-        c.kill("n3")
-        until("the status advised n4", lambda: "member replace n3=n4" in c.run("status")[1])
-        self.assertEqual(c.run("member replace n3=n4")[0], 2)
-
     def test_an_ask_for_a_scope_cannot_be_taken_back(self):
         c = Consortium(self)
         for key, days in ("op1", 36500), ("op1", 365), ("op2", 36500):
