@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/consensus/mempool"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/lab/slowtest"
+	"example.com/kestrel/ledger"
 )
 
 // A powerCut is a replacement under load, during which every machine loses power.
@@ -101,4 +103,40 @@ func TestTheLogOutlivesAPowerCutAtEachStepOfAReplacement(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Only the leavers may stand, and each must first get the packs of a round in which it has no seat.
+func TestTheLogOutlivesAPowerCutBeforeTheNewcomersFirstCertificate(t *testing.T) {
+	s := tell(t, Options{Acceptors: 3, InlineBytes: 1})
+	leavers := s.Members()
+	s.keepBusy()
+	s.Replace(leavers...)
+	var withPacks ledger.Tip
+	holders := map[*Machine]bool{}
+	s.Intercept = func(from, to *Machine, m paxos.Message) bool {
+		switch m := m.(type) {
+		case *paxos.Propose:
+			if !slices.Contains(leavers, from) && len(m.Packs) > 0 && withPacks == (ledger.Tip{}) {
+				withPacks = m.Tip()
+			}
+			return m.Charter != nil || slices.Contains(leavers, from) || !slices.Contains(leavers, to)
+		case *mempool.Held: // so the packs wait for the newcomers' round
+			return !slices.Contains(leavers, from)
+		case *paxos.Vote:
+			if m.Tip.Round == withPacks.Round && m.Tip.Height >= withPacks.Height {
+				holders[from] = true
+			}
+			return slices.Contains(leavers, from)
+		}
+		return true
+	}
+	s.await("most newcomers have stored a block of packs", func() bool { return len(holders) >= 2 })
+	for _, wr := range s.writers {
+		wr.stop() // or it would hand its packs in again
+	}
+	s.restart(s.machines...)
+	s.Intercept = nil
+	s.writers = []*writer{s.newWriter()}
+	s.append()
+	s.awaitHealth()
 }

@@ -8,5 +8,5 @@
 
 **Fix.** Any node fetches the packs of a block that the log waits for.
 
-**Test.** The finds' scripts show the stop before the fix, and not after. The project has no test that fails without it:
-`TestTheLogOutlivesAPowerCutAtEachStepOfAReplacement` cuts the power at each step, but does not reach that state, and passes either way.
+**Tests.** `TestTheLogOutlivesAPowerCutBeforeTheNewcomersFirstCertificate` fails without the fix.
+`TestTheLogOutlivesAPowerCutAtEachStepOfAReplacement` cuts the power at each step, and passes either way: its newcomers hold no pack before their first certificate.
