@@ -101,6 +101,9 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := c.adoptCopy(names); err != nil {
+		return nil, err
+	}
 	started, err := c.startInWaves(ctx, names, o.Launched)
 	if err == nil {
 		err = c.WaitHealthy(ctx)

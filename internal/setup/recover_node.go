@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"example.com/kestrel/internal/node/birthmark"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/ledger"
@@ -25,6 +26,9 @@ func RecoverNode(plan *recovery.Plan, n *config.Node, keyDir string, history ...
 	outcome, err := plan.Apply(n.Genesis, n.Credentials.Key, n.DataDir, keyDir, history...)
 	if err == nil {
 		err = inherit(plan, n, history)
+	}
+	if err == nil && !outcome.Already { // nothing is newer than a new era
+		err = birthmark.Adopt(keyDir, n.DataDir)
 	}
 	return outcome, err
 }

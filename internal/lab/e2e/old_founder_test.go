@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -15,33 +17,37 @@ import (
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/internal/node/birthmark"
 )
 
-// restoreFounder grows a log from one acceptor to three, and ends them all. It puts the founder's data back as it was before,
-// and returns the file in which that node has noted the change.
-func (s *story) restoreFounder() (reached string) {
+// restoreFounder grows a log from one acceptor to three, and ends them all. Once the founder has noted that in the file reached,
+// it puts one of the founder's folders back as it was before.
+func (s *story) restoreFounder(folder, reached string) {
 	founder, backup := s.node("n1"), s.TempDir()
 	s.wantAppends()
 	s.must(syscall.Kill(founder.PID, syscall.SIGSTOP))
 	s.await(func() error { // the signal takes a moment
 		s.must(os.RemoveAll(backup))
-		return os.CopyFS(backup, os.DirFS(founder.DataDir))
+		return exec.CommandContext(s.ctx, "cp", "-a", folder, backup).Run()
 	})
 	s.must(syscall.Kill(founder.PID, syscall.SIGCONT))
 	_, err := s.cluster.Operator.Add(s.ctx, []string{"n2", "n3"}, nil)
 	s.must(err)
 	s.wantHealthy()
 	s.wantAppends()
-	reached = filepath.Join(filepath.Dir(founder.Config), "reached")
 	s.await(func() error {
 		_, err := os.Stat(reached)
 		return err
 	})
 
-	s.kill("n2", "n3")
-	s.erase("n1")
-	s.must(os.CopyFS(founder.DataDir, os.DirFS(backup)))
-	return reached
+	s.kill("n1", "n2", "n3")
+	s.must(os.RemoveAll(folder))
+	s.must(os.Rename(backup, folder))
+}
+
+// home returns a path in the folder of the founder's configuration.
+func (s *story) home(name string) string {
+	return filepath.Join(filepath.Dir(s.node("n1").Config), name)
 }
 
 // founderWaits starts the founder alone, and requires that it get nothing committed for a time.
@@ -63,16 +69,37 @@ func (s *story) founderWaits(lasts time.Duration) error {
 // By its own disk, the founder is still the only acceptor. It is needed afterwards, since every seat has ended.
 func TestAFounderRestoredFromBeforeTheLogGrewOpensNoRound(t *testing.T) {
 	s := beginWith(t, dev.Options{Acceptors: 1, Spares: 2}, 100)
-	s.restoreFounder()
+	s.restoreFounder(s.dataDir("n1"), s.home("reached"))
 	s.must(s.founderWaits(4 * time.Second))
 	s.start("n2", "n3")
 	s.wantHealthy()
 	s.end("n1")
 }
 
-func TestKnownBugAnEarlierGroupOfRestoredMachinesForksTheLog(t *testing.T) {
+// So it is if the configuration's folder is read-only, or is made anew at each start.
+func TestAFounderThatKeepsNothingBesideItsSettingsOpensNoRound(t *testing.T) {
 	s := beginWith(t, dev.Options{Acceptors: 1, Spares: 2}, 100)
-	s.must(os.Remove(s.restoreFounder()))
+	s.kill("n1")
+	data := filepath.Join(t.TempDir(), "data")
+	s.must(os.Rename(s.dataDir("n1"), data))
+	settings, err := os.ReadFile(s.node("n1").Config)
+	s.must(err)
+	settings = regexp.MustCompile(`(?m)^data_dir = .*$`).ReplaceAllLiteral(settings, fmt.Appendf(nil, "data_dir = %q", data))
+	s.must(os.WriteFile(s.node("n1").Config, settings, 0o600))
+	s.start("n1")
+	s.restoreFounder(data, data+".reached")
+	s.must(errors.Join(os.Remove(s.home("reached")), os.Remove(s.home("birthmark"))))
+	s.must(s.founderWaits(4 * time.Second))
+	s.start("n2", "n3")
+	s.wantHealthy()
+	s.end("n1")
+}
+
+// An image of a disk puts back even the times at which its files were made. Here the same is done by making the birthmark anew.
+func TestKnownBugAnEarlierGroupOfDiskImagesForksTheLog(t *testing.T) {
+	s := beginWith(t, dev.Options{Acceptors: 1, Spares: 2}, 100)
+	s.restoreFounder(s.home(""), s.home("reached"))
+	s.must(birthmark.Make(s.home("birthmark")))
 	rounds := func() int {
 		log, err := os.ReadFile(s.node("n1").LogFile)
 		s.must(err)

@@ -21,7 +21,32 @@ While its data is older than that round, it signs no match, stop or promise. It 
 
 **Cost.** One small synced file at each change of members. If every node is restored from before such a change, the log needs a recovery, where it used to fork in silence.
 
-**Left.** The note cannot help if it goes back too, as in an image of the whole machine, or if it cannot be written, as in a Kubernetes secret. The node logs an error in the second case.
-For the first, nothing but hardware or a person could tell the node that time has passed.
-
 **Test.** `TestAFounderRestoredFromBeforeTheLogGrewOpensNoRound`, in `internal/lab/e2e`.
+
+## Machines that are restored whole
+
+The note was no help if it went back too, or could not be written, as in a Kubernetes secret.
+
+| Option | Result |
+|---|---|
+| Wait for the spares that the old disk knows of | A dead spare would stop a general restart, and nodes that were enrolled later are unknown |
+| Distrust a disk that has long been idle | A long power cut would need a person, and a young backup would still fork |
+| Compare a file's inode, or its time of change | Inodes are used again, and `chown` moves that time, so plain restarts would wait |
+| A copy answers no candidate | One restored machine and a power cut would then need a vouch |
+| **A file holds its own time of birth** | No program can set that time on Linux, and nothing but making the file moves it |
+
+**Fix.** The note is also kept beside `data_dir`. Beside each note is a `birthmark`, or inside `data_dir` if the node can write nowhere else.
+If all of them are copies, the node stands for no election until it has a new seat. So a group of copies opens no round.
+
+**Cost.** If every acceptor is moved at once by copying, the log waits until an operator deletes one birthmark, as each node's log says. `kestrel dev up` and `node recover` do that themselves where nothing newer can exist.
+
+**Tests.** `TestAFounderWhoseEveryFileIsRestoredOpensNoRound`, `TestAFounderThatKeepsNothingBesideItsSettingsOpensNoRound`.
+
+## What is left
+
+An image of the disk: `TestKnownBugAnEarlierGroupOfDiskImagesForksTheLog`. Take a log of three founders that all lose power, and start again. Promise 31 says that it goes on with no person.
+Take another, whose founders' disks were imaged at that moment, and are put back after the log has grown, while they hear no newer node.
+Every bit that the founders can read is the same in both, and the clock can be too. So whatever goes on in the first forks the second.
+
+The same holds where there is no birthmark to judge: a backup made before the node ran this release, or a file system that keeps no time of birth.
+And a true disk of the earlier group, which has been off since before the change, can still lead the copies.
