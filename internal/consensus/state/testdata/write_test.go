@@ -22,6 +22,8 @@ var stories = []string{
 	"replace n1=n4, 3:waive n1, 3:scope 30, 3:depose n2, 1:depose n3, 2:depose n3, 1:scope 30, 1:waive n1, 1:depose n2",
 }
 
+var verbs = strings.NewReplacer("scope", string(ledger.VerbScope), "waive", string(ledger.VerbWaive), "upgrade", string(ledger.VerbUpgrade))
+
 func TestWriteHistories(t *testing.T) {
 	var histories []map[string]any
 	for i, story := range stories {
@@ -51,7 +53,7 @@ func (c clerk) take(step string) {
 	case deposes:
 		c.try(c.Request(c.operatorOf("n"+by), ledger.Revoking(c.operatorOf(whose).Enrolment.Key)))
 	case named:
-		c.try(c.Request(c.operatorOf("n"+by), ledger.Command(command)))
+		c.try(c.Request(c.operatorOf("n"+by), ledger.Command(verbs.Replace(command))))
 	default:
 		c.do(step)
 	}
@@ -89,6 +91,6 @@ func (c clerk) record() map[string]any {
 		blocks = append(blocks, ledger.Marshal(b))
 		states = append(states, replayed.Snapshot(b.Height+1).Hash())
 	}
-	c.t.Log(len(blocks), "blocks, at version", c.membership().Protocol, c.membership().Custody)
+	c.t.Log(len(blocks), "blocks, at version", c.membership().Protocol, c.membership().Scopes)
 	return map[string]any{"Genesis": ledger.Marshal(c.Genesis), "Charters": charters, "Blocks": blocks, "States": states, "Snapshot": ledger.Marshal(snapshot)}
 }
