@@ -14,8 +14,10 @@ const (
 	FirstProtocol Protocol = 6
 	// Protocol7 records the archive's custody in the log.
 	Protocol7 Protocol = 7
+	// Protocol8 records whose each open ask is, and where each leaver's roles have gone.
+	Protocol8 Protocol = 8
 	// LatestProtocol is the highest version that this program has. It has every one from the first.
-	LatestProtocol Protocol = 7
+	LatestProtocol Protocol = 8
 )
 
 // ErrOldProgram reports a protocol version that is later than this program's.

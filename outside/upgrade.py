@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """upgrade.py OLD NEW FOLDER: the runbook's upgrade, on a cluster that the program OLD founds and its clients keep busy.
 
-It rolls each node to NEW, replaces a member while both run, rolls one node back and forward, switches to protocol
-version 7, and replaces another member. It checks promise 60, and exits with 1 if that is broken.
+It rolls each node to NEW, replaces a member while both run, rolls one node back and forward, switches to each later
+protocol version, and replaces another member. It checks promise 60, and exits with 1 if that is broken.
 """
 
 import base64
@@ -158,13 +158,17 @@ def upgrade() -> None:
     for node in ["n4", "n8", "n5", "n7"]:
         restart(new, node)
     restart(old, "n2")
-    refused = run(new, "upgrade", 7, must=False)
+    present = lines(run(new, "status", "--json").stdout)[0]["protocol"]
+    refused = run(new, "upgrade", present + 1, must=False)
     require(refused.returncode != 0, "the log was switched while an acceptor ran the old program")
     say("too early:", refused.stderr.strip())
     restart(new, "n2")
-    for profile in (dev / "profile.toml", second_operator()):
-        say(run(new, "upgrade", 7, "--profile", profile, "--timeout", "45s").stdout.strip())
-    step("switched")
+    profiles = dev / "profile.toml", second_operator()
+    for version in range(present + 1, lines(run(new, "version", "--json").stdout)[0]["protocol"] + 1):
+        for profile in profiles:
+            say(run(new, "upgrade", version, "--profile", profile, "--timeout", "45s").stdout.strip())
+        step(f"switched to {version}")
+        require(lines(run(new, "status", "--json").stdout)[0]["protocol"] == version, f"the log is not at {version}")
     run(new, "dev", "stop", "n2", "--dir", dev)
     refused = run(old, "node", "run", "--config", dev / "n2" / "node.toml", must=False)
     require(refused.returncode == 2, f"after the switch, the old program exited with {refused.returncode}")
@@ -184,7 +188,8 @@ def read_back(acknowledged: list[tuple[int, bytes]]) -> None:
         require(payloads(run(new, *read, "--node", node).stdout) == log, f"{node} serves another log")
         for program in (old, new):
             found = lines(run(program, "lookup", "p7", "--fresh", "--json", "--node", node, "--timeout", "45s").stdout)
-            due = [p for p, payload in enumerate(log) if b"||p7\r" in payload]
+            due = [p for p, payload in enumerate(log) if b"||p7^^^NHS\r" in payload]
+            require(bool(due), "no order of the patient is in the log")
             require([entry["position"] for entry in found[0]["entries"]] == due, f"a lookup at {node} is not whole")
     require(payloads((home / "follower.out").read_text()) == log, "the old follower saw another log")
     say(run(new, "status").stdout)

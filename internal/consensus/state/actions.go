@@ -44,6 +44,18 @@ type Action struct {
 	Witnesses   []string
 }
 
+// obeyed returns the command that the action carried out. Its verb is empty if there was none.
+func (a *Action) obeyed() Order {
+	switch {
+	case a.Kind == Heal:
+		return Order{Verb: ledger.VerbReplace, Old: []string{a.Node}, New: []string{a.Spare}}
+	case a.Kind == Request && !a.Refusal.Refused():
+		return Parse(ledger.Command(a.Command))
+	default:
+		return Order{}
+	}
+}
+
 // Outcome returns the action that decided a request, or nil.
 func (a *Actions) Outcome(request *ledger.AdminRequest) *Action {
 	id := request.ID()
@@ -136,6 +148,9 @@ const (
 	lacksProtocol
 	outdated
 	tooManyPeriods
+	askedSince
+	noHeir
+	entangled
 )
 
 var sentences = map[reason]string{
@@ -163,6 +178,10 @@ var sentences = map[reason]string{
 	lacksProtocol:   "these seated members have not said that they have that version: @. Upgrade them, or replace them",
 	outdated:        "the program of @ lacks the log's protocol version: upgrade it, and start it",
 	tooManyPeriods:  "the period of a scope has been changed @ times, which is the most that a log allows",
+
+	askedSince: "an operator of @ has asked for something else since this was asked for: look at the status, and ask again",
+	noHeir:     "no member is known to have the roles of @: give it a seat with kestrel member replace, or kestrel member add",
+	entangled:  "if only that were undone, one hospital would have a majority. To undo the changes that count on it too: kestrel member replace @",
 }
 
 func refuse(why reason, subject string) Refusal { return Refusal{why, clip(subject)} }

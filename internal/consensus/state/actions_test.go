@@ -75,7 +75,7 @@ func TestDeposingAnOperatorTakesTwoHospitalsAndLeavesOne(t *testing.T) {
 	revoke := func(by, whom *ledgertest.Member) error {
 		return c.try(c.Request(by, ledger.Revoking(whom.Enrolment.Key)))
 	}
-	for _, pair := range [][2]*ledgertest.Member{{a, b}, {a, third}, {colleague, b}, {b, a}, {third, a}, {b, third}} {
+	for _, pair := range [][2]*ledgertest.Member{{a, b}, {a, third}, {colleague, b}, {b, a}, {third, a}, {b, third}, {colleague, third}} {
 		check(t, revoke(pair[0], pair[1]))
 	}
 	c.wantRefused(revoke(a, colleague), "is revoked")

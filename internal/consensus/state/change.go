@@ -88,6 +88,9 @@ func (r *Membership) withAll(changes []Change, at Place) (*Membership, error) {
 		if err := next.make(&changes[i], at); err != nil {
 			return nil, err
 		}
+		if kind := changes[i].Kind; kind != Trim && kind != Attest && kind != Admit {
+			next.showAsks()
+		}
 	}
 	return &next, nil
 }

@@ -128,11 +128,15 @@ func (r *Membership) perform(change *Change, at Place) error {
 		return nil
 	case Lapse:
 		action.Node = m.Name()
-		r.lapse(m, at)
+		for _, other := range r.lapse(m, at)[1:] {
+			along := action
+			along.Node = other.Name()
+			r.Actions.add(along)
+		}
 	case Heal:
 		action.Node = m.Name()
 		action.Spare = r.NameOf(change.Spare)
-		handOver(m, r.Member(change.Spare), Leaving, at.Height)
+		r.handOver(m, r.Member(change.Spare), Leaving, at.Height)
 	default:
 		action.Node = m.Name()
 		if err := r.release(m, change, at); err != nil {
@@ -162,6 +166,7 @@ func (r *Membership) release(m *Member, change *Change, at Place) error {
 		m.Standing = Released
 		m.LeftBy = ledger.Round{}
 		m.WaivedBy = [2]string{}
+		m.left = departure{}
 	}
 	return nil
 }

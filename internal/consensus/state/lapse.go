@@ -37,19 +37,41 @@ func (r *Membership) checkLapse(newcomer ledger.Key, at Place) error {
 	return nil
 }
 
-// lapse gives a newcomer's roles back to its leaver. One that was added only loses them.
-func (r *Membership) lapse(newcomer *Member, at Place) {
-	if leaver := r.leaverOf(newcomer, at.Charter); leaver != nil {
-		handOver(newcomer, leaver, Withdrawing, at.Height)
-	} else {
-		*newcomer = Member{NodeInfo: newcomer.NodeInfo, Standing: Withdrawing, Changed: at.Height}
+// lapse gives a newcomer's roles back to its leaver, and returns the newcomers that lose theirs.
+func (r *Membership) lapse(newcomer *Member, at Place) []*Member {
+	return r.giveBack(newcomer, r.leaverOf(newcomer, at.Charter), at)
+}
+
+// giveBack takes a newcomer's roles, for a leaver unless that is nil. From protocol version 8 it goes on to the unseated newcomers
+// that counted on the change, since their hospital would otherwise have a majority. It returns all that lose their roles, in order.
+func (r *Membership) giveBack(newcomer, leaver *Member, at Place) (undone []*Member) {
+	before := []string{r.dominant(IsAcceptor), r.dominant(IsMatchmaker)}
+	for newcomer != nil {
+		if leaver != nil {
+			r.handOver(newcomer, leaver, Withdrawing, at.Height)
+		} else {
+			*newcomer = Member{NodeInfo: newcomer.NodeInfo, Standing: Withdrawing, Changed: at.Height}
+		}
+		undone = append(undone, newcomer)
+		newcomer = nil
+		for i, role := range roles {
+			hospital := r.dominant(role)
+			surplus := r.Keys(func(m *Member) bool { return role(m) && m.Enrolment.Hospital == hospital && m.Unseated(at.Charter) })
+			if r.Protocol >= ledger.Protocol8 && hospital != before[i] && len(r.Keys(role)) > 1 {
+				if j := slices.IndexFunc(surplus, func(key ledger.Key) bool { return r.Member(key).Changed < at.Height }); j >= 0 {
+					newcomer = r.Member(surplus[j])
+					leaver = r.leaverOf(newcomer, at.Charter)
+				}
+			}
+		}
 	}
+	return undone
 }
 
 // leaverOf returns the member whose seat a newcomer is to take, or nil.
 func (r *Membership) leaverOf(newcomer *Member, certified *ledger.Charter) (last *Member) {
 	for _, m := range r.beingReplaced(certified) {
-		if r.heirOf(m) == newcomer && (last == nil || m.Changed > last.Changed) {
+		if r.HeirOf(m) == newcomer && (last == nil || m.Changed > last.Changed) {
 			last = m
 		}
 	}
@@ -60,20 +82,20 @@ func (r *Membership) leaverOf(newcomer *Member, certified *ledger.Charter) (last
 func (r *Membership) beingReplaced(certified *ledger.Charter) (leavers []*Member) {
 	seated := slices.Concat(certified.Acceptors.Nodes(), certified.Matchmakers().Nodes())
 	for i := range r.Members {
-		if m := &r.Members[i]; m.IsLeaver() && slices.Contains(seated, m.Key()) && r.heirOf(m) != nil {
+		if m := &r.Members[i]; m.IsLeaver() && slices.Contains(seated, m.Key()) && r.HeirOf(m) != nil {
 			leavers = append(leavers, m)
 		}
 	}
 	return leavers
 }
 
-// heirOf follows a leaver's successors, past those that were replaced in their turn. It returns nil if the last was removed.
-func (r *Membership) heirOf(m *Member) *Member {
-	for range r.Members { // successors may form a ring
-		m = r.Member(m.Successor)
-		if m == nil || m.Standing == Serving {
-			return m
-		}
+// HeirOf returns the member that has a leaver's roles, or nil if they have been removed.
+func (r *Membership) HeirOf(leaver *Member) *Member {
+	if r.Protocol < ledger.Protocol8 {
+		return r.lastSuccessor(leaver)
+	}
+	if m := r.Member(leaver.left.heir); m != nil && (m.HasRole() || m == leaver) {
+		return m
 	}
 	return nil
 }
@@ -82,6 +104,18 @@ func (r *Membership) heirOf(m *Member) *Member {
 // when a newcomer passes for an added one, because a member between it and its leaver has been used again.
 func (r *Membership) lacksSuccessors(certified *ledger.Charter) bool {
 	return len(r.beingReplaced(certified)) > len(r.Keys(func(m *Member) bool { return m.Unseated(certified) }))
+}
+
+// LostRolesSince reports whether a member that has roles may have been without them since a block. If not, they have at most been confirmed.
+func (r *Membership) LostRolesSince(node ledger.Key, height ledger.Height) bool {
+	m := r.Member(node)
+	if m.Changed <= height {
+		return false
+	}
+	handedOver := slices.ContainsFunc(r.Members, func(from Member) bool { return from.Successor == node && from.Changed > height })
+	return handedOver || slices.ContainsFunc(r.Actions.Latest, func(a Action) bool {
+		return a.Height > height && (a.Kind == Lapse && a.Node == m.Name() || slices.Contains(a.obeyed().Old, m.Name()))
+	})
 }
 
 // Lapsed returns the first of some newcomers whose request has lapsed above a height, or "".

@@ -32,6 +32,8 @@ type Member struct {
 
 	// WaivedBy is, for a leaver, the hospitals whose operators would do without its copies; see Waived.
 	WaivedBy [2]string
+
+	left departure // for a leaver
 }
 
 // A Role picks out the members that should be in one of the two groups.

@@ -31,6 +31,9 @@ type Membership struct {
 
 	Scopes Scopes
 
+	asks []ask // oldest first
+	dip  dip
+
 	Revoked []Revocation // in order of keys
 	Actions Actions
 }
@@ -177,13 +180,16 @@ func (r *Membership) Code(c *ledger.Codec) {
 			c.String(&m.WaivedBy[0])
 			c.String(&m.WaivedBy[1])
 		}
+		if m.IsLeaver() && r.Protocol >= ledger.Protocol8 {
+			m.left.Code(c)
+		}
 	})
 	ledger.Uint64(c, &r.Generation)
 	r.Matchmakers.Code(c)
 	ledger.Uint64(c, &r.KeepFrom)
 	r.Archive.Code(c)
 	ledger.Uint64(c, &r.ArchivedFrom)
-	ledger.List(c, &r.Revoked)
+	ledger.Each(c, &r.Revoked, func(v *Revocation) { v.code(c, r.Protocol) })
 	r.Actions.Code(c)
 	r.retired.Code(c)
 	if r.Protocol >= ledger.Protocol7 {
@@ -191,5 +197,9 @@ func (r *Membership) Code(c *ledger.Codec) {
 		r.Scopes.Code(c)
 	} else if c.Decoding() {
 		r.Custody = newCustody()
+	}
+	if r.Protocol >= ledger.Protocol8 {
+		ledger.List(c, &r.asks)
+		r.dip.Code(c)
 	}
 }

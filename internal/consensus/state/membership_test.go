@@ -144,7 +144,7 @@ func TestMembershipChanges(t *testing.T) {
 		"add n4 n5, add n4":                                  "PPPPP",
 		"add n4 n5, seat, remove n1 n2, seat, release n1":    "rlPPP",
 		"remove n1, add n4":                                  "being removed",
-		"remove n1, cancel n1":                               "not being replaced",
+		"remove n1, cancel n1":                               "PPPss",
 		"remove n1 n2 n3":                                    "too few",
 		"remove n4":                                          "neither an acceptor",
 		"promote n4":                                         "malformed",

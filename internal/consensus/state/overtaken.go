@@ -14,6 +14,9 @@ import (
 // A block may hold such a request, so this is no part of [Membership.With]. Honest nodes neither propose nor await one.
 func (r *Membership) CheckCurrent(request *ledger.AdminRequest) error {
 	order := Parse(request.Command)
+	if err := r.checkCancel(order); err != nil {
+		return err
+	}
 	if !r.takesAMemberAway(order) || r.Satisfies(request) {
 		return nil
 	}
@@ -24,6 +27,25 @@ func (r *Membership) CheckCurrent(request *ledger.AdminRequest) error {
 		if m := &r.Members[i]; r.takenAwayAt(m) > request.Seen {
 			return fmt.Errorf("%w: %s was revoked or removed meanwhile, so look at the status, and ask again", ErrSpent, m.Name())
 		}
+	}
+	return nil
+}
+
+// checkCancel keeps out a cancellation that, before protocol version 8, would take the roles that a successor has from another leaver.
+func (r *Membership) checkCancel(order Order) error {
+	if order.Verb != ledger.VerbCancel || r.Protocol >= ledger.Protocol8 {
+		return nil
+	}
+	old := r.Named(order.New[0])
+	if old == nil || old.Standing != Leaving {
+		return nil
+	}
+	switch successor, heir := r.Member(old.Successor), r.traceRoles(old); {
+	case successor == nil || successor == heir:
+	case heir != nil:
+		return fmt.Errorf("%w: the roles of %[2]s have gone on to %[3]s, so run kestrel member replace %[3]s=%[2]s", ErrSpent, old.Name(), heir.Name())
+	case successor.HasRole() && successor.Changed > old.Changed:
+		return fmt.Errorf("%w: %v", ErrSpent, refuse(noHeir, old.Name()))
 	}
 	return nil
 }
@@ -53,12 +75,15 @@ func (r *Membership) revokedAt(m *Member) ledger.Height {
 		return 0
 	}
 	of, _ := r.revocations(m.Key())
-	decisive := of[len(of)-1].By
-	if of[0].By == m.Enrolment.Hospital {
-		decisive = of[0].By
+	decisive := of[len(of)-1]
+	if own := slices.IndexFunc(of, func(v Revocation) bool { return v.By == m.Enrolment.Hospital }); own >= 0 {
+		decisive = of[own]
+	}
+	if decisive.at > 0 {
+		return decisive.at
 	}
 	i := slices.IndexFunc(r.Actions.Latest, func(a Action) bool {
-		return a.Kind == Request && a.Node == m.Name() && a.Hospital == decisive && !a.Refusal.Refused()
+		return a.Kind == Request && a.Node == m.Name() && a.Hospital == decisive.By && !a.Refusal.Refused()
 	})
 	if i < 0 {
 		return 0

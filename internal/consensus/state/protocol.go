@@ -42,7 +42,25 @@ func (r *Membership) Outdated(m *Member) bool {
 
 // upgrade records one hospital's word that the log should go to its next version. There is no way back, so the switch
 // takes operators of two hospitals, unless one hospital has all the acceptors.
-func (r *Membership) upgrade(to ledger.Protocol, hospital string) Refusal {
+func (r *Membership) upgrade(to ledger.Protocol, hospital string, certified *ledger.Charter) Refusal {
+	switch refusal := r.checkUpgrade(to); {
+	case to == r.Protocol:
+	case refusal.Refused():
+		return refusal
+	case r.seconds(hospital, r.UpgradeAskedBy):
+		r.Protocol = to
+		r.UpgradeAskedBy = ""
+		if to == ledger.Protocol8 {
+			r.recallDepartures(certified)
+			r.withdraw(everyOperator) // the log does not know whose the open asks are
+		}
+	default:
+		r.UpgradeAskedBy = hospital
+	}
+	return Refusal{}
+}
+
+func (r *Membership) checkUpgrade(to ledger.Protocol) Refusal {
 	var lacking []string
 	for i := range r.Members {
 		if m := &r.Members[i]; m.Seated() && !m.HasProtocol(to) {
@@ -50,16 +68,10 @@ func (r *Membership) upgrade(to ledger.Protocol, hospital string) Refusal {
 		}
 	}
 	switch {
-	case to == r.Protocol:
 	case to != r.Protocol+1:
 		return refuse(notNextProtocol, fmt.Sprint(r.Protocol))
 	case len(lacking) > 0:
 		return refuse(lacksProtocol, strings.Join(lacking, ", "))
-	case r.seconds(hospital, r.UpgradeAskedBy):
-		r.Protocol = to
-		r.UpgradeAskedBy = ""
-	default:
-		r.UpgradeAskedBy = hospital
 	}
 	return Refusal{}
 }

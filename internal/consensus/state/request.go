@@ -118,6 +118,9 @@ func Parse(command ledger.Command) Order {
 // Satisfies reports whether the membership is as the request wants it, so that a command can be repeated.
 func (r *Membership) Satisfies(request *ledger.AdminRequest) bool {
 	order := Parse(request.Command)
+	if r.keepsAsks(order) {
+		return r.hasAsked(order, &request.Operator)
+	}
 	for i, name := range order.Old {
 		var successor *Member
 		if order.Verb == ledger.VerbReplace {
@@ -134,7 +137,7 @@ func (r *Membership) Satisfies(request *ledger.AdminRequest) bool {
 			return m == nil || !m.HasRole() || order.Verb == ledger.VerbAdd && !m.Acceptor
 		})
 	case ledger.VerbRevoke:
-		return r.revokedBy(order.Key, request.Operator.Hospital)
+		return r.hasRevoked(&request.Operator, order.Key)
 	case ledger.VerbWaive:
 		m := r.Named(order.Leaver)
 		return m != nil && (m.Standing == Released || r.Waived(m) || m.WaivedBy[0] == request.Operator.Hospital)
@@ -157,6 +160,9 @@ func (m *Member) gaveWayTo(successor *Member) bool {
 }
 
 func (r *Membership) obey(order Order, request *ledger.AdminRequest, at Place) Refusal {
+	if r.keepsAsks(order) {
+		return r.ask(order, request, at.Height)
+	}
 	names := slices.Concat(order.Old, order.New)
 	for i, name := range names {
 		switch m := r.Named(name); {
@@ -188,7 +194,7 @@ func (r *Membership) obey(order Order, request *ledger.AdminRequest, at Place) R
 	case ledger.VerbWaive:
 		return r.waive(order.Leaver, request)
 	case ledger.VerbUpgrade:
-		return r.upgrade(order.Protocol, request.Operator.Hospital)
+		return r.upgrade(order.Protocol, request.Operator.Hospital, at.Charter)
 	case ledger.VerbScope:
 		return r.setScopeDays(order.Days, request.Operator.Hospital, at.Height)
 	default:
@@ -208,18 +214,26 @@ func (r *Membership) confirm(names []string, seen, at ledger.Height) {
 
 // waive records one hospital's word that the log should do without a leaver's copies.
 func (r *Membership) waive(name string, request *ledger.AdminRequest) Refusal {
-	switch m := r.Named(name); {
-	case m == nil:
-		return refuse(noSuchMember, name)
+	switch m, refusal := r.Named(name), r.checkWaiver(name, request.Seen); {
 	case r.Satisfies(request):
-	case !m.IsLeaver():
-		return refuse(notLeaving, name)
-	case m.Changed > request.Seen: // a waiver is for the departure that its operator saw
-		return refuse(overtaken, name)
+	case refusal.Refused():
+		return refusal
 	case m.WaivedBy[0] == "":
 		m.WaivedBy[0] = request.Operator.Hospital
 	default:
 		m.WaivedBy[1] = request.Operator.Hospital
+	}
+	return Refusal{}
+}
+
+func (r *Membership) checkWaiver(name string, seen ledger.Height) Refusal {
+	switch m := r.Named(name); {
+	case m == nil:
+		return refuse(noSuchMember, name)
+	case !m.IsLeaver():
+		return refuse(notLeaving, name)
+	case m.Changed > seen: // a waiver is for the departure that its operator saw
+		return refuse(overtaken, name)
 	}
 	return Refusal{}
 }
@@ -234,7 +248,7 @@ func (r *Membership) replace(order Order, at Place) Refusal {
 		} else if refusal := r.checkNewcomer(newcomer); refusal.Refused() {
 			return refusal
 		}
-		handOver(old, newcomer, Leaving, at.Height)
+		r.handOver(old, newcomer, Leaving, at.Height)
 	}
 	return Refusal{}
 }
@@ -257,24 +271,10 @@ func (r *Membership) checkNewcomer(m *Member) Refusal {
 	return Refusal{}
 }
 
-func (r *Membership) cancel(old *Member, at Place) Refusal {
-	switch newcomer := r.Member(old.Successor); {
-	case old.HasRole():
-	case old.Standing != Leaving || newcomer == nil:
-		return refuse(notLeaving, old.Name())
-	case r.IsRevoked(old.Key()):
-		return refuse(revoked, old.Name())
-	case !newcomer.HasRole():
-		return refuse(replacedInTurn, newcomer.Name())
-	default:
-		handOver(newcomer, old, Withdrawing, at.Height)
-	}
-	return Refusal{}
-}
-
-func handOver(from, to *Member, standing Standing, at ledger.Height) {
+func (r *Membership) handOver(from, to *Member, standing Standing, at ledger.Height) {
+	r.passOn(from, to)
 	*to = Member{NodeInfo: to.NodeInfo, Acceptor: from.Acceptor, Matchmaker: from.Matchmaker, Rank: from.Rank, Changed: at}
-	*from = Member{NodeInfo: from.NodeInfo, Standing: standing, Successor: to.Key(), Changed: at}
+	*from = Member{NodeInfo: from.NodeInfo, Standing: standing, Successor: to.Key(), Changed: at, left: r.departing(departure{heir: to.Key()})}
 }
 
 // add makes acceptors. They become matchmakers too, unless those are a group apart.
@@ -291,23 +291,27 @@ func (r *Membership) add(names []string, at Place) Refusal {
 		} else if refusal := r.checkNewcomer(m); refusal.Refused() {
 			return refusal
 		}
-		acceptors := r.Acceptors()
-		rank := uint8(0)
-		if len(acceptors) == ledger.MaxGroupSeats {
+		if len(r.Acceptors()) == ledger.MaxGroupSeats {
 			return refuse(tooMany, name)
 		}
-		for int(rank) < len(acceptors) && acceptors[rank].Rank == rank {
-			rank++
-		}
-		*m = Member{NodeInfo: m.NodeInfo, Acceptor: true, Matchmaker: both, Rank: rank, Changed: at.Height}
+		r.passOn(nil, m)
+		*m = Member{NodeInfo: m.NodeInfo, Acceptor: true, Matchmaker: both, Rank: r.freeRank(), Changed: at.Height}
 	}
 	return Refusal{}
+}
+
+func (r *Membership) freeRank() (rank uint8) {
+	acceptors := r.Acceptors()
+	for int(rank) < len(acceptors) && acceptors[rank].Rank == rank {
+		rank++
+	}
+	return rank
 }
 
 func (r *Membership) remove(names []string, at Place) Refusal {
 	for _, name := range names {
 		if m := r.Named(name); m.HasRole() {
-			*m = Member{NodeInfo: m.NodeInfo, Standing: Leaving, Changed: at.Height}
+			*m = Member{NodeInfo: m.NodeInfo, Standing: Leaving, Changed: at.Height, left: r.departing(departure{acceptor: m.Acceptor, matchmaker: m.Matchmaker})}
 		} else if !m.gaveWayTo(nil) {
 			return refuse(noRole, name)
 		}

@@ -11,11 +11,16 @@ import (
 // all shared one bound, an operator could use it up and so never be revoked.
 const maxRevoked = 1 << 12
 
-// A Revocation is one hospital's word that a key is to be refused, for good. A key has two at most. One is enough
+// A Revocation is one hospital's word that a key is to be refused, for good. One is enough
 // if the key is that hospital's own, and not an operator's. The log does not know whose a client's key is, so whoever asks says.
 type Revocation struct {
 	Key ledger.Key
 	By  string // the hospital of the admin request's operator, or empty in a recovery
+
+	// From protocol version 8 each operator has its own, until the key is deposed. Before that a key has two at most.
+	operator  ledger.Key
+	at        ledger.Height
+	withdrawn bool // it seconds no other, though it still holds against its hospital's own key
 }
 
 // revocations returns a key's, and the place for one more.
@@ -45,10 +50,33 @@ func (r *Membership) IsRevoked(node ledger.Key) bool {
 // hospital's key. It is also what it takes for an operator's, so that none can rid itself of its colleagues.
 func (r *Membership) Deposed(key ledger.Key) bool { return r.revokedBy(key, "") }
 
-// revokedBy reports whether a revocation by the hospital would add nothing.
+// revokedBy reports whether the hospital has revoked the key, or the key is deposed.
 func (r *Membership) revokedBy(key ledger.Key, hospital string) bool {
 	of, _ := r.revocations(key)
-	return len(of) > 1 || len(of) == 1 && (of[0].By == hospital || of[0].By == "")
+	return slices.ContainsFunc(of, func(v Revocation) bool { return v.By == hospital || v.By == "" || !v.withdrawn && seconded(of, v.By) })
+}
+
+// seconded reports whether some other hospital's revocation would second this one's.
+func seconded(of []Revocation, hospital string) bool {
+	return slices.ContainsFunc(of, func(v Revocation) bool { return !v.withdrawn && v.By != hospital })
+}
+
+// hasRevoked reports whether a revocation by the operator would add nothing.
+func (r *Membership) hasRevoked(operator *ledger.Enrolment, key ledger.Key) bool {
+	if r.Protocol < ledger.Protocol8 {
+		return r.revokedBy(key, operator.Hospital)
+	}
+	of, _ := r.revocations(key)
+	return r.Deposed(key) || slices.ContainsFunc(of, func(v Revocation) bool { return v.operator == operator.Key && !v.withdrawn })
+}
+
+func (r *Membership) withdrawRevocations(gone func(operator ledger.Key) bool) {
+	r.Revoked = slices.Clone(r.Revoked)
+	for i := range r.Revoked {
+		if v := &r.Revoked[i]; gone(v.operator) && !r.Deposed(v.Key) {
+			v.withdrawn = true
+		}
+	}
 }
 
 func (r *Membership) revoke(key ledger.Key, operator *ledger.Enrolment, at Place) Refusal {
@@ -59,14 +87,18 @@ func (r *Membership) revoke(key ledger.Key, operator *ledger.Enrolment, at Place
 		}
 	}
 	switch {
-	case r.revokedBy(key, operator.Hospital):
+	case r.hasRevoked(operator, key):
 		return Refusal{}
 	case operator.Key == key: // so one operator is always left
 		return refuse(ownKey, "")
 	case already >= maxRevoked:
 		return refuse(tooManyRevoked, operator.Hospital)
 	}
-	r.record(Revocation{key, operator.Hospital}, at.Height)
+	revocation := Revocation{Key: key, By: operator.Hospital}
+	if r.Protocol >= ledger.Protocol8 {
+		revocation.operator, revocation.at = operator.Key, at.Height
+	}
+	r.record(revocation, at.Height)
 	if m := r.Member(key); m != nil && m.Seated() && r.IsRevoked(key) {
 		return r.checkQuorums(at.Charter)
 	}
@@ -77,6 +109,9 @@ func (r *Membership) revoke(key ledger.Key, operator *ledger.Enrolment, at Place
 func (r *Membership) record(revocation Revocation, at ledger.Height) {
 	_, end := r.revocations(revocation.Key)
 	r.Revoked = slices.Insert(slices.Clone(r.Revoked), end, revocation)
+	if r.Deposed(revocation.Key) {
+		r.withdraw(func(operator ledger.Key) bool { return operator == revocation.Key })
+	}
 	if m := r.Member(revocation.Key); m != nil && m.Standing == Serving && !m.HasRole() && r.IsRevoked(m.Key()) {
 		m.Standing = Released
 		m.Changed = at
@@ -90,9 +125,9 @@ func (r *Membership) record(revocation Revocation, at ledger.Height) {
 func (r *Membership) checkQuorums(certified *ledger.Charter) Refusal {
 	check := func(role Role, size int) bool {
 		lost := r.Keys(func(m *Member) bool { return (role(m) || m.IsLeaver()) && r.IsRevoked(m.Key()) })
-		return 2*len(lost) < min(size, len(r.Keys(role)))
+		return 2*len(lost) < size
 	}
-	if !check(IsAcceptor, len(certified.Acceptors)) || !check(IsMatchmaker, min(len(certified.Matchmakers()), len(r.Matchmakers))) {
+	if acceptors, matchmakers := r.smallestGroups(certified); !check(IsAcceptor, acceptors) || !check(IsMatchmaker, matchmakers) {
 		return refuse(quorumRevoked, "")
 	}
 	return Refusal{}
@@ -127,13 +162,19 @@ func (r *Membership) recover(change *Change, at Place) error {
 	if len(r.Keys((*Member).HasRole)) != len(seats) {
 		return errors.New("a recovery may seat only members that are not revoked")
 	}
-	r.Custody.Checks = nil // they are dated by height, and would seem fresh however long the log was down
+	r.Custody.Checks = nil    // they are dated by height, and would seem fresh however long the log was down
+	r.withdraw(everyOperator) // their enrolments may have ended with the era
 	r.Generation = generation
 	r.Matchmakers = seats
 	return seats.Check(1)
 }
 
-func (v *Revocation) Code(c *ledger.Codec) {
+func (v *Revocation) code(c *ledger.Codec, protocol ledger.Protocol) {
 	v.Key.Code(c)
 	c.String(&v.By)
+	if protocol >= ledger.Protocol8 {
+		v.operator.Code(c)
+		ledger.Uint64(c, &v.at)
+		c.Bool(&v.withdrawn)
+	}
 }

@@ -56,12 +56,19 @@ func (r *Membership) setScopeDays(days uint64, hospital string, at ledger.Height
 	case r.Protocol < ledger.Protocol7:
 		return refuse(malformed, "")
 	case days == s.Days():
-	case len(s.Periods) == maxScopePeriods:
-		return refuse(tooManyPeriods, strconv.Itoa(maxScopePeriods))
+	case s.checkRoom().Refused():
+		return s.checkRoom()
 	case r.seconds(hospital, askedBy):
 		*s = Scopes{Periods: append(slices.Clip(s.Periods), ScopePeriod{at, days})}
 	default:
 		s.AskedBy, s.AskedDays = hospital, days
+	}
+	return Refusal{}
+}
+
+func (s *Scopes) checkRoom() Refusal {
+	if len(s.Periods) == maxScopePeriods {
+		return refuse(tooManyPeriods, strconv.Itoa(maxScopePeriods))
 	}
 	return Refusal{}
 }

@@ -111,6 +111,7 @@ func TestWhatTheReleaseStoredRollsToProtocol7UnderLoad(t *testing.T) {
 		t.Fatalf("the log is at version %d before anyone has asked", status.Protocol)
 	}
 	s.switchTo(ledger.Protocol7)
+	s.switchTo(ledger.Protocol8)
 	s.replace(swaps([]string{"n1"}, "n5"))
 	s.wantHealthy()
 	s.kill("n2", "n6")

@@ -1,0 +1,166 @@
+package state
+
+import (
+	"slices"
+
+	"example.com/kestrel/ledger"
+)
+
+// A scope's period, a waiver and a switch of protocol each take operators of two hospitals. From protocol version 8 the log
+// keeps each operator's ask by itself. So no ask displaces another hospital's, and an ask ends when its operator is deposed.
+
+// A matter is what an ask is for.
+type matter struct {
+	verb   ledger.Verb
+	leaver ledger.Key
+	number uint64 // the days, the version, or the block in which the leaver lost its roles
+}
+
+// An ask awaits another hospital's. An operator has at most one for each verb and leaver.
+type ask struct {
+	matter
+	hospital string
+	operator ledger.Key
+}
+
+func (r *Membership) askOf(order Order, operator *ledger.Enrolment) ask {
+	a := ask{matter{verb: order.Verb, number: max(order.Days, uint64(order.Protocol))}, operator.Hospital, operator.Key}
+	if m := r.Named(order.Leaver); order.Verb == ledger.VerbWaive && m != nil {
+		a.matter = waiverOf(m)
+	}
+	return a
+}
+
+func waiverOf(m *Member) matter { return matter{ledger.VerbWaive, m.Key(), uint64(m.Changed)} }
+
+// keepsAsks reports whether the order is decided by the rules of this file.
+func (r *Membership) keepsAsks(order Order) bool {
+	return r.Protocol >= ledger.Protocol8 && slices.Contains([]ledger.Verb{ledger.VerbScope, ledger.VerbUpgrade, ledger.VerbWaive}, order.Verb)
+}
+
+// holds reports whether what the order asks for is in force.
+func (r *Membership) holds(order Order) bool {
+	switch order.Verb {
+	case ledger.VerbScope:
+		return order.Days == r.Scopes.Days()
+	case ledger.VerbUpgrade:
+		return order.Protocol == r.Protocol
+	default:
+		m := r.Named(order.Leaver)
+		return m != nil && (m.Standing == Released || r.Waived(m))
+	}
+}
+
+// supersedes reports whether an ask takes an earlier one back: a hospital has one word on a matter, which is its last.
+func (a ask) supersedes(earlier ask) bool {
+	return a.hospital == earlier.hospital && a.verb == earlier.verb && a.leaver == earlier.leaver && a.number != earlier.number
+}
+
+// hasAsked is [Membership.Satisfies] for an ask.
+func (r *Membership) hasAsked(order Order, operator *ledger.Enrolment) bool {
+	a := r.askOf(order, operator)
+	return slices.Contains(r.asks, a) || r.holds(order) && !slices.ContainsFunc(r.asks, a.supersedes)
+}
+
+// ask records an operator's word, and acts on it once it is seconded. To ask for what is in force only takes the hospital's ask back.
+func (r *Membership) ask(order Order, request *ledger.AdminRequest, at ledger.Height) Refusal {
+	a := r.askOf(order, &request.Operator)
+	if r.hasAsked(order, &request.Operator) {
+		return Refusal{}
+	}
+	if refusal := r.checkAsk(order, request); refusal.Refused() {
+		return refusal
+	}
+	r.dropAsks(a.supersedes)
+	first := r.lastAsk(func(o ask) bool { return o.matter == a.matter && o.hospital != a.hospital }).hospital
+	switch {
+	case r.holds(order):
+		return Refusal{}
+	case !r.seconds(a.hospital, first), first == "" && order.Verb == ledger.VerbWaive: // Waived judges a lone waiver
+		r.asks = append(r.asks, a)
+		return Refusal{}
+	case order.Verb == ledger.VerbScope:
+		r.Scopes.Periods = append(slices.Clip(r.Scopes.Periods), ScopePeriod{at, order.Days})
+	case order.Verb == ledger.VerbUpgrade:
+		r.Protocol = order.Protocol
+	default:
+		r.Named(order.Leaver).WaivedBy = [2]string{first, a.hospital}
+	}
+	r.dropAsks(func(o ask) bool { return o.verb == a.verb && o.leaver == a.leaver })
+	return Refusal{}
+}
+
+func (r *Membership) checkAsk(order Order, request *ledger.AdminRequest) Refusal {
+	switch {
+	case order.Verb == ledger.VerbWaive:
+		return r.checkWaiver(order.Leaver, request.Seen)
+	case r.Actions.contradict(request): // so a late copy does not undo the hospital's last word
+		return refuse(askedSince, request.Operator.Hospital)
+	case r.holds(order):
+		return Refusal{}
+	case order.Verb == ledger.VerbUpgrade:
+		return r.checkUpgrade(order.Protocol)
+	default:
+		return r.Scopes.checkRoom()
+	}
+}
+
+// contradict reports whether the request's hospital has given the same verb with another argument since the request was made.
+func (a *Actions) contradict(request *ledger.AdminRequest) bool {
+	verb, _ := request.Command.Split()
+	return slices.ContainsFunc(a.Latest, func(later Action) bool {
+		return later.Height > request.Seen && later.Hospital == request.Operator.Hospital &&
+			later.obeyed().Verb == verb && later.Command != string(request.Command)
+	})
+}
+
+// dropAsks leaves the membership with a list of its own.
+func (r *Membership) dropAsks(ended func(ask) bool) {
+	r.asks = slices.DeleteFunc(slices.Clone(r.asks), ended)
+}
+
+func (r *Membership) lastAsk(fits func(ask) bool) ask {
+	for _, a := range slices.Backward(r.asks) {
+		if fits(a) {
+			return a
+		}
+	}
+	return ask{}
+}
+
+// withdraw ends all that some operators have asked for, and that no other hospital has seconded.
+func (r *Membership) withdraw(gone func(operator ledger.Key) bool) {
+	if r.Protocol >= ledger.Protocol8 {
+		r.dropAsks(func(a ask) bool { return gone(a.operator) })
+		r.withdrawRevocations(gone)
+	}
+}
+
+func everyOperator(ledger.Key) bool { return true }
+
+// showAsks ends the waivers of departures that are over, and puts the latest ask on each matter in the field that shows it.
+func (r *Membership) showAsks() {
+	if r.Protocol < ledger.Protocol8 {
+		return
+	}
+	r.dropAsks(func(a ask) bool {
+		m := r.Member(a.leaver)
+		return a.verb == ledger.VerbWaive && (m == nil || !m.IsLeaver() || a.matter != waiverOf(m))
+	})
+	scope := r.lastAsk(func(a ask) bool { return a.verb == ledger.VerbScope })
+	r.Scopes.AskedBy, r.Scopes.AskedDays = scope.hospital, scope.number
+	r.UpgradeAskedBy = r.lastAsk(func(a ask) bool { return a.verb == ledger.VerbUpgrade }).hospital
+	for i := range r.Members {
+		if m := &r.Members[i]; m.IsLeaver() && m.WaivedBy[1] == "" {
+			m.WaivedBy[0] = r.lastAsk(func(a ask) bool { return a.matter == waiverOf(m) }).hospital
+		}
+	}
+}
+
+func (a *ask) Code(c *ledger.Codec) {
+	c.String((*string)(&a.verb))
+	a.leaver.Code(c)
+	ledger.Uint64(c, &a.number)
+	c.String(&a.hospital)
+	a.operator.Code(c)
+}
