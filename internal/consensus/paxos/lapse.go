@@ -13,7 +13,7 @@ import (
 // await seats, and witnesses that a request lapses only by its own count. Time without a leader is not counted.
 
 const (
-	silentLapse  = 15 * time.Second // for a newcomer that is silent, while another change is ready
+	silentLapse  = 15 * time.Second // for a newcomer that is silent, while another change or swap is ready
 	slowLapse    = 5 * time.Minute  // for one that is still catching up, while another change is ready
 	stuckLapse   = 45 * time.Second // for newcomers that all seem ready, and still get no round
 	longestAwait = time.Hour
@@ -21,12 +21,12 @@ const (
 
 // An arrival is how long one newcomer has awaited its seat.
 type arrival struct {
-	asked   ledger.Height // the block that gave it its roles
+	asked   ledger.Height // the block that gave it its roles, or last confirmed them
 	countAt time.Duration
 
 	inAll     time.Duration
 	holdingUp time.Duration // another change, with no break
-	silent    time.Duration // during that, with no break
+	silent    time.Duration // while any other swap is ready, with no break
 	stuck     time.Duration // in all, since each election makes a break
 }
 
@@ -40,13 +40,14 @@ func (e *env) newcomers() []ledger.Key {
 func (w *witness) timeArrivals() {
 	newcomers := w.newcomers()
 	maps.DeleteFunc(w.arrivals, func(node ledger.Key, a *arrival) bool {
-		return !slices.Contains(newcomers, node) || w.membership().Member(node).Changed != a.asked
+		return !slices.Contains(newcomers, node) || w.membership().LostRolesSince(node, a.asked)
 	})
 	for _, node := range newcomers {
 		if w.arrivals[node] == nil {
 			w.arrivals[node] = &arrival{asked: w.membership().Member(node).Changed, countAt: w.now}
 		}
 		a := w.arrivals[node]
+		a.asked = w.membership().Member(node).Changed // a repeated command moves that, and starts no count again
 		step := w.now - a.countAt
 		a.countAt = w.now
 		if !w.view.leaderAlive() {
@@ -54,7 +55,7 @@ func (w *witness) timeArrivals() {
 		}
 		a.inAll += step
 		a.holdingUp = lengthen(a.holdingUp, step, !w.view.couldVote(node) && w.anotherIsReady(a.asked))
-		a.silent = lengthen(a.silent, step, a.holdingUp > 0 && !w.view.alive(node))
+		a.silent = lengthen(a.silent, step, !w.view.alive(node) && w.anotherIsReady(0))
 		if w.view.wantedAreReady() {
 			a.stuck += step
 		}
@@ -68,7 +69,7 @@ func lengthen(spell, step time.Duration, goesOn bool) time.Duration {
 	return 0
 }
 
-// anotherIsReady reports whether a change that another block asked for has a newcomer that could vote, or needs none.
+// anotherIsReady reports whether a change that another block asked for has a newcomer that could vote, or needs none. With 0, every block is another.
 func (w *witness) anotherIsReady(asked ledger.Height) bool {
 	certified := w.chain.Charter()
 	return len(w.membership().Keys(func(m *state.Member) bool {

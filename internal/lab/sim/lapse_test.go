@@ -34,6 +34,35 @@ func TestADeadNewcomerDoesNotHoldUpAnotherChange(t *testing.T) {
 	}
 }
 
+func TestRepeatingAnAddDoesNotPutOffItsLapse(t *testing.T) {
+	s := tell(t, Options{Acceptors: 5})
+	leaver, dead := s.followers()[0], s.readySpare()
+	dead.PowerOff()
+	s.Insist(ledger.Adding(dead.Name))
+	s.await("the add is asked for", func() bool { return s.membership.Member(dead.Key()).HasRole() })
+	s.Replace(leaver)
+	for range 8 {
+		if s.Run(6 * time.Second); !s.membership.Member(dead.Key()).HasRole() {
+			return
+		}
+		s.Command(ledger.Adding(dead.Name))
+	}
+	t.Error("the dead newcomer still holds up the other change")
+}
+
+func TestADeadNewcomerDoesNotHoldUpTheOtherSwapsOfItsCommand(t *testing.T) {
+	s := tell(t, Options{Acceptors: 5})
+	first, second := s.followers()[0], s.followers()[1]
+	dead := s.readySpare()
+	dead.PowerOff()
+	sound := s.readySpare()
+	s.Insist(ledger.Replacing(first.Name+"="+dead.Name, second.Name+"="+sound.Name))
+	s.await("the sound swap ends", func() bool { return s.Released(second) })
+	if !s.hasSeat(first) {
+		t.Errorf("%s has lost its seat", first.Name)
+	}
+}
+
 func TestANewcomerThatHoldsNothingUpIsAwaitedWhateverTheLeaderAsks(t *testing.T) {
 	s := tell(t, Options{Acceptors: 3})
 	leaver, newcomer := s.awaitedLeaver()
