@@ -93,6 +93,9 @@ func (r *Membership) Heals(failed, spare ledger.Key) bool {
 
 // perform makes a change that has witnesses.
 func (r *Membership) perform(change *Change, at Place) error {
+	if change.IsWriteOff(at) {
+		return r.DeclareLost(change.Finding.Blocks, at)
+	}
 	if change.Kind == Trim && at.beginsEra() { // the recovery key has declared entries lost, so no node or archive owes any before them
 		r.KeepFrom = max(r.KeepFrom, change.KeepFrom)
 		if r.Archive != (ledger.Hash{}) {
@@ -119,8 +122,8 @@ func (r *Membership) perform(change *Change, at Place) error {
 	switch m := r.Member(change.Node); change.Kind {
 	case Trim:
 		if change.Archive != (ledger.Hash{}) {
+			r.ArchivedFrom = r.OwedFrom()
 			r.Archive = change.Archive
-			r.ArchivedFrom = r.KeepFrom
 		}
 		r.KeepFrom = change.KeepFrom
 		r.Actions.LastTrim = action
