@@ -156,7 +156,7 @@ func inMilliseconds(d time.Duration) float64 { return float64(d.Microseconds()) 
 func cancelCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cancel OLD",
-		Short: "Give a member that is being replaced, and is not yet released, its roles back",
+		Short: "Give a member that is being replaced or removed, and is not yet released, its roles back",
 		Args:  cobra.ExactArgs(1),
 	}
 	return withOperator(cmd, func(c *client.Client, args []string) error {

@@ -21,7 +21,8 @@ func scopeCommand() *cobra.Command {
 		Long: fmt.Sprintf(`Set for how many days a patient stays a hospital's, after the hospital's last entry
 on the patient. For that long, a scoped hospital is given other hospitals' entries
 on the patient. A new log has %d days. The period changes once operators of two
-hospitals have run this command, and holds for the entries that follow.`, state.DefaultScopeDays),
+hospitals have run this command, and holds for the entries that follow. From protocol
+version 8, asking for the present period takes your hospital's ask back.`, state.DefaultScopeDays),
 		Example: "  kestrel scope 90",
 		Args:    cobra.ExactArgs(1),
 		PreRunE: func(_ *cobra.Command, args []string) (err error) {

@@ -1,0 +1,15 @@
+# `member cancel` undid another operator's replacement
+
+**Found by** an independent check of replacements and revocations (M03).
+
+**How it showed.** After `replace n1=n4`, `replace n4=n5` and `replace n2=n4`, `cancel n1` took n4's roles and left n5's. Every command exited 0.
+
+**Cause.** A leaver recorded only its first successor, and `cancel` took whatever roles that had by then.
+
+**Fix.** From protocol 8 each leaver records its heir, which follows its roles at every handover. Lapses go by that too. At the switch, heirs are worked out from the recorded actions.
+Before it, nodes use the same trail to keep such a request out of the log, and name the `member replace` that does what was meant.
+Moving `Successor` itself was rejected, since a command that watches its replacement goes by that.
+
+**Cost.** 34 bytes of state for each leaver.
+
+**Tests.** `TestCancelUndoesItsOwnChangeAndNoOther`, `TestBeforeTheSwitchAWrongCancellationIsVoidAndItsAdviceWorks`.
