@@ -23,6 +23,8 @@ func withOperator(cmd *cobra.Command, run func(c *client.Client, args []string) 
 	connect := withClient(cmd, run).RunE
 	flag := cmd.Flag("timeout")
 	flag.Usage = "give up after this long in all; 0 is never. If it is not given, only time without progress counts"
+	flag.DefValue = "30s" // so that it outlasts another change's dead newcomer, which lapses after 15 s
+	cobra.CheckErr(flag.Value.Set(flag.DefValue))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if limit, _ := cmd.Flags().GetDuration(flag.Name); flag.Changed && limit > 0 {
 			ctx, cancel := context.WithTimeoutCause(cmd.Context(), limit, fmt.Errorf("%w: not done after %v", client.ErrUnavailable, limit))
