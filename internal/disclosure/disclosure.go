@@ -2,11 +2,12 @@
 //
 // A node adds up events in memory (pending.go), and signs them in batches that form a hash chain (batch.go). It saves each
 // batch (store.go), and hands it to two keepers. The keepers are the acceptors, which pass all batches to each other and to
-// each newcomer (spread.go, push.go, keep.go, takeover.go).
+// each newcomer (spread.go, push.go, keep.go, takeover.go), and store them in the archive (archive.go, catalog.go).
 // Any keeper can then say who was given a key's entries (report.go, search.go),
 // and where a chain has a gap (gaps.go).
 //
-// Nothing here enters the log, and no append waits for it. Only a lookup out of scope waits for its record.
+// Nothing here enters the log, and no append waits for it. An answer waits until its event is on this node's disk (notes.go),
+// or for a lookup out of scope, on most keepers'.
 // docs/reference/formats.md has the format.
 package disclosure
 
@@ -21,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
@@ -67,6 +69,11 @@ type Config struct {
 	Spare        func(bytes int) time.Duration                              // claims what appends leave of the link, and says how long to wait for it
 	Scopes       func(context.Context, pack.KeyHash) ([]scope.Scope, error) // as [scope.Patients.Scopes]
 	LacksEntries func() bool                                                // of a scoped node; it may be nil
+	// KeepsAll reports whether this node may drop only what is archived, whatever MaxBytes says. It may be nil.
+	KeepsAll func() bool
+	Archive  Archive // or nil
+	// ArchiveFound reports whether this node is a keeper, and the place is the log's archive. ArchiveSafe says that it may have the only copy.
+	ArchiveFound, ArchiveSafe func() bool
 	// Dial returns a client of a member, and the way to close its idle connections.
 	Dial func(Member) (_ api.AccessClient, hangUp func())
 }
@@ -82,6 +89,10 @@ type Recorder struct {
 	failure             atomic.Pointer[error]
 	full                atomic.Bool // a lookup out of scope has been refused for lack of room
 	start               start
+	notes               notes
+	recent, old         catalog
+	catalogued          bool                  // the last round with the archive succeeded
+	archiveFailure      atomic.Pointer[error] // if the rounds have long failed
 
 	sealing, relaying    schedule
 	spreading, regrouped await.Signal
@@ -107,21 +118,24 @@ type chain struct {
 // New returns a recorder. It does not touch the disk until it is used.
 func New(config Config) *Recorder {
 	self := config.Credentials.Key
-	return &Recorder{
-		config:  config,
-		store:   &store{folder: config.Folder, maxBytes: max(config.MaxBytes, leastBytes)},
+	r := &Recorder{
+		config: config,
+		store:  &store{folder: config.Folder, maxBytes: max(config.MaxBytes, leastBytes), keepsAll: config.KeepsAll},
+		recent: catalog{kind: archive.Records}, old: catalog{kind: archive.OldRecords},
 		routine: chain{id: seriesID{self, false}}, outOfScope: chain{id: seriesID{self, true}},
 		sealing: newSchedule(), relaying: newSchedule(), spreading: await.NewSignal(), regrouped: await.NewSignal(),
 		keepers: map[Member]*keeper{},
 	}
+	r.notes.folder, r.notes.pending = config.Folder, &r.routine.pending
+	return r
 }
 
-// Note records an event in the background. A lookup's event has one key.
+// Note records an event, which survives a crash once [Recorder.Sync] has returned. A lookup's event has one key.
 func (r *Recorder) Note(e Event) {
 	if r == nil {
 		return
 	}
-	if r.routine.pending.add(e) {
+	if r.notes.add(e) {
 		r.sealing.now.Raise()
 	} else {
 		r.sealing.later.Raise()
@@ -170,6 +184,7 @@ func (r *Recorder) Run(ctx context.Context) {
 	tasks.Go(func() { r.keepRelaying(ctx) })
 	tasks.Go(func() { r.keepTakingOver(ctx) })
 	tasks.Go(func() { r.keepTelling(ctx) })
+	tasks.Go(func() { r.keepArchiving(ctx) })
 	r.keepSealing(ctx)
 	tasks.Wait()
 
@@ -178,6 +193,9 @@ func (r *Recorder) Run(ctx context.Context) {
 	_, _ = r.seal(&r.routine, true) // if either fails, a search shows the chain as cut
 	_ = r.spread(grace, hedgeAfter)
 	r.relay(grace, &tasks)
+	if r.catalogued && r.config.ArchiveFound() {
+		_ = r.storeUnarchived(grace) // or else another keeper does, or the next run
+	}
 	tasks.Wait()
 	r.setKeepers(nil)
 }
@@ -224,7 +242,11 @@ func (r *Recorder) seal(c *chain, final bool) (number, error) {
 	if err := r.save(c); err != nil { // meanwhile events stay pending, where they are bounded
 		return 0, err
 	}
-	events, lost := c.pending.take()
+	take := c.pending.take
+	if c == &r.routine {
+		take = r.notes.take
+	}
+	events, lost := take()
 	if c == &r.routine && c.signed == 0 && r.start.afterLostRun {
 		lost++
 	}
@@ -251,6 +273,9 @@ func (r *Recorder) save(c *chain) error {
 	}
 	if c == &r.routine && c.saved.Load() == 0 {
 		_ = r.config.Folder.Remove(begunFile) // if it stays, the next run tells of a loss that there was not
+	}
+	if c == &r.routine {
+		r.notes.removeTaken()
 	}
 	c.unsaved = nil
 	c.saved.Store(uint64(c.signed))

@@ -16,6 +16,7 @@ const (
 	broken   = "has a break in its chain of records, as after the loss of its disk"
 	overflow = "could not save all of its records"
 	dropped  = "has had its oldest records dropped, for lack of room"
+	unread   = "cannot read all of the old records in the archive, which may be any node's"
 	crowded  = "has more records of this patient than one answer can list"
 	restored = "may lack any node's records from before the log's last recovery, if they were lost with the disks, and lists no read of an entry that it gave up"
 )

@@ -1,6 +1,7 @@
 package disclosure
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -71,7 +72,7 @@ func (p *pending) add(e Event) (news bool) {
 		p.events[i].Keys = append(p.events[i].Keys, e.Keys[0])
 		p.bytes += len(e.Keys[0])
 	default:
-		e.Time = now()
+		e.Time = cmp.Or(e.Time, now())
 		i = len(p.events)
 		p.events = append(p.events, e)
 		p.bytes += ledger.Size(&p.events[i])

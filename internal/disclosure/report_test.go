@@ -52,7 +52,7 @@ func TestARunThatSavedNoBatchShows(t *testing.T) {
 		w.node("n6").stop()
 		files.Intercept(nil)
 		w.start("n6", files)
-		w.want("n1", "n6 "+overflow)
+		w.want("n1", "n6 ehr dr-a", "n6 "+overflow)
 	})
 }
 

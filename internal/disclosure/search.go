@@ -70,32 +70,38 @@ func (r *Recorder) FlushAt(ctx context.Context, m Member, within time.Duration) 
 	return answer
 }
 
-// search passes each event that matches to found, and returns what it has seen of each series.
-func (r *Recorder) search(ctx context.Context, matches func(*batch, *Event) bool, found func(*batch, *Event)) (map[seriesID]*history, error) {
+// search passes each event that matches to found, and returns what it has seen of each series, and whether it could read the archive.
+func (r *Recorder) search(ctx context.Context, matches func(*batch, *Event) bool, found func(*batch, *Event)) (_ map[seriesID]*history, whole bool, _ error) {
 	all, err := r.store.listing()
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	histories := map[seriesID]*history{}
-	for _, in := range all {
-		h := &history{dropped: in.dropped}
-		histories[in.id] = h
-		for _, f := range in.files {
-			batches, err := r.store.read(f.name, 0, f.size)
-			if err := cmp.Or(err, context.Cause(ctx)); err != nil {
-				return nil, err
-			}
-			for _, b := range r.genuine(in.id, batches) {
-				h.add(b)
-				for i := range b.Events {
-					if matches(b.batch, &b.Events[i]) {
-						found(b.batch, &b.Events[i])
-					}
-				}
+	visit := func(b hashed) {
+		if histories[b.series()] == nil {
+			histories[b.series()] = new(history)
+		}
+		histories[b.series()].add(b)
+		for i := range b.Events {
+			if matches(b.batch, &b.Events[i]) {
+				found(b.batch, &b.Events[i])
 			}
 		}
 	}
-	return histories, nil
+	for _, in := range all {
+		histories[in.id] = &history{dropped: in.dropped}
+		for _, f := range in.files {
+			batches, err := r.store.read(f.name, 0, f.size)
+			if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+				return nil, false, err
+			}
+			for _, b := range r.genuine(in.id, batches) {
+				visit(b)
+			}
+		}
+	}
+	whole = r.searchArchive(ctx, histories, visit)
+	return histories, whole, context.Cause(ctx)
 }
 
 // A hashed is a batch with its hash.

@@ -39,6 +39,9 @@ func (r *Recorder) Begin() error {
 	if err == nil {
 		err = folder.Replace(begunFile, disk.Label(folder.Log))
 	}
+	if err == nil {
+		err = r.notes.replay(files)
+	}
 	if err != nil {
 		return fmt.Errorf("this node cannot write its records of access, so it gives no entries: %w", err)
 	}

@@ -38,6 +38,7 @@ var salt = disk.Salt([]byte("\x00access\x00"))
 type store struct {
 	folder   disk.Folder
 	maxBytes int64
+	keepsAll func() bool // as in [Config]
 
 	mu     await.Mutex
 	loaded bool
@@ -241,24 +242,32 @@ func (s *store) write(in *series, batches []*batch) (count int, _ error) {
 
 func (s *store) trim() error {
 	for {
-		var routine, outOfScope int64
-		largest := new(series)
-		for id, in := range s.series {
-			if id.outOfScope {
-				outOfScope += in.cost
-				continue
-			}
-			routine += in.cost
-			if in.cost > largest.cost {
-				largest = in
-			}
-		}
-		if routine+min(outOfScope, s.maxBytes/2) <= s.maxBytes {
+		if in := s.largestOverBound(); in == nil || s.keepsAll != nil && s.keepsAll() {
 			return nil
-		} else if err := s.dropOldest(largest); err != nil {
+		} else if err := s.dropOldest(in); err != nil {
 			return err
 		}
 	}
+}
+
+// largestOverBound returns the largest routine series, or nil if the store is within its bound.
+func (s *store) largestOverBound() *series {
+	var routine, outOfScope int64
+	largest := new(series)
+	for id, in := range s.series {
+		if id.outOfScope {
+			outOfScope += in.cost
+			continue
+		}
+		routine += in.cost
+		if in.cost > largest.cost {
+			largest = in
+		}
+	}
+	if routine+min(outOfScope, s.maxBytes/2) <= s.maxBytes {
+		return nil
+	}
+	return largest
 }
 
 func (s *store) dropOldest(in *series) error {

@@ -32,6 +32,9 @@ type world struct {
 	nodes   sync.Map                 // of *testNode, by name
 	calls   atomic.Int64
 	era     uint64 // of ann's last entry
+
+	archive  Archive // of the nodes that are started from now on
+	keepsAll bool    // likewise
 }
 
 type testNode struct {
@@ -102,7 +105,10 @@ func (w *world) start(name string, on *vfs.Mem) {
 	credentials.Enrolment = &e
 	n := &testNode{disk: on}
 	keepers := func() []Member { return *cmp.Or(n.stale.Load(), w.keepers.Load()) }
+	keepsAll := w.keepsAll
+	keeps := func() bool { return slices.Contains(groupOf(keepers()), e.Key) }
 	n.Recorder = New(Config{
+		Archive: w.archive, ArchiveFound: keeps, ArchiveSafe: keeps, KeepsAll: func() bool { return keepsAll && keeps() },
 		LacksEntries: n.lacksEntries.Load,
 		Credentials:  credentials, Lineage: w.log.Lineage, Folder: disk.Folder{FS: on, Dir: "data", Log: w.log.ID},
 		Keepers: keepers, Group: func() Group { return groupOf(keepers()) },

@@ -15,12 +15,24 @@ import (
 func (n *node) newDisclosures() *disclosure.Recorder {
 	dial := n.link.Dialer(n.machine.Dial)
 	calls := &server.Config{Credentials: n.config.Credentials, Dial: dial, Node: n, ForkDetector: n.forkDetector, Roster: n.roster}
-	return disclosure.New(disclosure.Config{
+	config := disclosure.Config{
 		Credentials: n.config.Credentials, Lineage: n.lineage, Folder: n.dataFolder(), MaxBytes: n.config.AccessBytes,
 		Keepers: n.keepers, Group: n.group, Succession: n.succession,
 		LacksEntries: func() bool { return n.scoped() && n.entries.Mendable() },
-		Spare:        n.link.Out.ReserveLink, Scopes: n.patients.Scopes, Dial: calls.DialAccess,
-	})
+		Spare:        n.link.Out.ReserveLink, Scopes: n.patients.Scopes, Dial: calls.DialAccess, KeepsAll: n.keepsAllRecords,
+	}
+	if n.keeper != nil {
+		config.Archive = n.keeper.Archive()
+		config.ArchiveFound = func() bool { return slices.Contains(n.group(), n.config.Credentials.Key) && n.keeper.Found() }
+		config.ArchiveSafe = func() bool { return n.keeper.Standing().Marker != ledger.Hash{} }
+	}
+	return disclosure.New(config)
+}
+
+// keepsAllRecords is true of a spare too, which may be handed the records before it hears of its seat.
+func (n *node) keepsAllRecords() bool {
+	self := n.Status().Membership.Member(n.config.Credentials.Key)
+	return n.config.Credentials.Seat && !n.config.Discard && (self == nil || self.Seated() || !self.Replica)
 }
 
 // keepers has the newcomers besides the certified acceptors, so that they are handed the records while they catch up.

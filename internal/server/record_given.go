@@ -65,13 +65,15 @@ func (g givenRecorder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		switch req := req.Any().(type) {
 		case *api.ReadRequest:
-			g.notePage(callOf(ctx), req, res.Any().(*api.ReadResponse), true)
+			err = g.notePage(ctx, req, res.Any().(*api.ReadResponse), true)
 		case *api.ReceiptRequest:
 			g.noteReceipt(callOf(ctx), ledger.Position(req.Position))
+			err = g.records.Sync(ctx)
 		case *api.TraceRequest:
-			if err := g.noteOthers(ctx, res.Any().(*api.TraceResponse)); err != nil {
-				return nil, wire(err)
-			}
+			err = g.noteOthers(ctx, res.Any().(*api.TraceResponse))
+		}
+		if err != nil {
+			return nil, wire(err)
 		}
 		return res, nil
 	}
@@ -96,7 +98,7 @@ func (g givenRecorder) noteOthers(ctx context.Context, res *api.TraceResponse) e
 			g.noteReceipt(callOf(ctx), position)
 		}
 	}
-	return err
+	return cmp.Or(err, g.records.Sync(ctx))
 }
 
 func (g givenRecorder) lookup(ctx context.Context, request connect.AnyRequest, next connect.UnaryFunc) (connect.AnyResponse, error) {
@@ -110,6 +112,9 @@ func (g givenRecorder) lookup(ctx context.Context, request connect.AnyRequest, n
 	e.User, e.Purpose = clip(req.User), clip(req.Purpose)
 	if !outOfScope.Load() {
 		g.records.Note(e)
+		if err := g.records.Sync(ctx); err != nil {
+			return nil, wire(err)
+		}
 		return res, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
@@ -120,15 +125,17 @@ func (g givenRecorder) lookup(ctx context.Context, request connect.AnyRequest, n
 	return res, nil
 }
 
-func (g givenRecorder) notePage(c *call, req *api.ReadRequest, page *api.ReadResponse, first bool) {
+func (g givenRecorder) notePage(ctx context.Context, req *api.ReadRequest, page *api.ReadResponse, first bool) error {
 	if page.Next > page.From {
-		e := g.given(c, disclosure.Read, cmp.Or(req.Key, req.Outlined.GetKey()), cmp.Or(req.Origin, req.Outlined.GetOrigin()))
+		e := g.given(callOf(ctx), disclosure.Read, cmp.Or(req.Key, req.Outlined.GetKey()), cmp.Or(req.Origin, req.Outlined.GetOrigin()))
 		e.From, e.Next = ledger.Position(page.From), ledger.Position(page.Next)
 		if len(page.Span) > 0 && req.Outlined == nil && (first || req.Limit > 0) { // any other page begins and ends with a block
 			e.From, e.Next = withNeighbours(page.Span, e.From, e.Next)
 		}
 		g.records.Note(e)
+		return g.records.Sync(ctx)
 	}
+	return nil
 }
 
 // withNeighbours widens some positions to the packs that an encoded span carries, since a pack's body is sent whole.
@@ -156,7 +163,7 @@ func (g givenRecorder) WrapStreamingHandler(next connect.StreamingHandlerFunc) c
 			if err := g.records.Begin(); err != nil {
 				return wire(err)
 			}
-			conn = &givenStream{StreamingHandlerConn: conn, recorder: g, call: callOf(ctx)}
+			conn = &givenStream{StreamingHandlerConn: conn, recorder: g, ctx: ctx}
 		}
 		return next(ctx, conn)
 	}
@@ -169,7 +176,7 @@ func (givenRecorder) WrapStreamingClient(next connect.StreamingClientFunc) conne
 type givenStream struct {
 	connect.StreamingHandlerConn
 	recorder givenRecorder
-	call     *call
+	ctx      context.Context
 	read     *api.ReadRequest
 	begun    bool // a page has covered a position
 }
@@ -184,7 +191,9 @@ func (s *givenStream) Receive(req any) error {
 // Send records a page first, because one whose sending fails may still have arrived.
 func (s *givenStream) Send(res any) error {
 	if page, ok := res.(*api.ReadResponse); ok {
-		s.recorder.notePage(s.call, s.read, page, !s.begun)
+		if err := s.recorder.notePage(s.ctx, s.read, page, !s.begun); err != nil {
+			return wire(err)
+		}
 		s.begun = s.begun || page.Next > page.From
 	}
 	return s.StreamingHandlerConn.Send(res)

@@ -1,0 +1,182 @@
+package disclosure
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/disk/vfs"
+	"example.com/kestrel/ledger"
+)
+
+// A testArchive numbers its objects in the field Bytes of their names.
+type testArchive struct {
+	mu      sync.Mutex
+	names   map[archive.Kind][]archive.Name
+	objects [][][]byte
+	away    error
+	calls   int
+}
+
+func (a *testArchive) call(step func()) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.calls++; a.away == nil {
+		step()
+	}
+	return a.away
+}
+
+func (a *testArchive) change(edit func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	edit()
+}
+
+func (a *testArchive) PutRecords(_ context.Context, kind archive.Kind, batches [][]byte) error {
+	return a.call(func() {
+		a.objects = append(a.objects, batches)
+		n := archive.Name{Range: disk.Range{High: archive.Second(time.Now())}, Bytes: uint64(len(a.objects))}
+		n.Hash = sha256.Sum256(fmt.Append(nil, n.Bytes))
+		a.names[kind] = append(a.names[kind], n)
+	})
+}
+
+func (a *testArchive) ListRecords(_ context.Context, kind archive.Kind, after archive.Name, limit int) (names []archive.Name, _ error) {
+	err := a.call(func() {
+		names = slices.DeleteFunc(slices.Clone(a.names[kind]), func(n archive.Name) bool { return n.High < after.High || n.Bytes <= after.Bytes })
+	})
+	return names[:min(limit, len(names))], err
+}
+
+func (a *testArchive) GetRecords(_ context.Context, _ archive.Kind, n archive.Name) (batches [][]byte, _ error) {
+	err := a.call(func() { batches = a.objects[n.Bytes-1] })
+	return batches, err
+}
+
+func inArchivingWorld(t *testing.T, test func(*world, *testArchive)) {
+	inWorld(t, func(w *world) {
+		a := &testArchive{names: map[archive.Kind][]archive.Name{}}
+		w.archive = a
+		w.keepAll()
+		test(w, a)
+	})
+}
+
+// keepAll restarts the keepers, as those of a log that does not discard.
+func (w *world) keepAll() {
+	w.keepsAll = true
+	for _, name := range []string{"n1", "n2", "n3"} {
+		w.node(name).stop()
+		w.start(name, w.node(name).disk)
+	}
+}
+
+func (w *world) loseEveryDisk() {
+	for i := range 6 {
+		w.kill(fmt.Sprint("n", i+1))
+	}
+	for i := range 6 {
+		w.start(fmt.Sprint("n", i+1), vfs.NewMem())
+	}
+	w.rest()
+}
+
+// flood has n6 note more than a store's bound.
+func (w *world) flood() {
+	for range 8 {
+		for i := range 2000 {
+			w.node("n6").Note(lookup("bob", fmt.Sprintf("%0100d", i)))
+		}
+		w.rest()
+	}
+}
+
+// wantUsers requires one lookup of ann by each user, and no other.
+func (w *world) wantUsers(keeper string, want ...string) {
+	w.Helper()
+	var got []string
+	for _, line := range w.report(keeper) {
+		for range line.Count {
+			got = append(got, line.User)
+		}
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		w.Errorf("%s lists %q, want %q", keeper, got, want)
+	}
+}
+
+func TestTheRecordsComeBackFromTheArchiveWhenEveryDiskIsLost(t *testing.T) {
+	inArchivingWorld(t, func(w *world, a *testArchive) {
+		w.must(w.node("n6").Record(w.Context(), lookup("ann", "dr-a")))
+		w.node("n5").Note(lookup("ann", "dr-b"))
+		forged, err := w.node("n6").store.latest(w.node("n6").outOfScope.id)
+		w.must(err)
+		forged.Number++
+		w.must(a.PutRecords(w.Context(), archive.Records, [][]byte{ledger.Marshal(forged), []byte("junk")}))
+		w.must(w.node("n6").Record(w.Context(), lookup("ann", "dr-c")))
+		time.Sleep(archive.MaxLag)
+		w.loseEveryDisk()
+		w.wantUsers("n1", "dr-a", "dr-b", "dr-c")
+
+		w.rest()
+		a.change(func() { a.calls = 0 })
+		w.rest()
+		a.change(func() {
+			if a.calls > 0 {
+				t.Errorf("idle keepers made %d requests", a.calls)
+			}
+		})
+	})
+}
+
+func TestRoutineRecordsAreDroppedOnlyForTheArchiveAndAreStillListed(t *testing.T) {
+	inArchivingWorld(t, func(w *world, a *testArchive) {
+		a.change(func() { a.away = errors.New("no route") })
+		w.node("n6").Note(lookup("ann", "dr-a"))
+		w.flood()
+		w.want("n1", "n6 ehr dr-a")
+
+		a.change(func() { a.away = nil })
+		w.rest()
+		if w.want("n1", "n6 ehr dr-a"); w.node("n1").store.overBound() {
+			t.Error("the store is beyond its bound")
+		}
+		a.change(func() { a.away = errors.New("no route") })
+		if !slices.ContainsFunc(w.report("n1"), func(line *api.Disclosure) bool { return line.Detail == unread }) {
+			t.Error("nothing says that the archive was not read")
+		}
+		a.change(func() { a.away = nil })
+		w.loseEveryDisk()
+		w.wantUsers("n2", "dr-a")
+	})
+}
+
+func TestWithNoArchiveAKeeperDropsNoRecord(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.keepAll()
+		w.node("n6").Note(lookup("ann", "dr-a"))
+		w.flood()
+		w.want("n1", "n6 ehr dr-a")
+	})
+}
+
+func TestAnArchiveThatIsLostIsGivenTheRecordsAgain(t *testing.T) {
+	inArchivingWorld(t, func(w *world, a *testArchive) {
+		w.node("n6").Note(lookup("ann", "dr-a"))
+		w.rest()
+		a.change(func() { clear(a.names) })
+		w.node("n6").Note(lookup("ann", "dr-b"))
+		w.rest()
+		w.loseEveryDisk()
+		w.wantUsers("n1", "dr-a", "dr-b")
+	})
+}

@@ -1,0 +1,19 @@
+# Records of access were dropped for room, and no restore brought them back
+
+**How it showed.** A review of the documents and the journal listed both. Beyond 1 GiB the acceptors dropped routine records, which sixty hospitals reach in a month (K2). A restore from the archive had no records at all (K5).
+
+**The cause.** Only blocks were archived, and the bound on records took no account of whether the log may lose anything.
+
+**The fix.** Every 7.5 s, an acceptor that has batches which the archive is not known to have reads the objects that are new there. It takes any batch that it lacks, and stores those that were lacking a round ago.
+So an acceptor on an empty disk restores the records by the same code, and no recovery needs a step for them. Batches are signed, so the archive is not trusted.
+An acceptor drops a file only once its batches have been stored again, in a large object, and read back. A search reads those objects, and has a `missing` line if it cannot.
+With no archive nothing is dropped, unless the log discards.
+
+One kind of object would not do: a search would read some 170,000 small ones for each month.
+
+**The test.** `TestARestoreFromTheArchiveAloneBringsBackTheRecordsOfAccess`, on real processes, and those in `internal/disclosure/archive_test.go`.
+
+**The cost.** With no archive, or while it is away, the records grow without bound, as entries do, and a reader's key can add to them. With one, it gets an object about every 15 s while anyone reads, and old routine records twice.
+A new acceptor reads every such object once, in the background. A search takes longer as the log ages.
+
+**What is left.** No scrub covers these objects. A lost archive is noticed and filled again, but one old object that rots is not.
