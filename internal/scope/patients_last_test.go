@@ -79,7 +79,7 @@ func TestAScopedNodeIsNotBelievedAloneAboutTheSets(t *testing.T) {
 func TestLimitTheLastCopyOfTheSetsOfPatientsIsBelieved(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		holder, others := w.loseAllSetsButOne()
-		holder.bendPage = func(page *copyPage) { page.rows = nil }
+		holder.bendPage = func(page *copyPage) { page.hospital, page.rows = "", nil }
 		for _, n := range others {
 			n.start()
 		}
