@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"sync"
 	"time"
 
@@ -190,6 +191,8 @@ func (w *Writer) Send(ctx context.Context, key string, payload []byte, done func
 func (w *Writer) send(ctx context.Context, entry ledger.Entry, done func(*ledger.Receipt, error)) error {
 	if err := entry.Check(); err != nil {
 		return refusal{ErrInvalid, err.Error()}
+	} else if !w.client.credentials.Reader && strings.HasPrefix(entry.Key, api.RecordKeyPrefix) { // a node would end the stream of all the client's writers
+		return refusal{ErrDenied, api.ErrRecordKey.Error()}
 	}
 	p := &pending{writer: w, done: done, entry: entry}
 	if w.inFlight.Acquire(ctx, 1) != nil {

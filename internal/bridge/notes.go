@@ -9,12 +9,13 @@ import (
 	"slices"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/api"
 	"example.com/kestrel/ledger"
 )
 
 // A note has the prefixes of a consumer's record, so that every reader which passes over those passes over notes.
 // Its key is no patient's, so it fails no mark.
-const noteKeyPrefix, notePayloadPrefix = "kestrel-consumer note ", "kestrel-consumer/note "
+const noteKeyPrefix, notePayloadPrefix = api.RecordKeyPrefix + "note ", "kestrel-consumer/note "
 
 // A Note binds all of a hospital's bridges to a decision on one request, where the patient's entries alone would not.
 type Note struct {

@@ -56,6 +56,9 @@ func compress(data []byte) []byte {
 	return nil
 }
 
+// Unpack is [Open] with no check against the root.
+func Unpack(p *ledger.Pack) ([][]byte, error) { return decodeBody(p) }
+
 // decodeBody checks the size that a body claims before it allocates for it.
 func decodeBody(p *ledger.Pack) ([][]byte, error) {
 	// A padded body would let a few entries take any room on a disk.

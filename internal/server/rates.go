@@ -142,7 +142,10 @@ func (g guardedPacks) Receive() (*api.PackStreamRequest, error) {
 	if callOf(g.ctx).sender.Node {
 		bytes = g.server.meters.nodeAppendBytes
 	}
-	return req, cmp.Or(g.server.meters.packs.spend(g.ctx, 1), bytes.spend(g.ctx, cost))
+	if err := cmp.Or(g.server.meters.packs.spend(g.ctx, 1), bytes.spend(g.ctx, cost)); err != nil {
+		return req, err
+	}
+	return req, checkPackedKeys(g.ctx, req)
 }
 
 func (g guardedPacks) Send(res *api.PackStreamResponse) error {
