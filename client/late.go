@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,11 +24,12 @@ const (
 
 // A lateStream is one whose entries have timed out. It is sent no more. Only the appender's run uses it.
 type lateStream struct {
-	stream  *stream // nil once it has nothing more to say
-	node    *node   // the stream's
-	until   time.Time
-	awaited map[uint64]ledger.Hash        // the leaves of its unanswered entries, by their indexes on the stream
-	answers map[ledger.Hash]packer.Answer // by leaf; their paths are not yet checked
+	stream   *stream // nil once it has nothing more to say
+	node     *node   // the stream's
+	believed bool    // a refusal by that node needs no second
+	until    time.Time
+	awaited  map[uint64]ledger.Hash        // the leaves of its unanswered entries, by their indexes on the stream
+	answers  map[ledger.Hash]packer.Answer // by leaf; their paths are not yet checked
 }
 
 // A slowPacker has just proved an entry after its timeout. So it works, and a new stream to it needs no fresh head.
@@ -47,10 +49,10 @@ func (l *lateStream) close() {
 	}
 }
 
-// hear keeps a reply's proofs. An error has none, and is left for the resend to find.
+// hear keeps a reply's proofs and conflicts. Any other error is of one copy alone.
 func (l *lateStream) hear(r reply) {
 	for _, answer := range r.answers {
-		if leaf, ok := l.awaited[answer.Index]; ok && answer.Err == nil {
+		if leaf, ok := l.awaited[answer.Index]; ok && (answer.Err == nil || errors.Is(answer.Err, ErrConflict)) {
 			l.answers[leaf] = answer
 		}
 		delete(l.awaited, answer.Index)
@@ -97,7 +99,7 @@ func (a *appender) keepLate() {
 		}
 	}
 	if len(awaited) > 0 {
-		a.late = append(a.late, &lateStream{a.stream, a.stream.node, time.Now().Add(lateFor), awaited, map[ledger.Hash]packer.Answer{}})
+		a.late = append(a.late, &lateStream{a.stream, a.stream.node, false, time.Now().Add(lateFor), awaited, map[ledger.Hash]packer.Answer{}})
 	}
 }
 
@@ -119,6 +121,7 @@ func (a *appender) useLate() {
 	}
 	for _, l := range a.late {
 		l.listen()
+		l.believed = l.node == nil || a.client.believesAlone(l.node)
 		if time.Now().After(l.until) {
 			l.close()
 			clear(l.answers)
@@ -168,11 +171,17 @@ func (a *appender) noteUnderWay() {
 	a.underWay = leaves
 }
 
-// takeLate returns a late stream's proof of an entry, or nil.
+// takeLate returns a late stream's proof of an entry, or its conflict, or nil.
 func (a *appender) takeLate(p *pending) *packer.Answer {
 	for _, l := range a.late {
 		answer, ok := l.answers[p.leaf]
 		delete(l.answers, p.leaf)
+		if ok && answer.Err != nil {
+			if !l.believed {
+				continue
+			}
+			return &answer
+		}
 		if ok && answer.Listed.Pack.SpeaksFor(&p.entry) && answer.Proves(p.leaf) {
 			a.proven.slow = slowPacker{l.node, time.Now().Add(lateFor)}
 			return &answer
@@ -194,9 +203,13 @@ func (a *appender) applyLate() error {
 		if answer == nil {
 			continue
 		}
-		p.prove(answer)
+		if answer.Err != nil {
+			p.refuse(answer.Err)
+		} else {
+			p.prove(answer)
+		}
 		a.progressed = true
-		if i < len(a.sent) && p.link == 0 {
+		if i < len(a.sent) && p.link == 0 && answer.Err == nil {
 			a.stream.overtaken[a.base+uint64(i)] = true
 		}
 		if err := p.writer.settle(a); err != nil {

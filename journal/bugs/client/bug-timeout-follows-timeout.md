@@ -29,7 +29,6 @@ A second check saw each of the three tests fail without its fix, ran the client'
 
 **Not fixed.**
 
-- Only proofs are taken from the old stream. An error such as a conflict must still come within one timeout.
 - With round trips of 1.6 s between all nodes, and 0.8 s to the clients, real processes acknowledged nothing for 28 s, with this fix or without. They did within 4 s of the mending.
   [The causes](../consensus/bug-long-round-trips.md) were found later: one in the harness, and two that are now fixed.
 - In one of the starved runs, nodes opened up to 800 connections a second. Probably each call that finds no HTTP/2 connection dials its own. That run recovered as fast as the others.
