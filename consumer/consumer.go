@@ -98,6 +98,7 @@ type Lease struct {
 	Fence uint64
 	Era   uint64          // rises when the log is restored, which may lose entries that were delivered
 	From  ledger.Position // where the consumer began, or after the last entry that it has left out though its filter chose it
+	First bool            // no sink of the shard has been opened before this one
 
 	clock *leaseClock
 }

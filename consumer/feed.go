@@ -36,11 +36,13 @@ type feed struct {
 	workers   []*worker // by shard; nil for another instance's
 	stopping  bool      // it starts no worker
 	handedAt  map[handing]time.Time
-	bytes     int // of their backlogs
+	offerings map[int]offering // by shard
+	bytes     int              // of their backlogs
 	delivered uint64
 	record    record          // in force
 	end       ledger.Position // of the log, when that record was last looked for
 	readTo    ledger.Position
+	sightings []sighting
 	skippedTo ledger.Position    // no entry from here on has been skipped
 	endRead   context.CancelFunc // makes the reader begin again at readTo
 
@@ -54,7 +56,7 @@ func newFeed(l log, config *Config, open Opener, end ledger.Position) *feed {
 		log: l, key: recordKey(l.Hospital(), config.Name), filter: config.Filter, filterHash: config.Filter.hash(), open: open, logger: config.Logger,
 		lease: leaseClock{renewed: make(chan struct{})}, attention: await.NewSignal(), room: await.NewSignal(), backfill: semaphore.NewWeighted(1),
 		workers: make([]*worker, config.Shards), afterChosen: make([]ledger.Position, config.Shards),
-		readTo: end, endRead: func() {}, handedAt: map[handing]time.Time{},
+		readTo: end, endRead: func() {}, handedAt: map[handing]time.Time{}, offerings: map[int]offering{},
 	}
 }
 
@@ -159,7 +161,7 @@ func (f *feed) hold(ctx context.Context, r *record, id string, asOf ledger.Mark)
 		}
 		if s.Holder == id && f.workers[i] == nil && !f.stopping {
 			f.rewind(s.Next)
-			f.workers[i] = f.startWorker(ctx, Lease{Shard: i, Shards: len(r.Shards), Fence: s.Fence, Era: asOf.Era, From: r.From, clock: &f.lease}, s)
+			f.workers[i] = f.startWorker(ctx, Lease{Shard: i, Shards: len(r.Shards), Fence: s.Fence, Era: asOf.Era, From: r.From, First: s.Fence == 1, clock: &f.lease}, s)
 			gained = append(gained, i)
 		}
 	}
@@ -241,6 +243,9 @@ func (f *feed) report(r *record, lastRecord ledger.Position) (p progress) {
 		if w.stopped && !f.stopping {
 			r.Shards[i].Holder = ""
 			p.released = true
+			if heir := r.shortestBut(func(id string) bool { return id == w.inherited.Holder }); w.sick && heir != nil {
+				r.give(&r.Shards[i], heir)
+			}
 		}
 	}
 	return p

@@ -9,12 +9,12 @@ import (
 	"strings"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/api"
 	"example.com/kestrel/ledger"
 )
 
 const (
-	// keyPrefix has a blank, which no bridge allows in a patient's identifier.
-	keyPrefix = "kestrel-consumer "
+	keyPrefix = api.RecordKeyPrefix
 	// payloadPrefix makes a record neither JSON nor HL7, so that no reader decodes it as an order.
 	payloadPrefix = "kestrel-consumer/"
 	version       = "1"

@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ type worker struct {
 	backlog
 	failing bool // its sink has failed, and has taken nothing since
 	stopped bool
+	sick    bool // it stops so that another instance can try
 	// reportedStopped says that it had stopped when its place was last reported, which is therefore final.
 	reportedStopped bool
 }
@@ -53,6 +55,7 @@ func (w *worker) holds(s Shard) bool {
 
 func (w *worker) run(ctx context.Context) {
 	backoff := pace.NewBackoff(minBackoff, maxBackoff)
+	var failingSince time.Time
 	for {
 		term, entries := w.awaitWork()
 		if term == nil {
@@ -64,6 +67,9 @@ func (w *worker) run(ctx context.Context) {
 		case err == nil:
 			w.noteDelivered(entries[:taken])
 			backoff.Reset()
+			if taken > 0 {
+				failingSince = time.Time{}
+			}
 		case ctx.Err() != nil:
 			return
 		case errors.Is(err, ErrRefused):
@@ -71,12 +77,15 @@ func (w *worker) run(ctx context.Context) {
 			w.feed.mu.Lock()
 			w.refused(entries[0].Key, began, time.Now())
 			w.feed.mu.Unlock()
+			failingSince = time.Time{}
 		default:
 			w.feed.logger.Warn("a shard waits, and will be tried again", "shard", w.lease.Shard, "id", ID(&entries[0]), "error", err)
 			w.feed.mu.Lock()
 			w.failing = true
 			w.feed.mu.Unlock()
 			w.closeSink()
+			failingSince = cmp.Or(failingSince, began)
+			w.giveUp(w.working, entries[0].Position, time.Since(failingSince))
 			await.Sleep(w.working, backoff.Next())
 		}
 	}
@@ -123,7 +132,7 @@ func (w *worker) deliver(ctx, term context.Context, entries []client.Entry) (int
 	if w.sink == nil {
 		sink, err := w.feed.open(ctx, w.lease)
 		if err == nil {
-			w.sink = sink
+			w.sink, w.lease.First = sink, false
 		}
 		return 0, err // opening takes time, so the lease is checked again
 	}

@@ -20,7 +20,6 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/consumer"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/sink"
 	"example.com/kestrel/internal/tools/cli"
 )
@@ -217,35 +216,33 @@ func TestKafkaGoesOnFromAPlaceThatHasNoShards(t *testing.T) {
 	topic.has(map[string]string{"ann": "b\n"})
 }
 
-func TestKnownBugKafkaRepeatsEntriesOnceItHasForgottenTheirPlace(t *testing.T) {
+func TestKafkaRepeatsNothingOnceItHasForgottenThePlace(t *testing.T) {
 	t.Parallel()
 	topic, c := startKafka(t), startCluster(t, 1, 0)
-	c.run("a\n", "append --key ann").exits(0)
+	c.run("a\nb\n", "append --key ann").exits(0)
 	kafka, entries := topic.sinkOf(c)
 	brokers, err := kgo.NewClient(kafka.Options...)
 	check(t, err)
 	defer brokers.Close()
 	forget := kmsg.DeleteGroupsRequest{Groups: []string{firstGroupOf(kafka)}}
-	var commits atomic.Int32
-	topic.fake.ControlKey(kmsg.EndTxn.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
-		commits.Add(1)
-		return nil, nil, false
-	})
-	for range 2 { // each instance crashes before it has saved its place in the log
-		s, err := kafka.Open(deadline(t), consumer.Lease{})
+	other := kafka
+	other.Name = "other"
+	for _, try := range []struct {
+		sink.Kafka
+		entries []client.Entry
+	}{{kafka, entries[:1]}, {other, entries[1:]}, {kafka, entries}} { // each instance crashes before it has saved its place in the log
+		s, err := try.Open(deadline(t), consumer.Lease{})
 		check(t, err)
-		_, err = s.Deliver(deadline(t), entries)
-		check(t, err)
+		for rest := try.entries; len(rest) > 0; {
+			taken, err := s.Deliver(deadline(t), rest)
+			check(t, err)
+			rest = rest[taken:]
+		}
 		s.Close()
 		_, err = forget.RequestWith(deadline(t), brokers)
 		check(t, err)
 	}
-	var broken error
-	if commits.Load() > 1 {
-		topic.has(map[string]string{"ann": "a\na\n"})
-		broken = errors.New("the topic has the entry twice")
-	}
-	knownbug.Expect(t, broken, "twice")
+	topic.has(map[string]string{"ann": "a\nb\nb\n"}) // one is the other consumer's
 }
 
 func firstGroupOf(kafka sink.Kafka) string {

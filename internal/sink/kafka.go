@@ -78,6 +78,8 @@ type kafkaShard struct {
 	hangUp  context.CancelFunc // fails every call in progress, even one whose outcome is then unknown
 	next    ledger.Position    // the topic has the shard's entries before this one
 
+	forgotten bool // the broker has no place, and the topic is still to be read for one
+
 	producer int64
 	epoch    int16
 }
@@ -107,9 +109,16 @@ func (s *kafkaShard) connect(ctx context.Context) error {
 		brokers.Close() // only this is sure to fail a record that waits for a retry
 	})
 	place, err := s.fenceAndLoad(ctx)
+	if err != nil {
+		return err
+	}
+	s.forgotten = place.Next == 0 && !s.lease.First
+	return s.goOnFrom(ctx, place)
+}
+
+func (s *kafkaShard) goOnFrom(ctx context.Context, place kafkaPlace) (err error) {
 	s.next = place.Next
 	switch {
-	case err != nil:
 	case place.Era > s.lease.Era:
 		err = fmt.Errorf("the topic has entries of era %d, and these nodes are in era %d", place.Era, s.lease.Era)
 	case place.Era < s.lease.Era && place.Next > 0: // other entries may have those positions now
@@ -175,6 +184,16 @@ func placeIn(response *kmsg.OffsetFetchResponse) (place kafkaPlace, _ error) {
 //
 // A broker refuses records by the batch. So a refused transaction is halved, and fails only for a record that is refused alone.
 func (s *kafkaShard) Deliver(ctx context.Context, entries []client.Entry) (int, error) {
+	if s.forgotten {
+		place, err := s.readBack(ctx, entries[0].Time)
+		if err == nil {
+			err = s.goOnFrom(ctx, place)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("reading the topic back for the place of %s: %w", s.id, err)
+		}
+		s.forgotten = false
+	}
 	had := 0
 	for had < len(entries) && entries[had].Position < s.next {
 		had++
@@ -204,6 +223,9 @@ var batchRefusals = []error{kerr.MessageTooLarge, kerr.RecordListTooLarge, kerr.
 func (s *kafkaShard) commit(ctx context.Context, records []*kgo.Record, last client.Landmark) error {
 	ctx, done := s.bounded(ctx)
 	defer done()
+	place, _ := json.Marshal(kafkaPlace{s.lease.Era, last, s.shape}) // numbers and a hash cannot fail
+	final := records[len(records)-1]
+	final.Headers = append(final.Headers, kgo.RecordHeader{Key: placeHeader, Value: fmt.Appendf(nil, "%s %s", s.id, place)})
 	if err := s.brokers.BeginTransaction(); err != nil {
 		return err
 	}
@@ -212,7 +234,7 @@ func (s *kafkaShard) commit(ctx context.Context, records []*kgo.Record, last cli
 	} else if err != nil {
 		return err
 	}
-	if err := s.savePlace(ctx, kafkaPlace{s.lease.Era, last, s.shape}); err != nil {
+	if err := s.savePlace(ctx, place); err != nil {
 		return fmt.Errorf("committing the offset of the group %s: %w", s.id, err)
 	}
 	return s.brokers.EndTransaction(ctx, kgo.TryCommit)
@@ -243,7 +265,7 @@ func (s *kafkaShard) records(entries []client.Entry) (records []*kgo.Record, byt
 
 // savePlace adds the place to the open transaction. It gives the epoch under which the last place was read,
 // so it fails if another holder has come between, even if the client has since taken a new epoch by itself.
-func (s *kafkaShard) savePlace(ctx context.Context, place kafkaPlace) error {
+func (s *kafkaShard) savePlace(ctx context.Context, place []byte) error {
 	add := kmsg.AddOffsetsToTxnRequest{TransactionalID: s.id, ProducerID: s.producer, ProducerEpoch: s.epoch, Group: s.id}
 	added, err := add.RequestWith(ctx, s.brokers)
 	if err != nil {
@@ -252,9 +274,8 @@ func (s *kafkaShard) savePlace(ctx context.Context, place kafkaPlace) error {
 	if err := kerr.ErrorForCode(added.ErrorCode); err != nil {
 		return err
 	}
-	metadata, _ := json.Marshal(place) // numbers and a hash cannot fail
 	offset := kmsg.NewTxnOffsetCommitRequestTopicPartition()
-	offset.Metadata = new(string(metadata))
+	offset.Metadata = new(string(place))
 	commit := kmsg.NewPtrTxnOffsetCommitRequest()
 	commit.TransactionalID, commit.Group = s.id, s.id
 	commit.ProducerID, commit.ProducerEpoch = s.producer, s.epoch
