@@ -1,6 +1,7 @@
-"""Reading evidence bundles (docs/reference/formats.md, section 9). Nothing here checks a signature."""
+"""Reading and writing evidence bundles (docs/reference/formats.md, section 9). Nothing here checks a signature."""
 
 from contextlib import suppress
+from typing import Any
 
 from .encoding import U8, U32, U64, Hash, Invalid, Signature, Type, decode, require, struct
 from .structures import Certificate, Charter, Commit, Proposal, Statement, end_of, tip_of
@@ -49,6 +50,19 @@ def read_commit(reader):
             **ShortLink.read(reader)._asdict())
         proposals.append(Proposal(header, Signature.read(reader)))
     return Commit(tuple(proposals), Certificate.read(reader))
+
+
+def write_charter(charter: Any) -> bytes:
+    return write_record(U8.write(1) + charter.write())
+
+
+def write_commit(commit: Any) -> bytes:
+    links = b"".join(U8.write(1) + proposal.write() for proposal in commit.proposals)
+    return write_record(U8.write(2) + U32.write(len(commit.proposals)) + links + commit.certificate.write())
+
+
+def write_record(body: bytes) -> bytes:
+    return b"".join([MAGIC, U32.write(len(body)), body, U32.write(crc32c(body))])
 
 
 def crc_of_byte(crc):

@@ -119,6 +119,7 @@ class Kind(IntEnum):
     """The kinds of message that a verifier meets."""
 
     PROPOSAL, VOTE, PROMISE, YIELD, MATCH, STOP, READY = range(1, 8)
+    HEAD = 9
     ENROLMENT, VOUCH, RECOVERY = range(16, 19)
     PACK, NODE_INFO, ANCHOR = range(20, 23)
     GENESIS, GROUP, HEADER, CHARTER, PACK_ID = range(32, 37)

@@ -138,6 +138,9 @@ class Nodes:
         if not self._has_word(node, seconds):
             raise TryAnother("too few acceptors have confirmed that it is a member; if they are out of reach, give it as trust_node")
 
+    def is_barred(self, name: str) -> bool:
+        return name in self._barred
+
     def is_trusted(self, node):
         return node.name == self._trusted
 

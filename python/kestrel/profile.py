@@ -31,6 +31,7 @@ class Profile:
         self.hospital = subject.get_attributes_for_oid(NameOID.ORGANIZATION_NAME)[0].value
         self.system = subject.get_attributes_for_oid(NameOID.COMMON_NAME)[0].value
         self.scoped = any(right.value == "scoped" for right in subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME))
+        self.kept = path.parent / (settings.get("kept") or path.name + ".kept")
         self._members = path.with_name(path.name + ".members")
 
     @property

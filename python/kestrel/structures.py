@@ -43,6 +43,7 @@ def check_group(group, least):
 Enrolment = struct(
     "Enrolment", role=String, name=String, hospital=String, key=Key, seatable=Bool,
     signature=Signature)
+Head = struct("Head", node=Enrolment, tip=Tip, signature=Signature)
 Founder = struct(
     "Founder", enrolment=Enrolment, incarnation=U64, acceptor=Bool, matchmaker=Bool,
     peer_address=String, client_address=String)
