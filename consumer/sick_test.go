@@ -24,7 +24,9 @@ func TestAnInstanceThatCannotReachItsSinkHoldsUpNoShard(t *testing.T) {
 		w.load(2 * time.Minute)
 		defer func() {
 			stop()
-			<-ended
+			if err := <-ended; err != nil {
+				t.Error(err)
+			}
 		}()
 		if repeats := w.settled(); repeats > 0 || w.slowest > 3*sickAfter {
 			t.Errorf("%d orders were repeated, and one waited %v", repeats, w.slowest)

@@ -24,6 +24,8 @@ const (
 	entryBytes, chartBytes = 1 << 10, 200
 )
 
+var errChartTooLarge = problemf(http.StatusInternalServerError, "too-costly", "the patient has over %d MiB of entries", maxChartBytes>>20)
+
 // A chart is a patient's entries from completeFrom up to asOf. It never changes.
 type chart struct {
 	entries      []*entry
@@ -80,7 +82,7 @@ func (s *server) readOn(ctx context.Context, name chartName, by reader, c *chart
 	}
 	c = c.extended(found, name.toJudge)
 	if c.bytes > maxChartBytes {
-		return nil, false, problemf(http.StatusInternalServerError, "too-costly", "the patient has over %d MiB of entries", maxChartBytes>>20)
+		return nil, false, errChartTooLarge
 	}
 	more = bytes >= lookupStepBytes
 	if name.toJudge || !s.log.Scoped() || more {

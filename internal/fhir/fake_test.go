@@ -3,6 +3,7 @@ package fhir
 import (
 	"context"
 	"fmt"
+	"iter"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -22,6 +23,7 @@ type fakeLog struct {
 	era          uint64
 	entries      []client.Entry
 	completeFrom ledger.Position
+	archived     bool            // the entries before completeFrom are not discarded
 	scopedTo     string          // if set, a lookup with no user is given only this hospital's entries
 	notes        int             // among the entries
 	given        int             // entries, by all lookups
@@ -70,6 +72,20 @@ func (l *fakeLog) Lookup(_ context.Context, key string, options client.LookupOpt
 		}
 	}
 	return h, l.lookupErr
+}
+
+func (l *fakeLog) Read(_ context.Context, query client.Query) iter.Seq2[client.Entry, error] {
+	return func(yield func(client.Entry, error) bool) {
+		if !l.archived && query.From < l.completeFrom {
+			yield(client.Entry{}, &client.GoneError{First: l.completeFrom})
+			return
+		}
+		for _, e := range l.entries[query.From:query.Before] {
+			if e.Key == query.Key && !yield(e, nil) {
+				return
+			}
+		}
+	}
 }
 
 func (c fakeClient) AppendIf(ctx context.Context, key string, since ledger.Mark, payload []byte) (*ledger.Receipt, error) {

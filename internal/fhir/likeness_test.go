@@ -1,12 +1,9 @@
 package fhir
 
 import (
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
-
-	"example.com/kestrel/internal/lab/knownbug"
 )
 
 const unlessOrderOne = "If-None-Exist: identifier=urn:orders|1"
@@ -112,17 +109,6 @@ func TestADispenseContainsNoOtherPatientsOrder(t *testing.T) {
 			`"subject":{"reference":"Patient/77",`+annByNumber[1:]+`,"authorizingPrescription":[{"reference":"#rx"}],"contained":[`+
 			withID("rx", orderFor(subject))+`,{"resourceType":"Patient","id":"bob","identifier":[{"system":"urn:nhs","value":"bob"}]}]}`).is(status)
 	}
-}
-
-func TestKnownBugAnOrderBeyondTheIndexCannotBeCancelled(t *testing.T) {
-	l := new(fakeLog)
-	id := l.bridge(t, "north").create(order("1")).id()
-	l.age(1)
-	var broken error
-	if r := l.bridge(t, "north").update(id, "cancelled"); r.Code != http.StatusOK {
-		broken = errors.New(r.Body.String())
-	}
-	knownbug.Expect(t, broken, "only from position 1")
 }
 
 func TestAnUpdateByMistypedCriteriaCreatesNothing(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"hash/maphash"
+	"iter"
 	"log/slog"
 	"net"
 	"net/http"
@@ -53,6 +54,7 @@ type Bridge struct {
 type sharedLog interface {
 	bridge.NoteLog
 	Scoped() bool
+	Read(context.Context, client.Query) iter.Seq2[client.Entry, error]
 	AppendIf(ctx context.Context, key string, since ledger.Mark, payload []byte) (*ledger.Receipt, error)
 }
 
@@ -66,18 +68,18 @@ type server struct {
 	answers  *prometheus.CounterVec
 	warnings rate.Sometimes
 
-	charts    chartCache
-	usedKeys  usedKeys
-	longReads *semaphore.Weighted
-	seed      maphash.Seed
-	turns     [patientTurns]chan struct{} // by the key's hash; they only keep one patient's writes from failing each other's appends
+	charts                  chartCache
+	usedKeys                usedKeys
+	longReads, reachingBack *semaphore.Weighted
+	seed                    maphash.Seed
+	turns                   [patientTurns]chan struct{} // by the key's hash; they only keep one patient's writes from failing each other's appends
 }
 
 func (b Bridge) newServer(log sharedLog, stop context.CancelCauseFunc) *server {
 	s := &server{
 		Bridge: b, log: log, stop: stop, started: time.Now(), seed: maphash.MakeSeed(),
 		pending: semaphore.NewWeighted(maxPendingBytes), longReads: semaphore.NewWeighted(maxLongReads),
-		warnings: rate.Sometimes{Interval: time.Second},
+		reachingBack: semaphore.NewWeighted(maxReachingBack), warnings: rate.Sometimes{Interval: time.Second},
 	}
 	s.charts.charts = map[chartName]*chart{}
 	if base, err := url.Parse(b.BaseURL); err == nil {

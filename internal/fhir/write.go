@@ -28,6 +28,9 @@ func (s *server) write(r *request) (*answer, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := s.reachBack(r.Context(), ch, r.by); err != nil {
+		return nil, err
+	}
 	e, appended, err := s.apply(r.Context(), ch, r.by)
 	if err != nil {
 		return nil, err

@@ -1,14 +1,16 @@
 # Bugs of the bridges that are still open
 
-Independent checks found them all. Each option below was reasoned through, and none was built.
+Independent checks found them all. Unless a row says otherwise, its options were only reasoned through.
 
 | Bug | Why it is open | `TestKnownBug…` |
 |---|---|---|
 | K20: with `--require-final-cr=false`, a stall at a stray 0x1C stores half an order | Up to the stall the bytes are exactly a whole message of such a sender. No wait is long enough | `AStallAtAStrayEndByteStoresHalfAnOrder` |
-| K38: a resend whose first copy cannot be read gets `AA` on its node's word | `AR` would stop resends while the archive is away, against promise 35. A proof with each digest is a new stored format | `AFalseDigestIsBelievedIfItsEntryCannotBeRead` |
+| K38: a resend whose first copy cannot be read gets `AA` on its node's word | `AR` was tried. It stops a sender's queue at a resend while the archive is away, against promise 35, and `TestNoOrderWaitsForTheArchive` fails. A proof with each digest is a new stored format | `AFalseDigestIsBelievedIfItsEntryCannotBeRead` |
 | B21: a delivered mark gets `AR` while the archive is away, if another hospital's message on the patient is archived | The node must know that the entry is HL7, and for a scoped key that it is owed. That takes the body or the outline, or a new stored format | `ADeliveredMarkNeedsTheArchiveForAnUndigestedEntry` |
-| K134: Kafka repeats entries once the broker has forgotten their place | Only the topic then says what it has. Reading it back would take every partition, for each shard | `KafkaRepeatsEntriesOnceItHasForgottenTheirPlace` |
-| K102: a FHIR order that has left the index gets 503 | It needs digests for FHIR, or a longer index | `AnOrderBeyondTheIndexCannotBeCancelled` |
+| K73: on loopback any local caller writes as the hospital, under any user's name, and may cancel any hospital's order | MLLP has no login, and stock FHIR clients that follow the manual send none. Pharmacies must update other hospitals' orders. TLS with client certificates closes the first part | `ALocalCallerCancelsAnyOrderUnderAnyName` |
+| K136: plain readers are given consumers' records, and bridges' notes | A read is a prefix of the log with no gap, and readers check that | `PlainReadersAreGivenConsumersRecords` |
+| K90: a client that was long off cannot connect while the archive is away | It takes no head without a descent to the last that it saw. Without that it could go on in a fork | none: with three acceptors that had dropped the client's last block, and the archive's folder renamed, its append succeeded |
+| K37: one node's word can leave an entry out for a JSON caller, or a bridge's write | A JSON caller talks to one node. Only the own hospital's node has a bridge's digests, so a second word would need the archive | `TestLimitTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup` |
 
 K115 is no hang. Text straight after a frame's end makes that end a stray byte, so the bridge reads on, and answers `AR` when the frame's 30 s are over.
 `TestTextAfterAFrameIsAnsweredWhenItsTimeIsOver` shows that.

@@ -1,0 +1,47 @@
+package fhir
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+
+	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/ledger"
+)
+
+// leaveIndex has all the entries so far lie well before the index.
+func (l *fakeLog) leaveIndex() {
+	for range 3 * firstReach {
+		l.add("south", "filler", "x")
+	}
+	l.age(ledger.Position(len(l.entries)))
+}
+
+func TestAnOrderBeyondTheIndexCanBeCancelled(t *testing.T) {
+	l := &fakeLog{archived: true}
+	id := l.bridge(t, "north").create(order("1")).id()
+	l.bridge(t, "north").update(id, "on-hold").is(200)
+	l.leaveIndex()
+	l.copyAs(1) // which only the older versions show to be stale
+	l.bridge(t, "north").update(id, "cancelled", `If-Match: W/"1"`).is(412)
+	l.bridge(t, "north").update(id, "cancelled", keyA).is(200, `"versionId":"3"`)
+	l.bridge(t, "south").get(medicationRequest+"/"+id).is(200, "cancelled")
+	l.leaveIndex()
+	l.bridge(t, "north").update(id, "active").is(409, "has been cancelled")
+	l.bridge(t, "north").update(newID("ann", hashOf()), "cancelled").is(404)
+}
+
+func TestKnownBugAnOrderBeyondTheIndexCannotBeReadOrCancelledWithAScopedKey(t *testing.T) {
+	l := &fakeLog{archived: true}
+	id := l.bridge(t, "north").create(order("1")).id()
+	l.age(1)
+	read := l.bridge(t, "north").get(medicationRequest + "/" + id)
+	l.scopedTo = "north"
+	for _, r := range []reply{read, l.bridge(t, "north").update(id, "cancelled")} {
+		var broken error
+		if r.Code != http.StatusOK {
+			broken = errors.New(r.Body.String())
+		}
+		knownbug.Expect(t, broken, "only from position 1")
+	}
+}
