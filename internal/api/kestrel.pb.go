@@ -4411,8 +4411,10 @@ type StatusResponse struct {
 	ScopeDays      uint32 `protobuf:"varint,49,opt,name=scope_days,json=scopeDays,proto3" json:"scope_days,omitempty"`
 	ScopeAskedBy   string `protobuf:"bytes,50,opt,name=scope_asked_by,json=scopeAskedBy,proto3" json:"scope_asked_by,omitempty"`
 	ScopeAskedDays uint32 `protobuf:"varint,51,opt,name=scope_asked_days,json=scopeAskedDays,proto3" json:"scope_asked_days,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The seated members that have left this node's pings unanswered for a second. Only acceptors send pings.
+	Unanswered    []string `protobuf:"bytes,52,rep,name=unanswered,proto3" json:"unanswered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -4639,6 +4641,13 @@ func (x *StatusResponse) GetScopeAskedDays() uint32 {
 		return x.ScopeAskedDays
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetUnanswered() []string {
+	if x != nil {
+		return x.Unanswered
+	}
+	return nil
 }
 
 type ArchiveStatus struct {
@@ -5735,7 +5744,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aversion\x18\x11 \x01(\tR\aversion\x12\x1a\n" +
 	"\bprotocol\x18\x12 \x01(\rR\bprotocol\x12\x16\n" +
 	"\x06scoped\x18\x13 \x01(\bR\x06scoped\"\x0f\n" +
-	"\rStatusRequest\"\x91\a\n" +
+	"\rStatusRequest\"\xb1\a\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -5766,7 +5775,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"scope_days\x181 \x01(\rR\tscopeDays\x12$\n" +
 	"\x0escope_asked_by\x182 \x01(\tR\fscopeAskedBy\x12(\n" +
-	"\x10scope_asked_days\x183 \x01(\rR\x0escopeAskedDaysB\f\n" +
+	"\x10scope_asked_days\x183 \x01(\rR\x0escopeAskedDays\x12\x1e\n" +
+	"\n" +
+	"unanswered\x184 \x03(\tR\n" +
+	"unansweredB\f\n" +
 	"\n" +
 	"_tolerates\"\xab\x01\n" +
 	"\rArchiveStatus\x12\x15\n" +
