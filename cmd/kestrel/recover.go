@@ -144,9 +144,11 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		text += fmt.Sprintf("\nTHE LOG HAS FORKED. The folders' branch is kept, and the archive's, which goes to position %d, is given up. "+
 			"Run an audit of both, and make sure that the folders are of the branch to keep.", r.Rival.End())
 	}
-	if r.Lost.High > 0 {
-		text += fmt.Sprintf("\nENTRIES OF BLOCKS %d TO %d ARE DECLARED LOST. They keep their positions. Copy what is left of those blocks and "+
-			"all earlier ones, for the log no longer answers for them.", r.Lost.Low, r.Lost.High)
+	var lostThrough ledger.Height
+	for _, run := range r.Lost {
+		lostThrough = run.High
+		text += fmt.Sprintf("\nENTRIES OF BLOCKS %d TO %d ARE DECLARED LOST. They keep their positions. Copy what is left of those blocks, "+
+			"for the log no longer answers for them.", run.Low, run.High)
 	}
 	if r.GivenUp != "" {
 		text += fmt.Sprintf("\n%d entries that are given up could still be read from the archive, and are saved with their proofs in %s, which holds patient data. "+
@@ -170,7 +172,8 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	result["start_would_keep_more"] = r.Startable
 	result["archive_on_other_branch"] = r.Rival != nil
 	result["archive_left_out"] = r.ArchiveLeftOut
-	result["declared_lost_through_height"] = r.Lost.High
+	result["declared_lost_through_height"] = lostThrough
+	result["declared_lost_heights"] = heightPairs(r.Lost)
 	result["missing_old_heights"] = heightPairs(r.Damage.Missing)
 	result["unlinked_old_heights"] = heightPairs(r.Damage.Unlinked)
 	result["unlisted_through_height"] = r.Damage.Unlisted.High

@@ -184,6 +184,9 @@ func zero(t *testing.T, pattern string, what []byte) {
 	check(t, err)
 	found := false
 	for _, name := range names {
+		if info, err := os.Stat(name); err == nil && info.IsDir() {
+			continue
+		}
 		data, err := os.ReadFile(name)
 		if check(t, err); bytes.Contains(data, what) {
 			check(t, os.WriteFile(name, bytes.ReplaceAll(data, what, make([]byte, len(what))), 0o600))

@@ -74,7 +74,7 @@ func (b *backfill) proveOrForgo(ctx context.Context, hole blockstore.Range) (fil
 	maps.DeleteFunc(b.searches, func(top ledger.Height, _ search) bool {
 		return top == hole.High || proven.Has(top) || top < b.evidenceFrom()
 	})
-	if (archive.Lacks(err) || b.scoped() && b.noCopy(err)) && b.declaredLost().Has(hole.High) {
+	if (archive.Lacks(err) || (b.scoped() || !b.config.Status().Membership.HasArchive()) && b.noCopy(err)) && b.declaredLost().Has(hole.High) {
 		b.searches[hole.High] = s
 	}
 	vain := map[ledger.Height]search{}

@@ -61,6 +61,9 @@ func (h *History) missing(blocks disk.Ranges) disk.Ranges {
 	if len(blocks) == 0 {
 		return nil
 	}
+	if membership := h.config.Status().Membership; !membership.HasArchive() { // only a recovery writes blocks off then, and it has looked for them
+		blocks = blocks.Minus(membership.Custody.Lost)
+	}
 	return blocks.Minus(*h.stock.forgone.Load()).Minus(h.whole())
 }
 
@@ -78,6 +81,12 @@ func (h *History) lacking(status *paxos.Status, archiveFailing bool) disk.Ranges
 		earlier.High = min(earlier.High, status.Charter.Base.Height)
 	}
 	return h.missing(h.rotten(status).With(earlier))
+}
+
+// LacksOnlyCopies reports whether the log has no archive, and this node lacks blocks that a write-off has passed. It is cheap.
+func (h *History) LacksOnlyCopies() bool {
+	status := h.config.Status()
+	return !status.Membership.HasArchive() && h.Lacks(disk.Ranges{}.With(h.retained(status)))
 }
 
 // Rotten counts the blocks that the node is [History.Lacking] after damage to its disk. It is cheap.

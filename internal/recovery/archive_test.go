@@ -66,7 +66,7 @@ func TestDeclaringArchivedBodiesLostKeepsTheRest(t *testing.T) {
 	check(t, os.Remove(object(t, address, archive.Bodies, 4)))
 	draft, err := openArchived(t, l, address).Draft(t.Context(), true)
 	check(t, err)
-	if draft.Base().Height != 10 || draft.Lost != (blockstore.Range{Low: 3, High: 4}) {
+	if draft.Base().Height != 10 || !slices.Equal(draft.Lost, blockstore.Ranges{{Low: 3, High: 4}}) {
 		t.Errorf("the base is block %d, and %v are lost", draft.Base().Height, draft.Lost)
 	}
 }
@@ -159,7 +159,7 @@ func TestARestoreTakesASegmentThatHasOnlyItsBodies(t *testing.T) {
 func TestARestoreGoesPastBlocksThatHaveExpired(t *testing.T) {
 	l, address := newHoledArchive(t, true, archive.Outlines, archive.Bodies)
 	draft, err := openArchived(t, l, address).Draft(t.Context(), true)
-	if check(t, err); draft.Base().Height != 10 || draft.Lost != (blockstore.Range{Low: 7, High: 8}) {
+	if check(t, err); draft.Base().Height != 10 || !slices.Equal(draft.Lost, blockstore.Ranges{{Low: 7, High: 8}}) {
 		t.Errorf("the base is block %d, and %v are lost", draft.Base().Height, draft.Lost)
 	}
 }

@@ -178,8 +178,7 @@ func (s *Survivors) link(ctx context.Context, p *Plan) error {
 		unlinked, isUnlinked := errors.AsType[*archive.UnlinkedError](err)
 		switch {
 		case isUnlinked && s.declaring:
-			s.lose(span.Blocks[0].Height)
-			s.lose(unlinked.Height)
+			s.lose(span.Blocks[0].Height, unlinked.Height)
 			continue
 		case isUnlinked:
 			return errHole{unlinked.Height}

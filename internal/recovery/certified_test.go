@@ -91,7 +91,7 @@ func TestARecoveryKeepsThePendingBlocksThatASurvivingCertificateCommits(t *testi
 				draft, err := survivors.Draft(t.Context(), declareLost)
 				check(t, err)
 				check(t, survivors.Close())
-				if draft.Base().Height != c.base || draft.Lost.High > 0 {
+				if draft.Base().Height != c.base || len(draft.Lost) > 0 {
 					t.Fatalf("the base is block %d, and %v are declared lost", draft.Base().Height, draft.Lost)
 				}
 			}

@@ -92,7 +92,7 @@ func TestWithheldBodiesStopARestoreOnlyUntilTheyAreDeclaredLost(t *testing.T) {
 		t.Errorf("with nothing declared lost: %v", err)
 	}
 	draft, err := openArchived(t, l, address).Draft(t.Context(), true)
-	if check(t, err); draft.Base().Height != 10 || draft.Lost.Low != 9 || draft.Lost.High != 10 {
+	if check(t, err); draft.Base().Height != 10 || len(draft.Lost) != 1 || draft.Lost[0].Low != 9 || draft.Lost[0].High != 10 {
 		t.Errorf("the base is block %d, and %v are declared lost", draft.Base().Height, draft.Lost)
 	}
 }

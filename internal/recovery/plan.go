@@ -38,7 +38,7 @@ type Plan struct {
 type Draft struct {
 	Plan
 	Membership *state.Membership // at the base
-	Lost       blockstore.Range  // from the first block that is declared lost to the last, or zero
+	Lost       blockstore.Ranges // the blocks that are declared lost
 	Damage     Damage
 	Forked     bool          // the survivors or the evidence show a second branch, or the search for one was cut short
 	Proved     ledger.Header // the furthest block that the evidence proves committed, or the base
@@ -49,7 +49,7 @@ type Draft struct {
 }
 
 // Draft finds the base. If declareLost is set, that is the last block whose outline survives. Entries that are missing before it keep
-// their positions, and reading them is an error. The log then answers only for what follows the last of them, as if it had discarded the rest.
+// their positions, and reading them is an error.
 func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error) {
 	if s.archive != nil && s.archive.unknownEnd != nil && !declareLost {
 		return nil, fmt.Errorf("%w: the archive goes on beyond block %d, and there is no telling how far: %w. Restore the object, or else declare it lost",
@@ -62,7 +62,7 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 		return nil, fmt.Errorf("%w: %w. Add other nodes' folders or the archive, or mend its lineage as the runbook says; or else declare those blocks lost", ErrNoBase, s.unverified)
 	}
 	s.declare(declareLost)
-	s.lost = blockstore.Range{}
+	s.lost = nil
 	if err := s.gatherEvidence(); err != nil {
 		return nil, err
 	}
@@ -86,7 +86,10 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	}
 	damage.Unverified, damage.Unsearched = s.unverified, s.unsearched
 	damage.Bundles = slices.Concat(s.held.damagedBundles(), s.Given.damagedBundles())
-	d := &Draft{Plan: *p, Membership: base.membership, Lost: s.lost, Damage: damage, Forked: forked, lineage: s.lineage, eras: s.eras}
+	d := &Draft{Plan: *p, Membership: base.membership, Damage: damage, Forked: forked, lineage: s.lineage, eras: s.eras}
+	if err := s.findLosses(ctx, d); err != nil {
+		return nil, err
+	}
 	if err := s.weighEvidence(ctx, d); err != nil {
 		return nil, err
 	}
@@ -138,9 +141,7 @@ func (d *Draft) Sign(key ed25519.PrivateKey, choice Choice) (*Plan, error) {
 		return nil, err
 	}
 	r.Proof = d.proofToCarry(choice.Verdict)
-	if d.Lost.High >= d.Membership.KeepFrom {
-		changes = append(changes, state.Change{Kind: state.Trim, KeepFrom: d.Lost.High + 1})
-	}
+	changes = append(changes, d.writeOffs()...)
 	r.Changes = state.HashChanges(changes)
 	p.Recovery = chain.Recovery{Signed: *r.Sign(d.lineage.ID(), key), Changes: changes}
 	return &p, p.checkRecovery(d.lineage.Branch(), d.Membership)

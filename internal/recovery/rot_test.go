@@ -69,7 +69,7 @@ func TestRotBelowTheCheckpointIsNotKeptInSilence(t *testing.T) {
 		check(t, err)
 		draft, err := survivors.Draft(t.Context(), true)
 		check(t, errors.Join(err, survivors.Close()))
-		if draft.Base().Height != 10 || draft.Lost != (blockstore.Range{Low: 3, High: 3}) {
+		if draft.Base().Height != 10 || !slices.Equal(draft.Lost, blockstore.Ranges{{Low: 3, High: 3}}) {
 			t.Errorf("the base is block %d, and %v are declared lost", draft.Base().Height, draft.Lost)
 		}
 	}, "certificate") // which loses nothing: see TestRotInWhatAFolderHasTwiceLosesNothing

@@ -47,7 +47,7 @@ func TestAnObjectThatHasRottedInItsStoreIsNotAskedForOverAndOver(t *testing.T) {
 		check(t, err)
 	}
 	d, err := openArchived(t, l, address).Draft(t.Context(), true)
-	if check(t, err); d.Base().Height != 10 || d.Lost.Low != 7 || d.Lost.High != 8 || asked.Load() > enough {
+	if check(t, err); d.Base().Height != 10 || len(d.Lost) != 1 || d.Lost[0].Low != 7 || d.Lost[0].High != 8 || asked.Load() > enough {
 		t.Errorf("after %d requests for the object, the base is block %d, and %v are lost", asked.Load(), d.Base().Height, d.Lost)
 	}
 }

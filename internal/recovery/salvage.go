@@ -225,12 +225,12 @@ func (s *Survivors) read(ctx context.Context, heights blockstore.Range, room *in
 		case span == nil && !s.declaring:
 			return nil, errHole{found.Low}
 		case span == nil:
-			s.lose(found.Low)
+			s.lose(found.Low, found.High)
 			continue
 		}
 		for _, b := range span.Blocks {
 			if !b.Whole() {
-				s.lose(b.Height)
+				s.lose(span.Blocks[0].Height, b.Height) // those before it have no certificate of their own
 			}
 		}
 		*room -= ledger.Size(span)
@@ -241,8 +241,4 @@ func (s *Survivors) read(ctx context.Context, heights blockstore.Range, room *in
 		spans = append(spans, *span)
 	}
 	return spans, nil
-}
-
-func (s *Survivors) lose(h ledger.Height) {
-	s.lost = blockstore.Range{Low: min(cmp.Or(s.lost.Low, h), h), High: max(s.lost.High, h)}
 }

@@ -24,10 +24,10 @@ type Survivors struct {
 
 	unverified error // names the folders whose last blocks need a charter that no survivor has, or is nil
 
-	passedOver atomic.Bool      // the archive has a segment of another branch
-	unsearched ledger.Height    // the highest that there was no time to search for such a segment, or 0
-	withheld   withheldStart    // the highest that has been met
-	lost       blockstore.Range // from the first block that is declared lost to the last
+	passedOver atomic.Bool       // the archive has a segment of another branch
+	unsearched ledger.Height     // the highest that there was no time to search for such a segment, or 0
+	withheld   withheldStart     // the highest that has been met
+	lost       blockstore.Ranges // see lose
 
 	// Ceiling, if it is set before a draft is made, certifies the highest block that may be kept.
 	Ceiling *ledger.Certificate

@@ -142,7 +142,7 @@ func TestDeclaringPacksLostKeepsTheRest(t *testing.T) {
 	defer survivors.Close()
 	draft, err := survivors.Draft(t.Context(), true)
 	check(t, err)
-	if draft.Base().Height != 10 || draft.Lost != (blockstore.Range{Low: 3, High: 8}) {
+	if draft.Base().Height != 10 || !slices.Equal(draft.Lost, blockstore.Ranges{{Low: 3, High: 3}, {Low: 8, High: 8}}) {
 		t.Errorf("the base is block %d, and %v are lost", draft.Base().Height, draft.Lost)
 	}
 }

@@ -58,7 +58,7 @@ type Restored struct {
 	Rival     *ledger.Header // the archive's last block, if it is on another branch than the folders
 	Forked    bool           // a proof or the survivors show a second branch, which may part anywhere below the base
 	Startable bool           // see [recovery.Draft]
-	Lost      disk.Range     // the blocks among which entries are declared lost, or zero
+	Lost      disk.Ranges    // the blocks that are declared lost
 	Unlinked  uint64         // an earlier era that may have kept another branch than the base's, or 0
 	Forgotten []uint64       // the eras after the base that only the evidence shows, and whose revocations are not known
 	Damage    recovery.Damage

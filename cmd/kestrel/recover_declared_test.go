@@ -1,0 +1,128 @@
+//go:build unix
+
+package main
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/lab/slowtest"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/tools/cli"
+)
+
+func TestEntriesBeforeADeclaredLossOutliveTheNodeThatHadThem(t *testing.T) {
+	slowtest.Mark(t)
+	for _, rots := range []string{"bodies", "outlines"} {
+		t.Run(rots, func(t *testing.T) {
+			d := newDisaster(t, 1, false)
+			key := d.appendAroundTwoLosses()
+			if hash := pack.HashKey(key); rots == "outlines" {
+				d.passACheckpoint()
+				check(t, d.Down())
+				zero(t, filepath.Join(d.node("n1").DataDir, "segments", "*"), hash[:])
+			} else {
+				check(t, d.Down())
+				d.rotPacks(key)
+			}
+			d.declareAndReplace(0)
+		})
+	}
+}
+
+func TestEntriesBeforeADeclaredLossAreArchived(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	o := dev.Options{Dir: t.TempDir(), Acceptors: 3, Spares: 1, DieWithParent: true, Archive: "file://" + t.TempDir()}
+	d := disaster{startClusterWith(t, o), o}
+	d.run("archived\n", "append").exits(cli.ExitDone)
+	archived := func(from int, want string) func() bool {
+		return func() bool {
+			return strings.HasPrefix(kestrel(t, "", "archive", "read", "--genesis", d.GenesisPath(), "--raw", "--from", fmt.Sprint(from), o.Archive).stdout, want)
+		}
+	}
+	await(t, "the entry is archived", archived(0, "archived"))
+	await(t, "the log has recorded its archive", func() bool { s := d.status(); return s.Archive != nil && s.Archive.KeepFrom > 1 })
+	folder, away := strings.TrimPrefix(o.Archive, "file://"), filepath.Join(t.TempDir(), "away")
+	check(t, os.Rename(folder, away))
+	key := d.appendAroundTwoLosses()
+	d.run("", "read --fresh --node n1").exits(cli.ExitDone)
+	check(t, d.Down())
+	check(t, os.RemoveAll(folder))
+	check(t, os.Rename(away, folder))
+	d.rotPacks(key)
+	d.declareAndReplace(1)
+	await(t, "the first sound entry is archived", archived(1, "first"))
+	await(t, "the second sound entry is archived", archived(3, "third"))
+}
+
+func TestALaterRecoveryNeedsTheBlocksBeforeADeclaredLoss(t *testing.T) {
+	slowtest.Mark(t)
+	d := newDisaster(t, 1, false)
+	key := d.appendAroundTwoLosses()
+	check(t, d.Down())
+	d.rotPacks(key)
+	d.declareAndReplace(0)
+	d.passACheckpoint()
+	check(t, d.Down())
+	check(t, os.RemoveAll(filepath.Dir(d.node("n1").Config)))
+	zero(t, filepath.Join(d.node("n2").DataDir, "packs", "*", "*"), []byte("third"))
+	kestrel(t, "", "dev", "restore", "--dir", d.options.Dir).exits(cli.ExitFailed, "declare them lost")
+	kestrel(t, "", "dev", "restore", "--declare-lost", "--dir", d.options.Dir).exits(cli.ExitDone)
+	d.up()
+	d.run("", "read --raw --limit 1").exits(cli.ExitDone).prints("first\n")
+	d.run("", "read --from 2").exits(cli.ExitFailed, "position 4")
+}
+
+// appendAroundTwoLosses appends five entries, and returns the key of the second and the fourth.
+// Their payloads have the key in the middle, and can neither be compressed nor ride in a block.
+func (d disaster) appendAroundTwoLosses() (key string) {
+	key = rand.Text()
+	payload := make([]byte, 600<<10)
+	rand.Read(payload)
+	copy(payload[1<<10:], key)
+	c := d.dial()
+	w, err := c.NewWriter(deadline(d.t))
+	check(d.t, err)
+	for _, sound := range []string{"first", "third"} {
+		d.run(sound+"\n", "append").exits(cli.ExitDone)
+		_, err := w.Append(deadline(d.t), key, payload)
+		check(d.t, err)
+	}
+	d.run("fifth\n", "append").exits(cli.ExitDone)
+	check(d.t, c.Close())
+	return key
+}
+
+// passACheckpoint makes enough blocks that a recovery need not replay those before.
+func (d disaster) passACheckpoint() {
+	w, err := d.dial().NewWriter(deadline(d.t))
+	for range 1100 {
+		check(d.t, err)
+		_, err = w.Append(deadline(d.t), "", []byte("later"))
+	}
+}
+
+func (d disaster) rotPacks(key string) {
+	zero(d.t, filepath.Join(d.options.Dir, "n*", "data", "packs", "*", "*"), []byte(key))
+}
+
+// declareAndReplace recovers the log, replaces n1, and reads the five entries from its newcomer.
+func (d disaster) declareAndReplace(first int) {
+	newcomer := fmt.Sprint("n", d.options.Acceptors+1)
+	check(d.t, os.RemoveAll(d.node(newcomer).DataDir))
+	kestrel(d.t, "", "dev", "restore", "--declare-lost", "--dir", d.options.Dir).exits(cli.ExitDone)
+	check(d.t, os.RemoveAll(d.node(newcomer).DataDir)) // or the recovery itself would have given it the entries
+	d.up()
+	d.run("", "member replace --timeout 2m n1="+newcomer).exits(cli.ExitDone)
+	check(d.t, d.Stop("n1"))
+	for offset, want := range map[int]string{0: "first", 2: "third", 4: "fifth"} {
+		d.run("", fmt.Sprint("read --raw --limit 1 --node ", newcomer, " --from ", first+offset)).exits(cli.ExitDone).prints(want + "\n")
+	}
+	d.run("", fmt.Sprint("read --from ", first+1)).exits(cli.ExitFailed, fmt.Sprint("position ", first+2))
+}

@@ -1,0 +1,28 @@
+# Declaring one block lost wrote off all before it
+
+**Found by** a reading of the journal and the documents for what was still open (K24).
+
+**How it showed.** After `--declare-lost`, no newcomer copied the sound entries before the hole, so they went with the next replacements. The archive no longer owed any of them either.
+A reader at the first of two holes was told to go on after the second.
+
+**Cause.** Acceptors hold every block from `KeepFrom` up, so the recovery trimmed the log past the hole. A trim with no archive means that the entries are discarded.
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| Leave `KeepFrom`, and let nodes hold a log with holes | Every claim of what a node holds, the fetching of bodies and the cutting of segments assume one unbroken run. Not built |
+| A new signed format | It would wait for a switch of the protocol, which a log that is down cannot make |
+| **Record only the holes, as `lost=` does** | Protocol 7 has the field, and nodes already copy what is below `KeepFrom` if the log has an archive |
+
+**Fix.** The recovery records each hole as a declared gap, and raises `KeepFrom`. With an archive, the sound blocks that it passes are recorded as damaged, so the nodes upload them before any drops them.
+With none, the acceptors owe them: none drops them, each copies them, and no leaver is released nor the cluster healthy until then. A later recovery refuses if they are missing.
+
+**Cost.** A node of `0a5b7b2` refuses such a recovery, and cannot follow its era.
+
+**Tests.** `TestEntriesBeforeADeclaredLossOutliveTheNodeThatHadThem`, `TestEntriesBeforeADeclaredLossAreArchived`, `TestALaterRecoveryNeedsTheBlocksBeforeADeclaredLoss`.
+
+## What is left
+
+Protocol version 6 can record no gap, so there the log is still trimmed. If a lost block's header is gone too, [nodes cannot link what is below it](../archive/bug-lost-segment-hid-earlier-entries.md#what-is-left).
+In both cases the command names all the blocks that it writes off. A store that is only a backup is not given the blocks that it lacks below the hole.
