@@ -59,7 +59,7 @@ func TestSlowSyncsOnEveryAcceptorCostNoElection(t *testing.T) {
 
 func TestALeaderIsReplacedThoughEverySyncIsSlow(t *testing.T) {
 	slowtest.Mark(t)
-	slowly(t, 90*time.Second, func(c *cluster) {
+	slowly(t, 45*time.Second, func(c *cluster) {
 		leader, _ := c.roles()
 		c.slowSyncs(3 * time.Second)
 		leader.Crash()
@@ -71,7 +71,7 @@ func TestALeaderIsReplacedThoughEverySyncIsSlow(t *testing.T) {
 func TestTheLogGoesOnAcrossVeryLongRoundTrips(t *testing.T) {
 	slowtest.Mark(t)
 	const roundTrip = 3 * time.Second
-	slowly(t, 40*roundTrip, func(c *cluster) {
+	slowly(t, 45*time.Second, func(c *cluster) {
 		for _, m := range c.members() {
 			m.Lateness.Store(int64(roundTrip / 4))
 			for broken := range m.conns.Range {
