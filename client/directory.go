@@ -209,6 +209,7 @@ func (d *directory) noteDistance(address string, roundTrip time.Duration) {
 func (d *directory) blame(n *node, err error) error {
 	d.client.log.Warn("node failed", "node", n.name(), "err", err)
 	d.noteBusy(n, err)
+	d.client.noteLacked(n, err)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if n.failedLately() {

@@ -120,6 +120,9 @@ func failureError(f *api.Failure) error {
 	if f.GetReason() == api.Reason_REASON_OUT_OF_SCOPE {
 		return &ScopeError{ledger.Position(f.GetFirstPosition())}
 	}
+	if f.GetReason() == api.Reason_REASON_OUTCOME_UNKNOWN && f.GetLacked() != nil {
+		return lackedError{f}
+	}
 	if kind, ok := reasons[f.GetReason()]; ok {
 		return refusal{kind, f.GetMessage()}
 	}

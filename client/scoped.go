@@ -77,7 +77,7 @@ func (r *reader) checkScope(ctx context.Context, f *feed, p *page) (leftOut bool
 	if err == nil && !believed {
 		leftOut, err = r.addSeconded(ctx, f.node.info.Enrolment.Hospital, p)
 	}
-	if err != nil {
+	if err := cmp.Or(err, c.checkLackedInPage(p)); err != nil {
 		return false, err
 	}
 	if r.scope.patients == nil || len(r.scope.patients) > maxPatients {

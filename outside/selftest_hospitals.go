@@ -75,6 +75,9 @@ var hospitalsSpoilers = []spoiler{
 	{74, "a lookup with no user gives its own patient's earlier entries", func(h *history) { h.Lookups[1].User = "" }},
 	{74, "a scoped node holds what is not owed", func(h *history) { h.Holdings[0].Items[0].Writer = 0 }},
 	{75, "a lookup within the scope is refused", func(h *history) { h.Lookups[0].Asked = 1 }},
+	{75, "a lookup of the hospital's own patient, from its gain on, is refused", func(h *history) {
+		h.Lookups[0].Began, h.Lookups[0].Ended, h.Lookups[0].Asked = 3e9, 4e9, 1
+	}},
 	{75, "a lookup with a user is refused", func(h *history) { h.Lookups[0].User = "u" }},
 	{76, "a lookup out of scope is among the missing records", func(h *history) { h.dropLine(0) }},
 	{76, "so is one of its own patient's earlier entries", func(h *history) { h.Lookups[1].User = "" }},

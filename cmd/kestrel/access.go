@@ -67,7 +67,8 @@ func describeDisclosure(d admin.Disclosure) string {
 			only(d.Via != "", " through "+d.Via) +
 			only(until != from, ", and again until "+until) +
 			only(d.User+d.Purpose != "", fmt.Sprintf(": user %q, purpose %q", d.User, d.Purpose)) +
-			only(d.OutOfScope, "; OUT OF SCOPE")
+			only(d.OutOfScope, "; OUT OF SCOPE") +
+			only(d.Detail != "", "; "+d.Detail)
 	}
 }
 

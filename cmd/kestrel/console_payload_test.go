@@ -1,20 +1,18 @@
 package main
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/console"
 )
 
 // The viewer has no certificate, and only the console's address. The console once never asked for an entry.
-func TestKnownBugTheConsoleShowsPayloadsToWhoeverHasItsAddress(t *testing.T) {
+func TestTheConsoleShowsNoPayloadUnlessLookupsAreAllowed(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 0)
 	c.run("warfarin\n", "append --key ann").exits(cli.ExitDone)
@@ -29,8 +27,7 @@ func TestKnownBugTheConsoleShowsPayloadsToWhoeverHasItsAddress(t *testing.T) {
 	check(t, err)
 	defer response.Body.Close()
 	answer, err := io.ReadAll(response.Body)
-	if check(t, err); strings.Contains(string(answer), "warfarin") {
-		err = errors.New("the console shows a payload")
+	if check(t, err); strings.Contains(string(answer), "warfarin") || response.StatusCode != http.StatusForbidden {
+		t.Errorf("the console answers %s: %s", response.Status, answer)
 	}
-	knownbug.Expect(t, err, "shows a payload")
 }

@@ -73,6 +73,7 @@ func withLookup(t *testing.T, profilePath, key string) string {
 	check(t, err)
 	c, err := console.Start(deadline(t), anyLoopbackPort, profile, client.Options{})
 	check(t, err)
+	c.AllowLookups()
 	t.Cleanup(func() { _ = c.Close() })
 	address, err := url.Parse(c.URL)
 	check(t, err)

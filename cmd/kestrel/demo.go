@@ -113,6 +113,7 @@ func (d *demo) tellAndStay(ctx, interrupted context.Context) error {
 		return err
 	}
 	defer view.Close()
+	view.AllowLookups() // the demo's patients are made up
 	d.good("The console is at %s", view.URL)
 	if err := d.tell(ctx); err != nil {
 		return err

@@ -389,7 +389,9 @@ type Failure struct {
 	// one that would not fit in its trailers. To get it, send the entry again with AppendBatch.
 	Refusal string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// With REASON_CONDITION_FAILED: the link to give with the writer's next entry, as in AppendResponse.
-	Link          string `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
+	Link string `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
+	// With REASON_OUTCOME_UNKNOWN, from a scoped node: an entry that is owed, and that no source gave it. Believe no answer that leaves it out.
+	Lacked        *LackedEntry `protobuf:"bytes,8,opt,name=lacked,proto3" json:"lacked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +475,83 @@ func (x *Failure) GetLink() string {
 	return ""
 }
 
+func (x *Failure) GetLacked() *LackedEntry {
+	if x != nil {
+		return x.Lacked
+	}
+	return nil
+}
+
+type LackedEntry struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The era that the node is in.
+	Era uint64 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	// The hospital that wrote it, and its key's hash as in the outline.
+	Origin        string `protobuf:"bytes,3,opt,name=origin,proto3" json:"origin,omitempty"`
+	KeyHash       []byte `protobuf:"bytes,4,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LackedEntry) Reset() {
+	*x = LackedEntry{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LackedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LackedEntry) ProtoMessage() {}
+
+func (x *LackedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LackedEntry.ProtoReflect.Descriptor instead.
+func (*LackedEntry) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LackedEntry) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *LackedEntry) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *LackedEntry) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *LackedEntry) GetKeyHash() []byte {
+	if x != nil {
+		return x.KeyHash
+	}
+	return nil
+}
+
 // The entry's origin and system are the hospital and the name in the client's certificate.
 type AppendRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -502,7 +581,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[1]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +593,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[1]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +606,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{1}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AppendRequest) GetWriter() string {
@@ -592,7 +671,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[2]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +683,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[2]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +696,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{2}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AppendResponse) GetPosition() uint64 {
@@ -659,7 +738,7 @@ type AppendBatchRequest struct {
 
 func (x *AppendBatchRequest) Reset() {
 	*x = AppendBatchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[3]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +750,7 @@ func (x *AppendBatchRequest) String() string {
 func (*AppendBatchRequest) ProtoMessage() {}
 
 func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[3]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +763,7 @@ func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatchRequest.ProtoReflect.Descriptor instead.
 func (*AppendBatchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{3}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AppendBatchRequest) GetEntries() []*AppendRequest {
@@ -727,7 +806,7 @@ type AppendBatchResponse struct {
 
 func (x *AppendBatchResponse) Reset() {
 	*x = AppendBatchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[4]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +818,7 @@ func (x *AppendBatchResponse) String() string {
 func (*AppendBatchResponse) ProtoMessage() {}
 
 func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[4]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +831,7 @@ func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatchResponse.ProtoReflect.Descriptor instead.
 func (*AppendBatchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{4}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AppendBatchResponse) GetOutcomes() []*Outcome {
@@ -783,7 +862,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[5]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +874,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[5]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +887,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{5}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Outcome) GetPosition() uint64 {
@@ -856,7 +935,7 @@ type AppendStreamRequest struct {
 
 func (x *AppendStreamRequest) Reset() {
 	*x = AppendStreamRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[6]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +947,7 @@ func (x *AppendStreamRequest) String() string {
 func (*AppendStreamRequest) ProtoMessage() {}
 
 func (x *AppendStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[6]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +960,7 @@ func (x *AppendStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendStreamRequest.ProtoReflect.Descriptor instead.
 func (*AppendStreamRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{6}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AppendStreamRequest) GetEntries() [][]byte {
@@ -913,7 +992,7 @@ type AppendStreamResponse struct {
 
 func (x *AppendStreamResponse) Reset() {
 	*x = AppendStreamResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[7]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1004,7 @@ func (x *AppendStreamResponse) String() string {
 func (*AppendStreamResponse) ProtoMessage() {}
 
 func (x *AppendStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[7]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1017,7 @@ func (x *AppendStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendStreamResponse.ProtoReflect.Descriptor instead.
 func (*AppendStreamResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{7}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AppendStreamResponse) GetAcknowledgements() []*Acknowledgement {
@@ -992,7 +1071,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[8]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1083,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[8]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1096,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{8}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Acknowledgement) GetCommit() []byte {
@@ -1074,7 +1153,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[9]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1165,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[9]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1178,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{9}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Refusal) GetIndex() uint64 {
@@ -1125,7 +1204,7 @@ type LastSequenceRequest struct {
 
 func (x *LastSequenceRequest) Reset() {
 	*x = LastSequenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[10]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1216,7 @@ func (x *LastSequenceRequest) String() string {
 func (*LastSequenceRequest) ProtoMessage() {}
 
 func (x *LastSequenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[10]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1229,7 @@ func (x *LastSequenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastSequenceRequest.ProtoReflect.Descriptor instead.
 func (*LastSequenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{10}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LastSequenceRequest) GetWriter() string {
@@ -1172,7 +1251,7 @@ type LastSequenceResponse struct {
 
 func (x *LastSequenceResponse) Reset() {
 	*x = LastSequenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[11]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1263,7 @@ func (x *LastSequenceResponse) String() string {
 func (*LastSequenceResponse) ProtoMessage() {}
 
 func (x *LastSequenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[11]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1276,7 @@ func (x *LastSequenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastSequenceResponse.ProtoReflect.Descriptor instead.
 func (*LastSequenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LastSequenceResponse) GetSequence() uint64 {
@@ -1241,7 +1320,7 @@ type PackStreamRequest struct {
 
 func (x *PackStreamRequest) Reset() {
 	*x = PackStreamRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[12]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1332,7 @@ func (x *PackStreamRequest) String() string {
 func (*PackStreamRequest) ProtoMessage() {}
 
 func (x *PackStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[12]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1345,7 @@ func (x *PackStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackStreamRequest.ProtoReflect.Descriptor instead.
 func (*PackStreamRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PackStreamRequest) GetHeader() []byte {
@@ -1358,7 +1437,7 @@ type PackStreamResponse struct {
 
 func (x *PackStreamResponse) Reset() {
 	*x = PackStreamResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[13]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1449,7 @@ func (x *PackStreamResponse) String() string {
 func (*PackStreamResponse) ProtoMessage() {}
 
 func (x *PackStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[13]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1462,7 @@ func (x *PackStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackStreamResponse.ProtoReflect.Descriptor instead.
 func (*PackStreamResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PackStreamResponse) GetListed() []*Listed {
@@ -1496,7 +1575,7 @@ type Late struct {
 
 func (x *Late) Reset() {
 	*x = Late{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1587,7 @@ func (x *Late) String() string {
 func (*Late) ProtoMessage() {}
 
 func (x *Late) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[14]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1600,7 @@ func (x *Late) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Late.ProtoReflect.Descriptor instead.
 func (*Late) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Late) GetNumber() uint64 {
@@ -1555,7 +1634,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1646,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[15]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1659,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Listed) GetCommit() []byte {
@@ -1621,7 +1700,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1712,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[16]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1725,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TraceRequest) GetEntries() []*Resent {
@@ -1672,7 +1751,7 @@ type Resent struct {
 
 func (x *Resent) Reset() {
 	*x = Resent{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1763,7 @@ func (x *Resent) String() string {
 func (*Resent) ProtoMessage() {}
 
 func (x *Resent) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[17]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1776,7 @@ func (x *Resent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resent.ProtoReflect.Descriptor instead.
 func (*Resent) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Resent) GetSystem() string {
@@ -1752,7 +1831,7 @@ type TraceResponse struct {
 
 func (x *TraceResponse) Reset() {
 	*x = TraceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1843,7 @@ func (x *TraceResponse) String() string {
 func (*TraceResponse) ProtoMessage() {}
 
 func (x *TraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[18]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1856,7 @@ func (x *TraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceResponse.ProtoReflect.Descriptor instead.
 func (*TraceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TraceResponse) GetAcknowledgements() []*Acknowledgement {
@@ -1848,7 +1927,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1939,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[19]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1952,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadRequest) GetFrom() uint64 {
@@ -1971,7 +2050,7 @@ type Filter struct {
 
 func (x *Filter) Reset() {
 	*x = Filter{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2062,7 @@ func (x *Filter) String() string {
 func (*Filter) ProtoMessage() {}
 
 func (x *Filter) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[20]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2075,7 @@ func (x *Filter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filter.ProtoReflect.Descriptor instead.
 func (*Filter) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Filter) GetOrigin() string {
@@ -2049,7 +2128,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2140,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[21]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2153,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadResponse) GetFrom() uint64 {
@@ -2173,7 +2252,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2264,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[22]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2277,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Selection) GetCommit() []byte {
@@ -2234,7 +2313,7 @@ type SelectedPack struct {
 
 func (x *SelectedPack) Reset() {
 	*x = SelectedPack{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2325,7 @@ func (x *SelectedPack) String() string {
 func (*SelectedPack) ProtoMessage() {}
 
 func (x *SelectedPack) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[23]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2338,7 @@ func (x *SelectedPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SelectedPack.ProtoReflect.Descriptor instead.
 func (*SelectedPack) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SelectedPack) GetBlock() uint32 {
@@ -2307,7 +2386,7 @@ type EntriesRequest struct {
 
 func (x *EntriesRequest) Reset() {
 	*x = EntriesRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2398,7 @@ func (x *EntriesRequest) String() string {
 func (*EntriesRequest) ProtoMessage() {}
 
 func (x *EntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[24]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2411,7 @@ func (x *EntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntriesRequest.ProtoReflect.Descriptor instead.
 func (*EntriesRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EntriesRequest) GetBlocks() []*BlockPositions {
@@ -2354,7 +2433,7 @@ type BlockPositions struct {
 
 func (x *BlockPositions) Reset() {
 	*x = BlockPositions{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2445,7 @@ func (x *BlockPositions) String() string {
 func (*BlockPositions) ProtoMessage() {}
 
 func (x *BlockPositions) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2458,7 @@ func (x *BlockPositions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockPositions.ProtoReflect.Descriptor instead.
 func (*BlockPositions) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BlockPositions) GetHeight() uint64 {
@@ -2406,7 +2485,7 @@ type ProvedEntries struct {
 
 func (x *ProvedEntries) Reset() {
 	*x = ProvedEntries{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2497,7 @@ func (x *ProvedEntries) String() string {
 func (*ProvedEntries) ProtoMessage() {}
 
 func (x *ProvedEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2510,7 @@ func (x *ProvedEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvedEntries.ProtoReflect.Descriptor instead.
 func (*ProvedEntries) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ProvedEntries) GetEntries() []*ProvedEntry {
@@ -2455,7 +2534,7 @@ type ProvedEntry struct {
 
 func (x *ProvedEntry) Reset() {
 	*x = ProvedEntry{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2546,7 @@ func (x *ProvedEntry) String() string {
 func (*ProvedEntry) ProtoMessage() {}
 
 func (x *ProvedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2559,7 @@ func (x *ProvedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvedEntry.ProtoReflect.Descriptor instead.
 func (*ProvedEntry) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ProvedEntry) GetPosition() uint64 {
@@ -2524,7 +2603,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2615,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2628,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -2654,7 +2733,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2745,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2758,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LookupRequest) GetKey() string {
@@ -2786,7 +2865,7 @@ type Brief struct {
 
 func (x *Brief) Reset() {
 	*x = Brief{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +2877,7 @@ func (x *Brief) String() string {
 func (*Brief) ProtoMessage() {}
 
 func (x *Brief) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +2890,7 @@ func (x *Brief) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Brief.ProtoReflect.Descriptor instead.
 func (*Brief) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Brief) GetPosition() uint64 {
@@ -2862,7 +2941,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +2953,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +2966,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LookupResponse) GetEntries() []*Entry {
@@ -2972,7 +3051,7 @@ type CopyIndexRequest struct {
 
 func (x *CopyIndexRequest) Reset() {
 	*x = CopyIndexRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3063,7 @@ func (x *CopyIndexRequest) String() string {
 func (*CopyIndexRequest) ProtoMessage() {}
 
 func (x *CopyIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3076,7 @@ func (x *CopyIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyIndexRequest.ProtoReflect.Descriptor instead.
 func (*CopyIndexRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CopyIndexRequest) GetDigests() bool {
@@ -3064,7 +3143,7 @@ type CopyIndexResponse struct {
 
 func (x *CopyIndexResponse) Reset() {
 	*x = CopyIndexResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3155,7 @@ func (x *CopyIndexResponse) String() string {
 func (*CopyIndexResponse) ProtoMessage() {}
 
 func (x *CopyIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3168,7 @@ func (x *CopyIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyIndexResponse.ProtoReflect.Descriptor instead.
 func (*CopyIndexResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CopyIndexResponse) GetFrom() uint64 {
@@ -3138,7 +3217,7 @@ type CopyPatientsRequest struct {
 
 func (x *CopyPatientsRequest) Reset() {
 	*x = CopyPatientsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3229,7 @@ func (x *CopyPatientsRequest) String() string {
 func (*CopyPatientsRequest) ProtoMessage() {}
 
 func (x *CopyPatientsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3242,7 @@ func (x *CopyPatientsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPatientsRequest.ProtoReflect.Descriptor instead.
 func (*CopyPatientsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CopyPatientsRequest) GetHeight() uint64 {
@@ -3224,7 +3303,7 @@ type CopyPatientsResponse struct {
 
 func (x *CopyPatientsResponse) Reset() {
 	*x = CopyPatientsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3315,7 @@ func (x *CopyPatientsResponse) String() string {
 func (*CopyPatientsResponse) ProtoMessage() {}
 
 func (x *CopyPatientsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3328,7 @@ func (x *CopyPatientsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPatientsResponse.ProtoReflect.Descriptor instead.
 func (*CopyPatientsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CopyPatientsResponse) GetPage() []byte {
@@ -3292,7 +3371,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3383,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3396,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReceiptRequest) GetPosition() uint64 {
@@ -3344,7 +3423,7 @@ type ReceiptResponse struct {
 
 func (x *ReceiptResponse) Reset() {
 	*x = ReceiptResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3435,7 @@ func (x *ReceiptResponse) String() string {
 func (*ReceiptResponse) ProtoMessage() {}
 
 func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3448,7 @@ func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReceiptResponse) GetReceipt() string {
@@ -3394,7 +3473,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3406,7 +3485,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3419,7 +3498,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -3472,7 +3551,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3563,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3576,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -3556,7 +3635,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3568,7 +3647,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3581,7 +3660,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -3613,7 +3692,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3704,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3717,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 type LineageRequest struct {
@@ -3661,7 +3740,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3673,7 +3752,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3686,7 +3765,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -3738,7 +3817,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +3829,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +3842,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -3797,7 +3876,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +3888,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +3901,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *EvidenceRequest) GetPart() *EvidencePart {
@@ -3844,7 +3923,7 @@ type EvidencePart struct {
 
 func (x *EvidencePart) Reset() {
 	*x = EvidencePart{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3856,7 +3935,7 @@ func (x *EvidencePart) String() string {
 func (*EvidencePart) ProtoMessage() {}
 
 func (x *EvidencePart) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3869,7 +3948,7 @@ func (x *EvidencePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidencePart.ProtoReflect.Descriptor instead.
 func (*EvidencePart) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *EvidencePart) GetHeights() []*HeightRun {
@@ -3898,7 +3977,7 @@ type HeightRun struct {
 
 func (x *HeightRun) Reset() {
 	*x = HeightRun{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3910,7 +3989,7 @@ func (x *HeightRun) String() string {
 func (*HeightRun) ProtoMessage() {}
 
 func (x *HeightRun) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3923,7 +4002,7 @@ func (x *HeightRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRun.ProtoReflect.Descriptor instead.
 func (*HeightRun) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HeightRun) GetLow() uint64 {
@@ -3952,7 +4031,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3964,7 +4043,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3977,7 +4056,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -4007,7 +4086,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4019,7 +4098,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4032,7 +4111,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -4068,7 +4147,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4080,7 +4159,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4093,7 +4172,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -4173,7 +4252,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4185,7 +4264,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4198,7 +4277,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Member) GetName() string {
@@ -4328,7 +4407,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4340,7 +4419,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4353,7 +4432,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 type StatusResponse struct {
@@ -4419,7 +4498,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4431,7 +4510,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4444,7 +4523,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -4666,7 +4745,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4678,7 +4757,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4691,7 +4770,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -4742,7 +4821,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4754,7 +4833,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4767,7 +4846,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Peer) GetName() string {
@@ -4839,7 +4918,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4851,7 +4930,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4864,7 +4943,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -4892,7 +4971,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4904,7 +4983,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4917,7 +4996,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Seat) GetName() string {
@@ -4946,7 +5025,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4958,7 +5037,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4971,7 +5050,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -4997,7 +5076,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5009,7 +5088,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5022,7 +5101,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -5056,7 +5135,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5068,7 +5147,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5081,7 +5160,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -5099,7 +5178,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5111,7 +5190,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5124,7 +5203,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
 }
 
 type ShutOutRequest struct {
@@ -5139,7 +5218,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5151,7 +5230,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5164,7 +5243,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -5191,7 +5270,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5203,7 +5282,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5216,7 +5295,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -5237,7 +5316,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5249,7 +5328,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5262,7 +5341,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -5290,7 +5369,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5302,7 +5381,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5315,7 +5394,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -5364,7 +5443,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5376,7 +5455,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5389,7 +5468,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -5432,7 +5511,7 @@ var File_kestrel_v1_kestrel_proto protoreflect.FileDescriptor
 const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"\x18kestrel/v1/kestrel.proto\x12\n" +
-	"kestrel.v1\"\x91\x02\n" +
+	"kestrel.v1\"\xc2\x02\n" +
 	"\aFailure\x12*\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
@@ -5440,8 +5519,14 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0efirst_position\x18\x04 \x01(\x04R\rfirstPosition\x120\n" +
 	"\x11conflict_position\x18\x05 \x01(\x04H\x00R\x10conflictPosition\x88\x01\x01\x12\x18\n" +
 	"\arefusal\x18\x06 \x01(\tR\arefusal\x12\x12\n" +
-	"\x04link\x18\a \x01(\tR\x04linkB\x14\n" +
-	"\x12_conflict_position\"\xe8\x01\n" +
+	"\x04link\x18\a \x01(\tR\x04link\x12/\n" +
+	"\x06lacked\x18\b \x01(\v2\x17.kestrel.v1.LackedEntryR\x06lackedB\x14\n" +
+	"\x12_conflict_position\"n\n" +
+	"\vLackedEntry\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +
+	"\x06origin\x18\x03 \x01(\tR\x06origin\x12\x19\n" +
+	"\bkey_hash\x18\x04 \x01(\fR\akeyHash\"\xe8\x01\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -5911,7 +5996,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -5919,160 +6004,162 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Standing)(0),                // 3: kestrel.v1.Standing
 	(Stage)(0),                   // 4: kestrel.v1.Stage
 	(*Failure)(nil),              // 5: kestrel.v1.Failure
-	(*AppendRequest)(nil),        // 6: kestrel.v1.AppendRequest
-	(*AppendResponse)(nil),       // 7: kestrel.v1.AppendResponse
-	(*AppendBatchRequest)(nil),   // 8: kestrel.v1.AppendBatchRequest
-	(*AppendBatchResponse)(nil),  // 9: kestrel.v1.AppendBatchResponse
-	(*Outcome)(nil),              // 10: kestrel.v1.Outcome
-	(*AppendStreamRequest)(nil),  // 11: kestrel.v1.AppendStreamRequest
-	(*AppendStreamResponse)(nil), // 12: kestrel.v1.AppendStreamResponse
-	(*Acknowledgement)(nil),      // 13: kestrel.v1.Acknowledgement
-	(*Refusal)(nil),              // 14: kestrel.v1.Refusal
-	(*LastSequenceRequest)(nil),  // 15: kestrel.v1.LastSequenceRequest
-	(*LastSequenceResponse)(nil), // 16: kestrel.v1.LastSequenceResponse
-	(*PackStreamRequest)(nil),    // 17: kestrel.v1.PackStreamRequest
-	(*PackStreamResponse)(nil),   // 18: kestrel.v1.PackStreamResponse
-	(*Late)(nil),                 // 19: kestrel.v1.Late
-	(*Listed)(nil),               // 20: kestrel.v1.Listed
-	(*TraceRequest)(nil),         // 21: kestrel.v1.TraceRequest
-	(*Resent)(nil),               // 22: kestrel.v1.Resent
-	(*TraceResponse)(nil),        // 23: kestrel.v1.TraceResponse
-	(*ReadRequest)(nil),          // 24: kestrel.v1.ReadRequest
-	(*Filter)(nil),               // 25: kestrel.v1.Filter
-	(*ReadResponse)(nil),         // 26: kestrel.v1.ReadResponse
-	(*Selection)(nil),            // 27: kestrel.v1.Selection
-	(*SelectedPack)(nil),         // 28: kestrel.v1.SelectedPack
-	(*EntriesRequest)(nil),       // 29: kestrel.v1.EntriesRequest
-	(*BlockPositions)(nil),       // 30: kestrel.v1.BlockPositions
-	(*ProvedEntries)(nil),        // 31: kestrel.v1.ProvedEntries
-	(*ProvedEntry)(nil),          // 32: kestrel.v1.ProvedEntry
-	(*Entry)(nil),                // 33: kestrel.v1.Entry
-	(*LookupRequest)(nil),        // 34: kestrel.v1.LookupRequest
-	(*Brief)(nil),                // 35: kestrel.v1.Brief
-	(*LookupResponse)(nil),       // 36: kestrel.v1.LookupResponse
-	(*CopyIndexRequest)(nil),     // 37: kestrel.v1.CopyIndexRequest
-	(*CopyIndexResponse)(nil),    // 38: kestrel.v1.CopyIndexResponse
-	(*CopyPatientsRequest)(nil),  // 39: kestrel.v1.CopyPatientsRequest
-	(*CopyPatientsResponse)(nil), // 40: kestrel.v1.CopyPatientsResponse
-	(*ReceiptRequest)(nil),       // 41: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 42: kestrel.v1.ReceiptResponse
-	(*HeadRequest)(nil),          // 43: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 44: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 45: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 46: kestrel.v1.ReportResponse
-	(*LineageRequest)(nil),       // 47: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 48: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 49: kestrel.v1.EvidenceRequest
-	(*EvidencePart)(nil),         // 50: kestrel.v1.EvidencePart
-	(*HeightRun)(nil),            // 51: kestrel.v1.HeightRun
-	(*EvidenceResponse)(nil),     // 52: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 53: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 54: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 55: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 56: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 57: kestrel.v1.StatusResponse
-	(*ArchiveStatus)(nil),        // 58: kestrel.v1.ArchiveStatus
-	(*Peer)(nil),                 // 59: kestrel.v1.Peer
-	(*Campaign)(nil),             // 60: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 61: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 62: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 63: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 64: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 65: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 66: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 67: kestrel.v1.ShutOutResponse
-	(*ActionsRequest)(nil),       // 68: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 69: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 70: kestrel.v1.Action
-	nil,                          // 71: kestrel.v1.TraceResponse.OthersEntry
+	(*LackedEntry)(nil),          // 6: kestrel.v1.LackedEntry
+	(*AppendRequest)(nil),        // 7: kestrel.v1.AppendRequest
+	(*AppendResponse)(nil),       // 8: kestrel.v1.AppendResponse
+	(*AppendBatchRequest)(nil),   // 9: kestrel.v1.AppendBatchRequest
+	(*AppendBatchResponse)(nil),  // 10: kestrel.v1.AppendBatchResponse
+	(*Outcome)(nil),              // 11: kestrel.v1.Outcome
+	(*AppendStreamRequest)(nil),  // 12: kestrel.v1.AppendStreamRequest
+	(*AppendStreamResponse)(nil), // 13: kestrel.v1.AppendStreamResponse
+	(*Acknowledgement)(nil),      // 14: kestrel.v1.Acknowledgement
+	(*Refusal)(nil),              // 15: kestrel.v1.Refusal
+	(*LastSequenceRequest)(nil),  // 16: kestrel.v1.LastSequenceRequest
+	(*LastSequenceResponse)(nil), // 17: kestrel.v1.LastSequenceResponse
+	(*PackStreamRequest)(nil),    // 18: kestrel.v1.PackStreamRequest
+	(*PackStreamResponse)(nil),   // 19: kestrel.v1.PackStreamResponse
+	(*Late)(nil),                 // 20: kestrel.v1.Late
+	(*Listed)(nil),               // 21: kestrel.v1.Listed
+	(*TraceRequest)(nil),         // 22: kestrel.v1.TraceRequest
+	(*Resent)(nil),               // 23: kestrel.v1.Resent
+	(*TraceResponse)(nil),        // 24: kestrel.v1.TraceResponse
+	(*ReadRequest)(nil),          // 25: kestrel.v1.ReadRequest
+	(*Filter)(nil),               // 26: kestrel.v1.Filter
+	(*ReadResponse)(nil),         // 27: kestrel.v1.ReadResponse
+	(*Selection)(nil),            // 28: kestrel.v1.Selection
+	(*SelectedPack)(nil),         // 29: kestrel.v1.SelectedPack
+	(*EntriesRequest)(nil),       // 30: kestrel.v1.EntriesRequest
+	(*BlockPositions)(nil),       // 31: kestrel.v1.BlockPositions
+	(*ProvedEntries)(nil),        // 32: kestrel.v1.ProvedEntries
+	(*ProvedEntry)(nil),          // 33: kestrel.v1.ProvedEntry
+	(*Entry)(nil),                // 34: kestrel.v1.Entry
+	(*LookupRequest)(nil),        // 35: kestrel.v1.LookupRequest
+	(*Brief)(nil),                // 36: kestrel.v1.Brief
+	(*LookupResponse)(nil),       // 37: kestrel.v1.LookupResponse
+	(*CopyIndexRequest)(nil),     // 38: kestrel.v1.CopyIndexRequest
+	(*CopyIndexResponse)(nil),    // 39: kestrel.v1.CopyIndexResponse
+	(*CopyPatientsRequest)(nil),  // 40: kestrel.v1.CopyPatientsRequest
+	(*CopyPatientsResponse)(nil), // 41: kestrel.v1.CopyPatientsResponse
+	(*ReceiptRequest)(nil),       // 42: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),      // 43: kestrel.v1.ReceiptResponse
+	(*HeadRequest)(nil),          // 44: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 45: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 46: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 47: kestrel.v1.ReportResponse
+	(*LineageRequest)(nil),       // 48: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 49: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 50: kestrel.v1.EvidenceRequest
+	(*EvidencePart)(nil),         // 51: kestrel.v1.EvidencePart
+	(*HeightRun)(nil),            // 52: kestrel.v1.HeightRun
+	(*EvidenceResponse)(nil),     // 53: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 54: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 55: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 56: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 57: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 58: kestrel.v1.StatusResponse
+	(*ArchiveStatus)(nil),        // 59: kestrel.v1.ArchiveStatus
+	(*Peer)(nil),                 // 60: kestrel.v1.Peer
+	(*Campaign)(nil),             // 61: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 62: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 63: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 64: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 65: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 66: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 67: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 68: kestrel.v1.ShutOutResponse
+	(*ActionsRequest)(nil),       // 69: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 70: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 71: kestrel.v1.Action
+	nil,                          // 72: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
-	6,  // 1: kestrel.v1.AppendBatchRequest.entries:type_name -> kestrel.v1.AppendRequest
-	10, // 2: kestrel.v1.AppendBatchResponse.outcomes:type_name -> kestrel.v1.Outcome
-	13, // 3: kestrel.v1.AppendBatchResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	5,  // 4: kestrel.v1.Outcome.failure:type_name -> kestrel.v1.Failure
-	13, // 5: kestrel.v1.AppendStreamResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	14, // 6: kestrel.v1.AppendStreamResponse.refusals:type_name -> kestrel.v1.Refusal
-	5,  // 7: kestrel.v1.Refusal.failure:type_name -> kestrel.v1.Failure
-	20, // 8: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
-	19, // 9: kestrel.v1.PackStreamResponse.late:type_name -> kestrel.v1.Late
-	5,  // 10: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
-	22, // 11: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
-	13, // 12: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	71, // 13: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
-	25, // 14: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
-	33, // 15: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
-	27, // 16: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
-	31, // 17: kestrel.v1.ReadResponse.proved:type_name -> kestrel.v1.ProvedEntries
-	28, // 18: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
-	30, // 19: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
-	32, // 20: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
-	1,  // 21: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
-	33, // 22: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
-	27, // 23: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
-	35, // 24: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
-	2,  // 25: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	50, // 26: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	51, // 27: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	55, // 28: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 29: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	55, // 30: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	59, // 31: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	60, // 32: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	58, // 33: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	61, // 34: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 35: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	70, // 36: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	6,  // 37: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	8,  // 38: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	11, // 39: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	15, // 40: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	21, // 41: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	24, // 42: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	24, // 43: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	34, // 44: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	29, // 45: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	37, // 46: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	39, // 47: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	41, // 48: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	43, // 49: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	45, // 50: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	47, // 51: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	49, // 52: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	53, // 53: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	56, // 54: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	62, // 55: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	64, // 56: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	66, // 57: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	68, // 58: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	7,  // 59: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	9,  // 60: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	12, // 61: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	16, // 62: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	23, // 63: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	26, // 64: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	26, // 65: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	36, // 66: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	31, // 67: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	38, // 68: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	40, // 69: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	42, // 70: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	44, // 71: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	46, // 72: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	48, // 73: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	52, // 74: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	54, // 75: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	57, // 76: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	63, // 77: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	65, // 78: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	67, // 79: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	69, // 80: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	59, // [59:81] is the sub-list for method output_type
-	37, // [37:59] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	6,  // 1: kestrel.v1.Failure.lacked:type_name -> kestrel.v1.LackedEntry
+	7,  // 2: kestrel.v1.AppendBatchRequest.entries:type_name -> kestrel.v1.AppendRequest
+	11, // 3: kestrel.v1.AppendBatchResponse.outcomes:type_name -> kestrel.v1.Outcome
+	14, // 4: kestrel.v1.AppendBatchResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
+	5,  // 5: kestrel.v1.Outcome.failure:type_name -> kestrel.v1.Failure
+	14, // 6: kestrel.v1.AppendStreamResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
+	15, // 7: kestrel.v1.AppendStreamResponse.refusals:type_name -> kestrel.v1.Refusal
+	5,  // 8: kestrel.v1.Refusal.failure:type_name -> kestrel.v1.Failure
+	21, // 9: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
+	20, // 10: kestrel.v1.PackStreamResponse.late:type_name -> kestrel.v1.Late
+	5,  // 11: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
+	23, // 12: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
+	14, // 13: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
+	72, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	26, // 15: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
+	34, // 16: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
+	28, // 17: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
+	32, // 18: kestrel.v1.ReadResponse.proved:type_name -> kestrel.v1.ProvedEntries
+	29, // 19: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
+	31, // 20: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
+	33, // 21: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
+	1,  // 22: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
+	34, // 23: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
+	28, // 24: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
+	36, // 25: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
+	2,  // 26: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	51, // 27: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	52, // 28: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	56, // 29: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 30: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	56, // 31: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	60, // 32: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	61, // 33: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	59, // 34: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	62, // 35: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 36: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	71, // 37: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 38: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 39: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 40: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 41: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 42: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 43: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 44: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	35, // 45: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	30, // 46: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	38, // 47: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	40, // 48: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	42, // 49: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	44, // 50: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	46, // 51: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	48, // 52: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	50, // 53: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	54, // 54: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	57, // 55: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	63, // 56: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	65, // 57: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	67, // 58: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	69, // 59: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	8,  // 60: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 61: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 62: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 63: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 64: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 65: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 66: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	37, // 67: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 68: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	39, // 69: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	41, // 70: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	43, // 71: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	45, // 72: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	47, // 73: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	49, // 74: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	53, // 75: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	55, // 76: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	58, // 77: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	64, // 78: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	66, // 79: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	68, // 80: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	70, // 81: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	60, // [60:82] is the sub-list for method output_type
+	38, // [38:60] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -6081,18 +6168,18 @@ func file_kestrel_v1_kestrel_proto_init() {
 		return
 	}
 	file_kestrel_v1_kestrel_proto_msgTypes[0].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[1].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[5].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[21].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[52].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[2].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[6].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[53].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   67,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

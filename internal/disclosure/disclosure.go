@@ -143,14 +143,19 @@ func (r *Recorder) Note(e Event) {
 }
 
 // Record returns once a lookup out of scope is on this node's disk and on those of a majority of the certified acceptors.
-func (r *Recorder) Record(ctx context.Context, e Event) error {
+func (r *Recorder) Record(ctx context.Context, e Event) (err error) {
 	if err := r.store.hasRoom(r.config.Credentials.Key); err != nil {
 		r.full.Store(errors.Is(err, errNoRoom))
 		return err
 	}
 	lost := r.outOfScope.pending.everLost.Load()
 	first := number(r.outOfScope.saved.Load()) + 1
-	r.outOfScope.pending.add(e)
+	e.Time, _ = r.outOfScope.pending.add(e)
+	defer func() {
+		if err != nil && e.Time != 0 {
+			r.Note(refusalOf(e))
+		}
+	}()
 	if r.outOfScope.pending.everLost.Load() != lost {
 		r.sealing.now.Raise()
 		return errFull

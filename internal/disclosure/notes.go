@@ -76,7 +76,8 @@ func (n *notes) add(e Event) (news bool) {
 	if len(n.open.notes) < maxGroupNotes {
 		n.open.notes = append(n.open.notes, note{e})
 	}
-	return n.pending.add(e)
+	_, news = n.pending.add(e)
+	return news
 }
 
 // Sync returns once all that has been noted is on this node's disk. It also returns nil if the disk refuses the notes,

@@ -81,7 +81,7 @@ func (p *Patient) matcher() func(*batch, *Event) bool {
 	}
 	return func(b *batch, e *Event) bool {
 		switch named := slices.Contains(e.Keys, p.Key); {
-		case e.Kind == Lookup:
+		case e.Kind == Lookup, e.isRefusal(), e.isOfSkipped():
 			return named
 		case len(e.Keys) > 0 && !named:
 			return false

@@ -49,20 +49,21 @@ func (e *Event) endingAt(at ledger.Position) ending {
 	}
 }
 
-// add reports whether the event is news. A read that carries on where it left off is not.
-func (p *pending) add(e Event) (news bool) {
+// add returns the time of the event that it is recorded in, and whether the event is news. A read that carries on where it left off is not.
+func (p *pending) add(e Event) (time uint64, news bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.bytes >= maxPendingBytes {
 		p.lost++
 		p.everLost.Add(1)
-		return true
+		return 0, true
 	}
 	if p.open == nil {
 		p.open = map[ending]int{}
 	}
 	start := e.endingAt(e.From)
 	i, joins := p.open[start]
+	joins = joins && !e.isRefusal() && !e.isOfSkipped() && !p.events[i].isOfSkipped()
 	_, carriesOn := p.sealed[start]
 	switch {
 	case joins && e.Kind != Lookup:
@@ -78,7 +79,7 @@ func (p *pending) add(e Event) (news bool) {
 		p.bytes += ledger.Size(&p.events[i])
 	}
 	p.open[e.endingAt(e.Next)] = i
-	return e.Kind != Read || !joins && !carriesOn
+	return p.events[i].Time, e.Kind != Read || !joins && !carriesOn && !e.isOfSkipped()
 }
 
 func (p *pending) empty() bool {

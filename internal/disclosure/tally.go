@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/pack"
 )
 
 // A tally adds up events into the lines of one page.
@@ -16,6 +17,10 @@ type tally struct {
 	lines map[cursor]*api.Disclosure
 	after cursor // the last line of the page before, if any
 	last  cursor // the last line of this page, once a later one has been left out
+
+	key     pack.KeyHash
+	asked   map[cursor]int // lookups out of scope, by line
+	refused map[cursor]int
 }
 
 // A cursor names a line, and orders the lines by time.
@@ -32,9 +37,14 @@ func lineOf(b *batch, e *Event) cursor {
 	return cursor(append(binary.BigEndian.AppendUint64(nil, when), sum[:]...))
 }
 
+func (t *tally) inPage(at cursor) bool { return at > t.after && (t.last == "" || at <= t.last) }
+
 func (t *tally) add(b *batch, e *Event) {
 	at := lineOf(b, e)
-	if at <= t.after || t.last != "" && at > t.last {
+	if e.isRefusal() {
+		t.addRefusal(b, e)
+		return
+	} else if !t.inPage(at) {
 		return
 	}
 	line := t.lines[at]
@@ -49,6 +59,9 @@ func (t *tally) add(b *batch, e *Event) {
 	line.UnixMs = min(line.UnixMs, e.Time)
 	line.LastUnixMs = max(line.LastUnixMs, e.Time)
 	line.Count++
+	if b.OutOfScope {
+		t.noteAsked(at, e)
+	}
 	if len(t.lines) >= 2*maxLines {
 		t.cut()
 	}
@@ -59,5 +72,6 @@ func (t *tally) cut() {
 	if len(t.lines) > maxLines {
 		t.last = slices.Sorted(maps.Keys(t.lines))[maxLines-1]
 		maps.DeleteFunc(t.lines, func(at cursor, _ *api.Disclosure) bool { return at > t.last })
+		maps.DeleteFunc(t.asked, func(at cursor, _ int) bool { return at > t.last })
 	}
 }

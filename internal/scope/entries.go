@@ -105,7 +105,7 @@ func (e *Entries) Read(ctx context.Context, blocks []*ledger.Block, positions []
 		if gone, ok := errors.AsType[*history.GoneError](err); ok && !w.met() && !gone.Blocks.Has(w.block.Height) {
 			return proved, fmt.Errorf("this node has yet to get the entry at position %d", w.positions[len(w.got)])
 		} else if !w.met() {
-			return proved, fmt.Errorf("this node has yet to get the entry at position %d: %w", w.positions[len(w.got)], err)
+			return proved, e.lack(w, err)
 		}
 	}
 	return proved, nil

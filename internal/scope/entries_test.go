@@ -3,6 +3,7 @@ package scope
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -135,6 +136,11 @@ func TestNothingIsDeliveredPastAnEntryThatEverySourceHides(t *testing.T) {
 		}
 		if lacking := n.readAll(e); !slices.Equal(lacking, []ledger.Position{cancellation, cancellation + 1}) || e.Problem() == nil {
 			t.Fatalf("it lacks %v, and its problem is %v", lacking, e.Problem())
+		}
+		_, err := e.Read(t.Context(), n.all(), []ledger.Position{cancellation})
+		ann := pack.HashKey("ann")
+		if lack, ok := errors.AsType[*LackError](err); !ok || lack.Entry.Position != cancellation || !bytes.Equal(lack.Entry.KeyHash, ann[:]) {
+			t.Errorf("its clients are told %#v", err)
 		}
 		honest.Store(true)
 		time.Sleep(10 * time.Second)

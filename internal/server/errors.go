@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/packer"
+	patients "example.com/kestrel/internal/scope"
 	"example.com/kestrel/internal/server/barrier"
 )
 
@@ -77,6 +78,9 @@ func classify(err error) *api.Failure {
 		f.Reason = api.Reason_REASON_OTHER_HOSPITAL
 	default:
 		f = packer.Failure(err)
+		if lack, ok := errors.AsType[*patients.LackError](err); ok {
+			f.Lacked = lack.Entry
+		}
 	}
 	if len(f.Message) > maxMessageBytes {
 		f.Message = strings.ToValidUTF8(f.Message[:maxMessageBytes], "") + "..."

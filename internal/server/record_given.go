@@ -129,8 +129,12 @@ func (g givenRecorder) notePage(ctx context.Context, req *api.ReadRequest, page 
 	if page.Next > page.From {
 		e := g.given(callOf(ctx), disclosure.Read, cmp.Or(req.Key, req.Outlined.GetKey()), cmp.Or(req.Origin, req.Outlined.GetOrigin()))
 		e.From, e.Next = ledger.Position(page.From), ledger.Position(page.Next)
-		if len(page.Span) > 0 && req.Outlined == nil && (first || req.Limit > 0) { // any other page begins and ends with a block
-			e.From, e.Next = withNeighbours(page.Span, e.From, e.Next)
+		var span ledger.Span
+		if len(page.Span) > 0 && !e.Scoped && ledger.Unmarshal(page.Span, &span) == nil { // a scoped key gets only outlines
+			g.records.NoteSkipped(e.Request, skippedKeys(&span))
+			if first || req.Limit > 0 { // any other page begins and ends with a block
+				e.From, e.Next = withNeighbours(&span, e.From, e.Next)
+			}
 		}
 		g.records.Note(e)
 		return g.records.Sync(ctx)
@@ -138,12 +142,8 @@ func (g givenRecorder) notePage(ctx context.Context, req *api.ReadRequest, page 
 	return nil
 }
 
-// withNeighbours widens some positions to the packs that an encoded span carries, since a pack's body is sent whole.
-func withNeighbours(encoded []byte, from, next ledger.Position) (_, _ ledger.Position) {
-	var span ledger.Span
-	if ledger.Unmarshal(encoded, &span) != nil {
-		return from, next
-	}
+// withNeighbours widens some positions to the packs that a span carries, since a pack's body is sent whole.
+func withNeighbours(span *ledger.Span, from, next ledger.Position) (_, _ ledger.Position) {
 	for _, b := range span.Blocks {
 		end := b.First
 		for i := range b.Packs {

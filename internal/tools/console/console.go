@@ -19,6 +19,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/client"
@@ -34,6 +35,7 @@ type Console struct {
 	URL string // with the secret
 
 	secret  string
+	lookups atomic.Bool
 	server  *http.Server
 	watcher *watcher
 	stop    context.CancelFunc
@@ -62,6 +64,9 @@ func Start(ctx context.Context, listen string, profile *client.Profile, options 
 	return c, nil
 }
 
+// AllowLookups lets whoever has the address look up keys with the profile's rights, and see their payloads.
+func (c *Console) AllowLookups() { c.lookups.Store(true) }
+
 // Close stops the console.
 func (c *Console) Close() error {
 	c.stop()
@@ -76,9 +81,17 @@ func (c *Console) handler() http.Handler {
 	mux.Handle("GET /", http.FileServerFS(web))
 	mux.HandleFunc("GET /view.json", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(c.watcher.view.Load()) // it fails only if the browser has gone
+		shown := *c.watcher.view.Load()
+		shown.MayRead = shown.MayRead && c.lookups.Load()
+		_ = json.NewEncoder(w).Encode(&shown) // it fails only if the browser has gone
 	})
-	mux.HandleFunc("POST /lookup", c.lookup)
+	mux.HandleFunc("POST /lookup", func(w http.ResponseWriter, r *http.Request) {
+		if !c.lookups.Load() {
+			http.Error(w, "This console looks up no key: start it with --lookups.", http.StatusForbidden)
+			return
+		}
+		c.lookup(w, r)
+	})
 	inside := http.StripPrefix("/"+c.secret, mux)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		secret, _, whole := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")

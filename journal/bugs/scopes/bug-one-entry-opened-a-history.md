@@ -5,11 +5,27 @@
 **The cause.** `grantLookup` asked for no user once the key was the hospital's patient, and any hospital can make it so by writing.
 
 **The fix.** Entries that are not owed always take a user and a purpose. Promise 74 has its first words again.
-Promise 75 counted any refusal of a hospital's own patient as a breach, and the two cannot both hold. It now leaves out a lookup with no user that would give entries from outside the hospital's care. The check in `outside` follows both.
 
 **The test.** `TestGainingAPatientOpensNoEarlierEntryWithoutAUser`, in place of a test that required the opposite.
 
 **The cost.** `Writer.Update`, and a lookup or a FHIR read with no user, fail for a scoped key on a patient whom another hospital treated first. Callers must name a user and a purpose.
 
-The same rule had another fault (V18): it judged the gain by the node's own head, so a lookup just after the first order was refused, and later answered.
-The refusal now rests on what was owed at each entry's block, which no later entry can change. That check's script expects an answer with no user, so it fails by design, and so does its control.
+## Promise 75 is broken by it
+
+Promise 75 is false if a lookup "is called out of scope though it … is of the hospital's own patient". Take a patient on whom south wrote at position 0, and north at 1. North looks the patient up with no user. A node can do one of these:
+
+| It can | Which breaks |
+|---|---|
+| give both entries | promise 74's first words, and is this bug: north made the patient its own by writing |
+| give both, and record the key's name as the user | the same, since the lookup named nobody and no purpose |
+| give only position 1 | promise 75's "whole, or refused", and would hide south's order from a prescriber |
+| say to try again | the meaning of that answer, since no later try succeeds |
+| refuse | that clause of promise 75 |
+
+Refusing under a new reason would meet the clause's letter, and make the independent check's script pass (V18). The caller would get the same refusal, and a program that asks for a user on `ErrOutOfScope` would stop doing so. So that was not done.
+The refusal stays, since the leak is worse. `TestKnownBugALookupOfAHospitalsOwnPatientCanBeOutOfScope` shows it.
+
+V18's own cause is gone. The old rule judged the gain by the node's head, so a lookup just after the first order was refused, and later answered.
+The refusal rests on what was owed at each entry's block, which no later entry can change. A lookup with a user, or from the gain on, is never refused.
+
+The check in `outside` excuses only that case: no user, and an entry in the asked range that is not owed. It counts every other refusal that it did at `0a5b7b2`.

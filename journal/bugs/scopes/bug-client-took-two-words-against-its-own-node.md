@@ -1,0 +1,12 @@
+# A client took two acceptors' word against its own node's
+
+**How it showed.** An independent attempt to hide a cancellation had every source withhold it (K28). The scoped node stopped, and its client went to two acceptors. A lookup, or a read from the middle of the log, then lacked the entry with no error.
+
+**The cause.** The node knew from the outlines which entry was owed, but said so only in the text of an error.
+
+**The fix.** The failure names the entry. The Go client remembers those that its own hospital's node names, and takes no page or history that leaves one out. A read tries the other nodes, and a lookup fails as unavailable.
+
+**The test.** `TestNoOtherNodesAreBelievedAgainstTheOwnNodeThatAnEntryIsOwed`, and `TestNothingIsDeliveredPastAnEntryThatEverySourceHides` for the node.
+
+**What is left.** A client that never hears from its node still takes two other hospitals' word: if the node is down, or if the sources keep it waiting for longer than the client does. The Python client does not use the field.
+Either takes two lying hospitals, against which the threat model promises nothing.
