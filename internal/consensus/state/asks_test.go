@@ -9,8 +9,8 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-func clerkAt(t *testing.T, protocol ledger.Protocol, acceptors, spares int) clerk {
-	return clerk{ledgertest.NewAt(protocol, 1, acceptors, spares), t}
+func clerkAt(t *testing.T, protocol ledger.Protocol, spares int) clerk {
+	return clerk{ledgertest.NewAt(protocol, 1, 3, spares), t}
 }
 
 // say commits commands that must be obeyed. After each, the log goes on from its snapshot.
@@ -69,7 +69,7 @@ func eachMatter(t *testing.T, test func(c clerk, command ledger.Command, decides
 	} {
 		verb, _ := command.Split()
 		t.Run(string(verb), func(t *testing.T) {
-			c := clerkAt(t, ledger.Protocol8, 3, 1)
+			c := clerkAt(t, ledger.Protocol8, 1)
 			c.install(9, "n1", "n2", "n3", "n4")
 			c.tell("replace n1=n4")
 			test(c, command, func(operator *ledgertest.Member) bool {
@@ -115,7 +115,7 @@ func TestAnAskOutlastsADeposedColleaguesCopy(t *testing.T) {
 
 func TestWhatIsInForceOutlastsItsOperatorAndTheSwitch(t *testing.T) {
 	for _, protocol := range []ledger.Protocol{ledger.Protocol7, ledger.Protocol8} {
-		c := clerkAt(t, protocol, 3, 1)
+		c := clerkAt(t, protocol, 1)
 		thief, own, deposed := c.operatorOf("n3"), ledger.Key{1}, ledger.Key{2}
 		c.tell("replace n1=n4")
 		c.say(thief, ledger.Revoking(own), ledger.Revoking(deposed), ledger.Waiving("n1"), days("30"))
@@ -132,7 +132,7 @@ func TestWhatIsInForceOutlastsItsOperatorAndTheSwitch(t *testing.T) {
 }
 
 func TestAskingForWhatIsInForceTakesAnAskBack(t *testing.T) {
-	c := clerkAt(t, ledger.Protocol8, 3, 0)
+	c := clerkAt(t, ledger.Protocol8, 0)
 	c.install(9, "n1", "n2", "n3")
 	first := c.operatorOf("n1")
 	c.say(first, days("36500"), ledger.Upgrading(9))

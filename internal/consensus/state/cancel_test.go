@@ -21,7 +21,7 @@ func TestCancelUndoesItsOwnChangeAndNoOther(t *testing.T) {
 		"add n4 n5, seat, remove n1 n2; cancel n2, cancel n1, add n6, lapse n6": "PPPPPw",
 	} {
 		for _, protocol := range []ledger.Protocol{ledger.Protocol7, ledger.Protocol8} {
-			c := clerkAt(t, protocol, 3, 3)
+			c := clerkAt(t, protocol, 3)
 			before, after, _ := strings.Cut(story, "; ")
 			c.tell(before)
 			c.switchTo8()
@@ -35,7 +35,7 @@ func TestCancelUndoesItsOwnChangeAndNoOther(t *testing.T) {
 
 func TestBeforeTheSwitchAWrongCancellationIsVoidAndItsAdviceWorks(t *testing.T) {
 	for story, want := range map[string]string{"release n4": "PPPrl", "replace n2=n4": "PlPPl", "add n4": "PPPPl"} {
-		c := clerkAt(t, ledger.Protocol7, 3, 2)
+		c := clerkAt(t, ledger.Protocol7, 2)
 		current := func() error {
 			return c.membership().CheckCurrent(c.Request(c.Operator, ledger.Cancelling("n1")).AdminRequest)
 		}

@@ -76,7 +76,7 @@ func TestALapseGivesRolesOnlyToAMemberWithASeat(t *testing.T) {
 
 // Once n4 is used again, nothing at version 7 says that n5 stands for n1.
 func TestALapseNeverTurnsAReplacementIntoARemoval(t *testing.T) {
-	c := clerkAt(t, ledger.Protocol7, 3, 2)
+	c := clerkAt(t, ledger.Protocol7, 2)
 	c.tell("replace n1=n4, replace n4=n5, release n4, replace n2=n4")
 	c.wantRefused(c.lapse("n5"), "no successor")
 	c.tell("lapse n4")
