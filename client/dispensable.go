@@ -95,11 +95,11 @@ func (c *Client) byOwnWords(ctx context.Context, seen ledger.Height, going []str
 		}()
 	}
 	refusal := errors.New("no other member answers, so the log would stop: start or replace those that are down first")
-	var words []*Status
+	var words []*api.StatusResponse
 	for range nodes {
 		if v := <-answers; v.err == nil && v.value.GetHeight() >= uint64(seen) {
-			words = append(words, health.Describe(v.value))
-			refusal = check(firstHand(words))
+			words = append(words, v.value)
+			refusal = checkAroundEach(words, check)
 			if refusal == nil {
 				return nil
 			}
@@ -109,6 +109,35 @@ func (c *Client) byOwnWords(ctx context.Context, seen ledger.Height, going []str
 		return ended(ctx, refusal)
 	}
 	return fmt.Errorf("%w: %w", ErrInvalid, refusal)
+}
+
+// checkAroundEach passes if the check does for those that some acceptor reaches, since a leader needs only its own links.
+func checkAroundEach(words []*api.StatusResponse, check func(*Status) error) error {
+	refusal := errors.New("no other acceptor answers, so the log would stop: start or replace those that are down first")
+	var cut string
+	for _, hub := range words {
+		if !slices.Contains(hub.GetAcceptors(), hub.GetNode()) { // it sends no pings
+			continue
+		}
+		var reached []*Status
+		for _, word := range words {
+			if slices.Contains(hub.GetUnanswered(), word.GetNode()) || slices.Contains(word.GetUnanswered(), hub.GetNode()) {
+				cut = fmt.Sprintf("%q and %q do not reach each other, so one of them counts as down", hub.GetNode(), word.GetNode())
+			} else {
+				reached = append(reached, health.Describe(word))
+			}
+		}
+		if len(reached) == 0 {
+			continue
+		}
+		if refusal = check(firstHand(reached)); refusal == nil {
+			return nil
+		}
+	}
+	if cut != "" {
+		return fmt.Errorf("%w (%s)", refusal, cut)
+	}
+	return refusal
 }
 
 // firstHand returns the latest of some nodes' statuses, with only each node's own heartbeat. A member is barred if any says so.

@@ -18,7 +18,7 @@ func shutOutCommand() *cobra.Command {
 		Use:   "shut-out NODE|CERTIFICATE|KEY",
 		Short: "Have nodes refuse a noisy key for a while, with no quorum",
 		Long: `Have nodes refuse a key at once, on open connections too. Nothing is recorded in
-the log, so it works with no leader, and a node forgets it at a restart.
+the log, so it works with no leader, and each node keeps it on its own disk.
 
 Your own hospital's nodes obey for any key. The other acceptors obey only if the
 key is your hospital's. An operator, or a node with a seat, cannot be shut out.

@@ -289,7 +289,7 @@ type twoAcceptors struct {
 func (a twoAcceptors) Acceptors() []follow.Contact { return append(a.frozen.Acceptors(), a.second) }
 
 // frontOfTwoHospitals returns a gateway-only node that passes calls on to the test's node, and then to a doubter.
-func (n *node) frontOfTwoHospitals() (*front, *doubter) {
+func (n *node) frontOfTwoHospitals(adjust ...func(*server.Config)) (*front, *doubter) {
 	listener, err := new(net.ListenConfig).Listen(n.Context(), "tcp", "127.0.0.1:0")
 	n.must(err)
 	d := &doubter{Node: n}
@@ -302,7 +302,8 @@ func (n *node) frontOfTwoHospitals() (*front, *doubter) {
 	n.Cleanup(running.Wait)
 	running.Go(func() { _ = server.Serve(n.Context(), listener, config) }) // any failure shows in the calls
 	second := follow.Contact{Key: config.Credentials.Key, ClientAddress: listener.Addr().String()}
-	return n.front(func(c *server.Config) { c.Node = twoAcceptors{frozen{c.Node, c.Node.Status()}, second} }), d
+	both := func(c *server.Config) { c.Node = twoAcceptors{frozen{c.Node, c.Node.Status()}, second} }
+	return n.front(append([]func(*server.Config){both}, adjust...)...), d
 }
 
 // shutOutAt has an operator shut a new reader's key out of a gateway-only node.

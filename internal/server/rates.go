@@ -199,16 +199,16 @@ func (s *server) ShutOut(ctx context.Context, req *api.ShutOutRequest) (*api.Shu
 		return nil, wire(invalid("%s has a seat: replace it, or revoke it", m.Name()))
 	}
 	operator := caller(ctx)
-	review := *callOf(ctx)
-	review.caller.Hospital = "" // it takes two hospitals to revoke an operator, so its own acceptor is not believed alone
-	s.orderCalls.Store(operator.Key, &review)
 	lasts := time.Duration(req.Seconds) * time.Second
-	if err := s.shutOuts.Order(key, operator.Key, operator.Hospital, lasts, s.deposed); err != nil {
+	if err := s.obeyOrder(callOf(ctx).certificate, key, lasts); err != nil {
 		return nil, wire(invalid("%w", err))
 	}
 	own := operator.Hospital == s.credentials.Hospital
 	s.logs.Do(func() {
 		s.logger.Warn("an operator shuts a key out", "operator", operator.Name, "hospital", operator.Hospital, "key", fmt.Sprintf("%x", key[:]), "for", lasts)
 	})
+	if err := s.saveOrders(); err != nil {
+		return nil, wire(err)
+	}
 	return &api.ShutOutResponse{AnyHospital: own}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"connectrpc.com/connect"
@@ -126,6 +127,9 @@ func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 	}
 	if scopes := &membership.Scopes; membership.Protocol >= ledger.Protocol7 {
 		res.ScopeDays, res.ScopeAskedBy, res.ScopeAskedDays = uint32(scopes.Days()), scopes.AskedBy, uint32(scopes.AskedDays)
+	}
+	if s.unanswered != nil && !s.gatewayOnly {
+		res.Unanswered = names(membership, s.unanswered(time.Second))
 	}
 	if s.archive != nil {
 		res.Archive = s.archive(status)

@@ -18,7 +18,7 @@ const (
 	maxOrders = 256
 )
 
-// ShutOuts holds operators' orders to one node to refuse keys. They need no quorum, and are not kept on disk. A node
+// ShutOuts holds operators' orders to one node to refuse keys. They need no quorum. A node
 // obeys its own hospital about any key, and another hospital about that hospital's keys. An order ends when its operator's key is deposed.
 // It is safe for concurrent use. The zero value is empty.
 type ShutOuts struct {
@@ -76,6 +76,15 @@ func (s *ShutOuts) Operators() (operators []ledger.Key) {
 		}
 	}
 	return operators
+}
+
+// Each visits the orders, of which some may have run out.
+func (s *ShutOuts) Each(visit func(key, operator ledger.Key, until time.Time)) {
+	if orders := s.orders.Load(); orders != nil {
+		for o, t := range *orders {
+			visit(o.key, t.operator, t.until)
+		}
+	}
 }
 
 // Withdraw lifts all of an operator's orders.
