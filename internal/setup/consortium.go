@@ -189,7 +189,19 @@ func (c *Consortium) checkUnclaimed(id enrol.Identity) error {
 	case earlier.Hospital != id.Hospital:
 		return inputf("%s belongs to %s: for another hospital, make a new key with a new name", id.Name, earlier.Hospital)
 	}
-	return nil
+	return earlier.checkKeepsRights(id)
+}
+
+// checkKeepsRights refuses a renewal that would only seem to take a right away. Nodes go by the certificate that they are shown.
+func (h holder) checkKeepsRights(renewed enrol.Identity) error {
+	dropped := slices.ContainsFunc(h.Rights(), func(right string) bool { return right != "scoped" && !slices.Contains(renewed.Rights(), right) })
+	scoped := renewed.Scoped && !h.Scoped && (h.Reader || h.Node)
+	if !dropped && !scoped || time.Now().After(h.expires) {
+		return nil
+	}
+	return inputf("a renewal cannot take rights from %[1]s, whose certificate gives it %[2]s until %[3]s: "+
+		"enrol a new key under a new name, and then run kestrel revoke on issued/%[1]s/certificate.pem; or renew it with those rights",
+		h.Name, strings.Join(h.Rights(), ","), h.expires.Format(time.DateOnly))
 }
 
 // checkKeyIsNew reads only certificates. Reading holders would verify every request, for each new name.

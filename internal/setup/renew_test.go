@@ -79,6 +79,7 @@ func TestAProfileLoadsAsRenewalsGiveAndTakeTheOperatorsRight(t *testing.T) {
 	w := newWorld(t)
 	j := w.reader()
 	for _, rights := range [][]string{{"reader", "operator"}, {"reader"}, {"reader", "operator"}} {
+		w.forget("app")
 		_, err := j.save(w.issueAgain(rights...))
 		w.must(err)
 		if _, err := client.LoadProfile(w.path("app", ProfileFile)); err != nil {

@@ -50,6 +50,7 @@ func TestANewConsortiumsHospitalsAreScopedUnlessItsFileSaysOtherwise(t *testing.
 	}
 	w.wantScoped("scoped = false\n"+oneOfEach+`xray = { hospital = "mercy", rights = ["reader"] }`, "replica", "through", "ward")
 
+	w.forget("whole")
 	w.wantScoped(strings.Replace(oneOfEach, "scoped = false", "scoped = true", 1), "replica", "through", "ward", "whole")
 	if _, err := config.Load(w.path("whole", ConfigFile)); err == nil || !strings.Contains(err.Error(), "remove history.archive") {
 		t.Errorf("a scoped node with an archive's address: %v", err)

@@ -1,0 +1,15 @@
+# A key that was narrowed to scoped read every patient with its old certificate
+
+**Found by** a reading of the deployment guide (K59), and shown on real processes.
+
+**How it showed.** A reader was renewed as scoped. With its old certificate it read another hospital's new order, as it could for up to two years. Any other right that a renewal left out stayed too (O04).
+
+**Cause.** Nodes go by the certificate that they are shown, and nothing tells them of a later one.
+
+**Fix.** The consortium refuses a renewal with fewer rights while the last certificate is valid, and says to enrol a new key and revoke the old. Having nodes remember each key's latest certificate was rejected: the holder need never show it.
+
+**Cost.** Taking a right away needs a new name.
+
+**What is left.** A key that was narrowed under an earlier release keeps its old certificate. Revoke it.
+
+**Tests.** `TestNoRenewalSeemsToTakeARightThatAValidCertificateGives`.
