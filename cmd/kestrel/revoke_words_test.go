@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/tools/cli"
 )
 
@@ -48,4 +49,17 @@ func TestRevokingAColleagueSaysWhatIsLost(t *testing.T) {
 	if !strings.Contains(said, "lost its reads and appends for good") || !strings.Contains(said, "until two hospitals") {
 		t.Errorf("the operator is told: %s", said)
 	}
+}
+
+// Its hospital has no node, so its client signs its own packs.
+func TestAnOperatorThatItsHospitalRevokedIsToldSoWhenItAppends(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	dir := t.TempDir()
+	check(t, setup.InitClient(dir, "bob"))
+	request, err := setup.ReadRequest(filepath.Join(dir, setup.RequestFile))
+	check(t, err)
+	check(t, c.Consortium().Enrol(request, "east", []string{"operator", "writer"}))
+	check(t, setup.Deliver(c.Consortium().Issued("bob"), dir))
+	c.runAs("east", "revoke "+filepath.Join(dir, "certificate.pem")).exits(cli.ExitDone)
+	kestrel(t, "order\n", "append", "--timeout", "45s", "--profile", filepath.Join(dir, setup.ProfileFile)).exits(cli.ExitFailed, "revoked")
 }
