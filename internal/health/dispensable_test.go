@@ -57,3 +57,16 @@ func TestForceLeavesAQuorumAndOneCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestARevocationAwaitsTheEndOfAnUpgrade(t *testing.T) {
+	for upgraded, refused := range map[string]bool{"": false, "b": true, "ab": true, "ac": true, "bc": false, "abc": false} {
+		s := seatedAs(1, "sound", "sound", "sound")
+		s.Leader = "b"
+		for _, name := range upgraded {
+			s.Members[name-'a'].Protocol = 8
+		}
+		if err := CheckRevocable(s, "a"); (err != nil) != refused {
+			t.Errorf("with %q upgraded: %v", upgraded, err)
+		}
+	}
+}

@@ -48,7 +48,7 @@ func (s *server) onlyOperates(c *call) bool {
 	}
 	bare := enrol.Identity{Operator: true}
 	_, _, has := rule(c.path, &call{caller: bare, sender: bare})
-	return !has
+	return !has || c.path == api.AccessDisclosuresProcedure // that tells of patients, so it is a read
 }
 
 // checkKey is asked at each call and each write, so that a revocation or a release reaches calls that are open.

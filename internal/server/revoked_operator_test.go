@@ -16,7 +16,7 @@ func TestAnOperatorThatItsHospitalRevokedNeitherReadsNorAppends(t *testing.T) {
 	colleague := n.with(enroltest.Credentials(t, n.authority, enrol.Identity{Name: "ada", Hospital: "north", Operator: true}), true)
 	eve.post("Log/ReadPage", `{}`, 200)
 	colleague.wantStage(colleague.command(ledger.Revoking(eve.credentials.Key)), api.Stage_STAGE_DONE)
-	for _, call := range []string{"Log/ReadPage", "Log/Lookup", "Log/Receipt", "Log/Append", "Log/Trace"} {
+	for _, call := range []string{"Log/ReadPage", "Log/Lookup", "Log/Receipt", "Log/Append", "Log/Trace", "Access/Disclosures"} {
 		eve.post(call, `{}`, 403, "revoked")
 	}
 	eve.post("Admin/Actions", `{}`, 200) // deposing it takes a second hospital

@@ -17,6 +17,9 @@ func (r *Membership) CheckCurrent(request *ledger.AdminRequest) error {
 	if err := r.checkCancel(order); err != nil {
 		return err
 	}
+	if err := r.checkRevoker(order, &request.Operator); err != nil {
+		return err
+	}
 	if !r.takesAMemberAway(order) || r.Satisfies(request) {
 		return nil
 	}
@@ -29,6 +32,23 @@ func (r *Membership) CheckCurrent(request *ledger.AdminRequest) error {
 		}
 	}
 	return nil
+}
+
+// checkRevoker lets an operator that its own hospital has revoked only second a revocation. Its word alone would end that hospital's other keys for good.
+func (r *Membership) checkRevoker(order Order, operator *ledger.Enrolment) error {
+	if order.Verb != ledger.VerbRevoke || !r.Revokes(operator.Key, operator.Hospital) || r.hasRevoked(operator, order.Key) {
+		return nil
+	}
+	if of, _ := r.revocations(order.Key); !seconded(of, operator.Hospital) {
+		return fmt.Errorf("%w: %s has revoked the key of %s, so it can only second a revocation: have an operator of another hospital go first",
+			ErrSpent, operator.Hospital, operator.Name)
+	}
+	return nil
+}
+
+// AllCheckCurrent reports whether every member that could lead runs a program with [Membership.CheckCurrent], which came with protocol version 8.
+func (r *Membership) AllCheckCurrent() bool {
+	return r.Protocol >= ledger.Protocol8 || !slices.ContainsFunc(r.Members, func(m Member) bool { return m.Seated() && !m.HasProtocol(ledger.Protocol8) })
 }
 
 // checkCancel keeps out a cancellation that, before protocol version 8, would take the roles that a successor has from another leaver.

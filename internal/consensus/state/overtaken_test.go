@@ -39,3 +39,26 @@ func TestASparesRevocationIsOvertakenWhenItIsSeated(t *testing.T) {
 		check(t, c.membership().CheckCurrent(revocation()))
 	}
 }
+
+func TestAnOperatorThatItsHospitalRevokedCanOnlySecondARevocation(t *testing.T) {
+	for _, protocol := range []ledger.Protocol{ledger.Protocol7, ledger.Protocol8} {
+		c := clerkAt(t, protocol, 0)
+		eve := c.operatorOf("n1")
+		ada := c.colleagueOf(eve)
+		c.say(ada, ledger.Revoking(eve.Enrolment.Key))
+		revenge := c.Request(eve, ledger.Revoking(ada.Enrolment.Key)).AdminRequest
+		c.wantRefused(c.membership().CheckCurrent(revenge), "can only second")
+		c.say(c.operatorOf("n2"), ledger.Revoking(ada.Enrolment.Key))
+		check(t, c.membership().CheckCurrent(revenge))
+	}
+}
+
+func TestAnOvertakenRequestIsVoidOnlyOnceEverySeatedMemberIsUpgraded(t *testing.T) {
+	c := clerkAt(t, ledger.Protocol7, 1)
+	for _, name := range []string{"n1", "n2", "n3"} {
+		c.install(ledger.Protocol8, name)
+		if got := c.membership().AllCheckCurrent(); got != (name == "n3") {
+			t.Errorf("after the upgrade of %s: %v", name, got)
+		}
+	}
+}
