@@ -13,8 +13,8 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// ShutOut has nodes refuse a key for a while, with no need of a leader or a quorum. No time at all lifts the order, as does a node's
-// restart. It asks the acceptors, the matchmakers and the operator's hospital's nodes, and fails only if none takes the order.
+// ShutOut has nodes refuse a key for a while, with no need of a leader or a quorum. No time at all lifts the order, and a node's
+// restart does not. It asks the acceptors, the matchmakers and the operator's hospital's nodes, and fails only if none takes the order.
 // An operator's key, or that of a node with a seat, is never refused in this way. It needs an operator's credentials.
 func (c *Client) ShutOut(ctx context.Context, key ledger.Key, lasts time.Duration) (*ShutOut, error) {
 	if err := c.mayOperate(); err != nil {
