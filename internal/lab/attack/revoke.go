@@ -29,7 +29,7 @@ func init() {
 		Story:      "one operator revokes the keys of other hospitals' nodes and systems",
 		Cluster:    dev.Options{Spares: 1},
 		Play:       playPurge,
-		WithoutFix: []plant.Edit{{File: revoke, Old: "return len(of) > 1 ||", New: "return len(of) > 0 ||"}},
+		WithoutFix: []plant.Edit{{File: revoke, Old: "return v.By == hospital ||", New: "return true ||"}},
 	})
 	register(Attack{
 		Name:    "eavesdrop",
