@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,9 +20,12 @@ import (
 type clientFlags struct {
 	path    string
 	options client.Options
+	cmd     *cobra.Command // that has the flags, or nil
+	warning sync.Once
 }
 
 func (f *clientFlags) add(cmd *cobra.Command) {
+	f.cmd = cmd
 	flags := cmd.Flags()
 	flags.StringVar(&f.path, "profile", "", "the `FILE` with the trust root, credentials and addresses (default $KESTREL_PROFILE)")
 	flags.StringVar(&f.options.Node, "node", "", "use only the node with this `NAME`")
@@ -40,7 +44,21 @@ func (f *clientFlags) profile() (*client.Profile, error) {
 	if errors.Is(err, enrol.ErrOutOfDate) { // the clock may yet be set, or the certificate renewed
 		return nil, cli.Exit(cli.ExitLater, err)
 	}
+	if err == nil && f.cmd != nil {
+		f.warning.Do(func() { warnOfExpiry(f.cmd, profile) })
+	}
 	return profile, cli.Exit(cli.ExitUsage, err)
+}
+
+// warnOfExpiry warns at once of a certificate that expires soon, and each day for as long as the command runs.
+func warnOfExpiry(cmd *cobra.Command, profile *client.Profile) {
+	warn := func(at time.Time) {
+		cli.Progress(cmd, "warning: this profile's certificate expires on %s: renew it, as docs/operate/deployment.md says", at.Format(time.DateOnly))
+	}
+	if at, soon := profile.ExpiresSoon(); soon {
+		warn(at)
+	}
+	go profile.WatchExpiry(cmd.Context(), warn)
 }
 
 // withClient makes cmd a client command: it adds their flags, connects before

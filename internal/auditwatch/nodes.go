@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/audit"
@@ -26,7 +27,10 @@ const (
 	maxNodes   = 1024
 )
 
-var errUnasked = errors.New("it has not been asked yet")
+var (
+	errUnasked = errors.New("it has not been asked yet")
+	errHung    = errors.New("it does not answer in time")
+)
 
 // A Link is a connection to whichever node is at one address.
 type Link interface {
@@ -45,6 +49,8 @@ type node struct {
 	Link
 	address string
 	spent   time.Duration // on its evidence, lately
+	hung    atomic.Bool   // it let a whole request pass in silence, and has not answered since
+	probing atomic.Bool
 
 	answer *api.HeadResponse // of this turn
 	err    error             // why this turn has no verified answer
@@ -72,26 +78,46 @@ func (w *Watcher) watches(address string) bool {
 	return slices.ContainsFunc(w.nodes, func(n *node) bool { return n.address == address })
 }
 
-// ask asks every node for its head, all at once.
-func (w *Watcher) ask(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, w.config.Timeout)
+// ask asks every node for its head, all at once. It does not wait again for one that has hung.
+func (w *Watcher) ask(lasting context.Context) {
+	ctx, cancel := context.WithTimeout(lasting, w.config.Timeout)
 	defer cancel()
 	start := w.lineage.Start()
 	var calls sync.WaitGroup
 	for _, n := range w.nodes {
 		n.spent -= n.spent / spentTurns
+		if n.hung.Load() {
+			n.answer, n.err = nil, errHung
+			n.probe(lasting, w.config.Timeout)
+			continue
+		}
 		calls.Go(func() {
 			n.answer, n.err = n.Head(ctx, &api.HeadRequest{})
 			if n.err != nil && ctx.Err() == nil {
 				// A node that has halted on a fork gives no head. It shows the fork to a caller that names any block.
 				n.answer, n.err = n.Head(ctx, &api.HeadRequest{Seen: [][]byte{ledger.Marshal(&start.Header)}})
 			}
+			n.hung.Store(n.err != nil && ctx.Err() != nil && lasting.Err() == nil)
 			if n.membersDue <= w.turn || n.err != nil { // a released node gives no head either, and still knows its successors
 				n.members, _ = n.Members(ctx, &api.MembersRequest{}) // it is asked again at the next turn
 			}
 		})
 	}
 	calls.Wait()
+}
+
+// probe finds out, in the background, whether a hung node answers again. A refusal is an answer too.
+func (n *node) probe(ctx context.Context, timeout time.Duration) {
+	if n.probing.Swap(true) {
+		return
+	}
+	go func() {
+		defer n.probing.Store(false)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		_, err := n.Head(ctx, &api.HeadRequest{})
+		n.hung.Store(err != nil && ctx.Err() != nil)
+	}()
 }
 
 // check verifies the answers that are new, and compares them with the copy.

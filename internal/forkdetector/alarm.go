@@ -131,7 +131,7 @@ func (w *Detector) judge(theirs, sealed []*ledger.Commit, fresh ledger.Verdict, 
 	next.heardEra = max(next.heardEra, audit.Era(theirs...))
 	if next.Fork == nil {
 		w.halt(&next, w.findConflict(theirs, next.heardEra, sealed...))
-	} else if audit.Era(theirs...) > next.Fork.Era() && w.isLatecomer(next.Fork) {
+	} else if audit.Era(theirs...) > next.Fork.Era() {
 		w.reconsider(&next, theirs, descent)
 	}
 	news := next.Fork != old.Fork || len(next.Verdict) > len(old.Verdict)

@@ -136,7 +136,7 @@ func (w *Detector) gossip() *Gossip {
 	alarm := w.Alarm()
 	membership := w.config.Status().Membership
 	era := max(w.era(), alarm.heardEra)
-	if alarm.Fork != nil && w.isLatecomer(alarm.Fork) {
+	if alarm.Fork != nil {
 		era = alarm.Fork.Era() // so that recovered nodes answer until it can go on
 	}
 	return &Gossip{

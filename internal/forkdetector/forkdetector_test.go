@@ -197,7 +197,7 @@ func TestAfterRecovery(t *testing.T) {
 	attack := ledgertest.Attacks(1)[0]
 	kept := attack.Left
 	behind, lost, halted, idle := newNode(t, kept), newNode(t, attack.Right), newNode(t, kept), emptyNode(t, kept)
-	halted.status.Seat = kept.Seat(2) // a member, and so no latecomer
+	halted.status.Seat = kept.Seat(2) // a member
 	talk(halted, newNode(t, attack.Right))
 	talk(idle, halted)
 
@@ -208,12 +208,12 @@ func TestAfterRecovery(t *testing.T) {
 		talk(n, recovered)
 	}
 	talk(behind, halted)
-	for name, n := range map[string]*node{"recovered": recovered, "behind": behind, "idle": idle} {
+	for name, n := range map[string]*node{"recovered": recovered, "behind": behind, "idle": idle, "halted": halted} {
 		if n.Alarm().Fork != nil {
 			t.Errorf("the %s node is halted by the old fork", name)
 		}
 	}
-	if lost.Alarm().Fork == nil || halted.Alarm().Fork == nil {
+	if lost.Alarm().Fork == nil {
 		t.Error("a node goes on that must be recovered first")
 	}
 }

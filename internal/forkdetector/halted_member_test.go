@@ -1,13 +1,8 @@
 package forkdetector
 
-import (
-	"errors"
-	"testing"
+import "testing"
 
-	"example.com/kestrel/internal/lab/knownbug"
-)
-
-func TestLimitAHaltedMemberOnTheKeptBranchStaysHalted(t *testing.T) {
+func TestAHaltedMemberOnTheKeptBranchFollowsTheRecovery(t *testing.T) {
 	a := newAftermath(t)
 	n := a.latecomer(t)
 	n.status.Seat = a.kept.Seat(2) // it is a member after all
@@ -15,9 +10,5 @@ func TestLimitAHaltedMemberOnTheKeptBranchStaysHalted(t *testing.T) {
 	talk(n, a.stray)
 	n.wantHalted(true)
 	talk(n, a.recovered)
-	var broken error
-	if n.Alarm().Fork != nil {
-		broken = errors.New("it is still halted, though the fork was recovered on its own branch")
-	}
-	knownbug.ExpectLimit(t, broken, "still halted")
+	n.wantHalted(false)
 }

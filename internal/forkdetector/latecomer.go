@@ -7,18 +7,8 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// isLatecomer reports whether the node came after a fork: it has no block, is not in its own membership, has taken a new seat since
-// its last block, as after an erasure, or has followed the recovery. No operator will think to recover such
-// a node, yet any node that was left halted can halt it while it catches up.
-func (w *Detector) isLatecomer(fork *audit.Conflict) bool {
-	status := w.config.Status()
-	if status.Committed.Height == 0 || status.Membership.Member(status.Seat.Node) == nil || w.era() > fork.Era() {
-		return true
-	}
-	return status.Charter != nil && !status.Charter.Acceptors.Has(status.Seat) && !status.Charter.Matchmakers().Has(status.Seat)
-}
-
-// reconsider judges a halted latecomer's alarm again, by commits that show its fork to be recovered.
+// reconsider judges a halted node's alarm again, by commits that show its fork to be recovered. An operator may have missed
+// the node, and any node that was left halted can halt a latecomer while that catches up.
 func (w *Detector) reconsider(a *Alarm, theirs []*ledger.Commit, descent []*ledger.Header) {
 	switch c := w.findConflict(theirs, a.heardEra); {
 	case c != nil && c.Era() > a.Fork.Era():

@@ -150,6 +150,11 @@ func (h *History) descend(memory *headers, to ledger.Height, fetch func(descentS
 			header, _, err = h.descendFrom(memory, head, to, fetch)
 		}
 	}
+	if err != nil { // the charters pass over any gap
+		if base := h.config.Lineage.BaseFrom(at, to); base != nil && !slices.Contains(ledger.Descent(base.Height, to), lacking) {
+			header, _, err = h.descendFrom(memory, base, to, fetch)
+		}
+	}
 	if err != nil {
 		why := errUnlinked
 		if archive.Lacks(err) {

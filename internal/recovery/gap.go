@@ -118,7 +118,7 @@ func (s *survey) findCutOff(ctx context.Context, gaps blockstore.Ranges, given [
 	defer cancel()
 	var cut blockstore.Ranges
 	for _, gap := range slices.Backward(gaps) {
-		run, err := s.archive.cutOff(reading, linker, base, gap)
+		run, err := s.cutOff(reading, linker, gap)
 		if err != nil {
 			s.Unread = blockstore.Range{Low: 1, High: max(s.Unread.High, gap.Low-1)}
 			break
@@ -140,21 +140,36 @@ func (s *survey) findCutOff(ctx context.Context, gaps blockstore.Ranges, given [
 }
 
 // cutOff returns the blocks just below a gap that a node could not take from the archive. It takes a segment only if its last block is linked.
-func (a *archived) cutOff(ctx context.Context, linker *archive.Linker, base *ledger.Header, gap blockstore.Range) (blockstore.Range, error) {
+func (s *survey) cutOff(ctx context.Context, linker *archive.Linker, gap blockstore.Range) (blockstore.Range, error) {
 	cut := blockstore.Range{Low: 1, High: gap.Low - 1}
-	way, err := highestLinked(ctx, linker, base, cut.High)
-	if err != nil || way == nil {
-		return cut, err
+	for _, from := range s.footholds(gap) {
+		way, err := highestLinked(ctx, linker, from, min(from.Height, cut.High))
+		if err != nil {
+			return cut, err
+		} else if way != nil {
+			cut.Low = max(cut.Low, way[len(way)-1].Height+1)
+		}
 	}
-	cut.Low = way[len(way)-1].Height + 1
-	if cut.Len() == 0 {
+	if cut.Low == 1 || cut.Len() == 0 {
 		return cut, nil
 	}
-	p, err := a.reader.Find(ctx, cut.Low, archive.EvidenceOnly)
+	p, err := s.archive.reader.Find(ctx, cut.Low, archive.EvidenceOnly)
 	if archive.Unusable(err) {
 		return cut, nil
 	} else if err == nil {
 		cut.Low = p.Name.Low
 	}
 	return cut, err
+}
+
+// footholds returns the blocks from which a node would descend to those just below a gap: the plan's base, and the charters' nearest bases on either side.
+func (s *survey) footholds(gap blockstore.Range) []*ledger.Header {
+	from := []*ledger.Header{s.plan.Base()}
+	if above := s.lineage.BaseFrom(from[0], gap.Low-1); above != nil {
+		from = append(from, above)
+	}
+	if below := s.lineage.Charter(from[len(from)-1].Charter); below != nil {
+		from = append(from, &below.Base.Header)
+	}
+	return from
 }

@@ -169,3 +169,20 @@ func TestLimitBlocksJustBeforeALostSegmentCannotBeReadFromTheLog(t *testing.T) {
 	}
 	knownbug.ExpectLimit(t, broken, "no node can link")
 }
+
+// No later header names a block below 15, but the charter names block 10.
+func TestALostSegmentCutsOffNoEarlierRound(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	for l.Head().Height < 28 {
+		if l.Append("order").Height == 10 {
+			l.Open(l.ByYield(l.Seat(1), l.Group(0, 1, 2)))
+		}
+	}
+	l.Change(l.Witnessed(state.Deed{Kind: state.Trim, KeepFrom: 27, Archive: marker}))
+	snapshot := l.Checkpoint()
+	a, address := newArchive(t, l, l.Span(1, 10), l.Span(11, 12), l.Span(17, 30))
+	check(t, a.PutSnapshot(t.Context(), marker, 0, snapshot))
+	if unlinked := draftFrom(t, l, address).Damage.Unlinked; !slices.Equal(unlinked, blockstore.Ranges{{Low: 11, High: 12}}) {
+		t.Errorf("the recovery calls %v cut off", unlinked)
+	}
+}

@@ -76,6 +76,21 @@ func TestAFounderRestoredFromBeforeTheLogGrewOpensNoRound(t *testing.T) {
 	s.end("n1")
 }
 
+func TestAFounderWhoseEveryFileIsRestoredOpensNoRound(t *testing.T) {
+	s := beginWith(t, dev.Options{Acceptors: 1, Spares: 2}, 100)
+	s.restoreFounder(s.home(""), s.home("reached"))
+	s.must(s.founderWaits(4 * time.Second))
+	s.start("n2", "n3")
+	s.wantHealthy()
+	s.await(func() error {
+		if birthmark.Judge(s.home("birthmark")) != birthmark.Original {
+			return errors.New("with a new seat, the founder still takes itself for a copy")
+		}
+		return nil
+	})
+	s.end("n1")
+}
+
 // So it is if the configuration's folder is read-only, or is made anew at each start.
 func TestAFounderThatKeepsNothingBesideItsSettingsOpensNoRound(t *testing.T) {
 	s := beginWith(t, dev.Options{Acceptors: 1, Spares: 2}, 100)

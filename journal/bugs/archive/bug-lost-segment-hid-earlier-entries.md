@@ -32,8 +32,14 @@ On real nodes under load, a folder ended at block 615, in a lost segment of bloc
 [An independent tester](../../checks/fixes-tried-salvage.md) gave an old copy of a node that had dropped the gap's blocks, and kept their evidence. The recovery called the earlier blocks cut off, and `--history` copied nothing, though a repeat brought them back.
 Only a folder's whole blocks in a gap had been a reason to link it. Its headers there now are too (`TestAFolderWithOnlyTheHeadersOfALostSegmentLinksWhatIsBeforeIt`).
 
+## The charters pass over a gap
+
+If the gap had a height of the form 2^k-1, it still cut off every earlier block (K23). But each block names its charter by hash, and each charter holds the header of its base, which names the charter before.
+So a node whose way down is lost descends from the nearest base instead, and the recovery counts on that. No format changes, and nothing more is trusted.
+The tests are `TestALostSegmentHidesNoEarlierRound` and `TestALostSegmentCutsOffNoEarlierRound`.
+
 ## What is left
 
-A block whose every way down leads through the lost segment cannot be linked, and nor can the rest of its own segment be served: `TestKnownBugBlocksJustBeforeALostSegmentCannotBeReadFromTheLog`.
-If the gap has a height of the form 2^k-1, that is every earlier block. `kestrel archive read --unlinked` prints them.
+A block whose every way down leads through the lost segment cannot be linked, and nor can the rest of its own segment be served: `TestLimitBlocksJustBeforeALostSegmentCannotBeReadFromTheLog`.
+At worst that is every earlier block of the gap's own round, which began at the last restart or replacement. `kestrel archive read --unlinked` prints them.
 A certificate alone does not show that a block is in the log, since a lying leader can have one certified and then leave it out. The recovery key could vouch for such blocks, but that would change what it signs, and was not built.
