@@ -30,6 +30,7 @@ type backlog struct {
 	queueFirstUntil time.Time
 
 	inherited Shard // the place that the last holder saved
+	stranded  bool  // the log has discarded the entries from addedTo on, so it takes no later ones
 	blind     bool  // it does not know yet which keys that holder left waiting
 }
 
@@ -47,7 +48,7 @@ func newBacklog(from Shard) backlog {
 
 // add takes the shard's next entry, unless it or the last holder has had it.
 func (b *backlog) add(e *client.Entry) {
-	if e.Position < b.addedTo {
+	if e.Position < b.addedTo || b.stranded {
 		return
 	}
 	b.addedTo = e.Position + 1
@@ -141,6 +142,9 @@ func (b *backlog) setAside(key string) *waitingKey {
 func (b *backlog) place(readTo ledger.Position) Shard {
 	place := b.inherited
 	place.Next = max(readTo, b.addedTo)
+	if b.stranded {
+		place.Next = b.addedTo
+	}
 	if len(b.queue) > 0 {
 		place.Next = b.queue[0].Position
 	}

@@ -10,6 +10,7 @@
 package consumer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,16 +101,27 @@ type Lease struct {
 	From  ledger.Position // where the consumer began, or after the last entry that it has left out though its filter chose it
 	First bool            // no sink of the shard has been opened before this one
 
-	clock *leaseClock
+	clock  *leaseClock
+	worker *worker
 }
 
-// Check is for a sink that waits before it sends, given the context of its delivery. It fails if the sink may no longer send.
+// Check is for a sink that waits before it sends, given the context of its delivery. It fails if the sink may no longer send, or its shard is stopping.
 // Unlike the context alone, it is up to date in a process that has just been paused.
 func (l Lease) Check(ctx context.Context) error {
 	if term, _ := l.clock.current(); term == nil {
 		return errLapsed
 	}
+	if l.worker != nil && l.worker.working.Err() != nil {
+		return cmp.Or(context.Cause(ctx), errStopping)
+	}
 	return context.Cause(ctx)
+}
+
+// LeftOut is for a sink that has passed over entries before a position, and has not had them all. The consumer's records then say so.
+func (l Lease) LeftOut(before ledger.Position) {
+	if l.worker != nil {
+		l.worker.feed.noteSkipped(before)
+	}
 }
 
 // An Opener makes the sink of one shard. It is called again after that sink has failed.

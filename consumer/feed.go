@@ -3,6 +3,7 @@ package consumer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -83,7 +84,7 @@ func (f *feed) read(ctx context.Context) error {
 		if ctx.Err() != nil {
 			break
 		} else if err != nil {
-			return err
+			return f.outlast(ctx, err)
 		}
 		chosen := !IsRecord(&e) && f.filter.chooses(&e)
 		if chosen {
@@ -97,6 +98,20 @@ func (f *feed) read(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// outlast returns nil if a new read can go on after an error.
+func (f *feed) outlast(ctx context.Context, err error) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	gone, isGone := errors.AsType[*client.GoneError](err)
+	switch interrupted := ctx.Err() != nil; {
+	case interrupted:
+		return nil
+	case isGone && gone.First > f.readTo:
+		return f.passGone(gone)
+	}
+	return err
 }
 
 // passOver moves past entries that a scoped key is not given.
@@ -176,7 +191,7 @@ func (f *feed) rewind(to ledger.Position) {
 		return
 	}
 	for _, w := range f.workers {
-		if w != nil {
+		if w != nil && !w.stranded {
 			w.addedTo = max(w.addedTo, f.readTo)
 		}
 	}

@@ -27,7 +27,7 @@ type Filter struct {
 	Label string
 
 	// Skip lists entries to leave out, by [ID]: those that a sink will never take, and a person has settled. It alone may change.
-	// POSITION-discarded leaves out a waiting entry that the log has discarded, and what waited behind it.
+	// POSITION-discarded leaves out a waiting entry that the log has discarded, and what waited behind it, or a shard's discarded entries from there on.
 	Skip []string
 }
 

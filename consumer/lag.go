@@ -65,6 +65,10 @@ func (f *feed) lag() Lag {
 			s = w.place(f.readTo)
 			lag.Shards++
 			age(w.queue)
+			if w.stranded {
+				lag.Waiting++
+				lag.Seconds = max(lag.Seconds, uint64(f.knownFor(w.addedTo).Seconds()))
+			}
 			if w.failing || w.blind {
 				lag.Waiting += uint64(len(w.queue))
 			}

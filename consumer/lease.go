@@ -7,6 +7,8 @@ import (
 	"time"
 )
 
+var errStopping = errors.New("the instance is giving the shard up")
+
 var errLapsed = errors.New("the instance's lease has run out")
 
 // A leaseClock says until when an instance may deliver.

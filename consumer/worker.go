@@ -35,6 +35,7 @@ func (f *feed) startWorker(ctx context.Context, lease Lease, place Shard) *worke
 	w := &worker{feed: f, lease: lease, wake: await.NewSignal(), backlog: newBacklog(place)}
 	ctx, w.abort = context.WithCancel(context.WithoutCancel(ctx))
 	w.working, w.drain = context.WithCancel(ctx)
+	w.lease.worker = w
 	if w.blind {
 		f.running.Go(w.inherit)
 	}
@@ -70,7 +71,7 @@ func (w *worker) run(ctx context.Context) {
 			if taken > 0 {
 				failingSince = time.Time{}
 			}
-		case ctx.Err() != nil:
+		case ctx.Err() != nil, errors.Is(err, errStopping):
 			return
 		case errors.Is(err, ErrRefused):
 			w.feed.logger.Warn("an entry waits, with its key's later ones, and will be tried again", "id", ID(&entries[0]), "error", err)

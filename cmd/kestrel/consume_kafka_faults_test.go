@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/consumer"
+	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/sink"
 	"example.com/kestrel/internal/tools/cli"
 )
@@ -257,4 +259,32 @@ func TestTLSFilesMayHaveAByteOrderMark(t *testing.T) {
 	check(t, (&sinkFlags{certificate: file, key: file, ca: file}).readTLS())
 	_, err = (&bridgeSecurity{certificate: file, key: file, ca: file}).tlsConfig()
 	check(t, err)
+}
+
+// The scoped instance has got further in Kafka than the consumer's records say.
+func TestAWidenedKafkaConsumerSaysWhereTheWholeLogBegins(t *testing.T) {
+	t.Parallel()
+	topic, c := startKafka(t), startCluster(t, 1, 0)
+	c.run("a\nb\n", "append --key ann").exits(0)
+	dir, consortium := t.TempDir(), filepath.Join(filepath.Dir(c.ProfilePath()), "consortium")
+	kestrel(t, "", "profile", "init", "--dir", dir, "--name", "narrow").exits(0)
+	kestrel(t, "", "consortium", "enrol", "--dir", consortium, "--hospital", "hospital-01", "--rights", "reader,writer,scoped", filepath.Join(dir, setup.RequestFile)).exits(0)
+	check(t, setup.Deliver(c.Consortium().Issued("narrow"), dir))
+	profile, err := client.LoadProfile(filepath.Join(dir, "profile.toml"))
+	check(t, err)
+	kafka, entries := topic.sinkOf(c)
+	kafka.Log, err = client.Dial(deadline(t), profile, client.Options{})
+	check(t, err)
+	defer func() { _ = kafka.Log.Close() }()
+	s, err := kafka.Open(deadline(t), consumer.Lease{Shards: 1})
+	check(t, err)
+	_, err = s.Deliver(deadline(t), entries)
+	check(t, err)
+	s.Close()
+
+	c.instance("consume warehouse " + topic.flags())
+	c.caughtUp("warehouse")
+	if log := c.run("", "read --fresh --raw").exits(0).stdout; !strings.Contains(log, `"from":2,`) {
+		t.Errorf("the log has:\n%s", log)
+	}
 }

@@ -45,12 +45,18 @@ func partStarts(frame []byte, most int) (starts []int) {
 		if end := bytes.IndexAny(line, "\r\n"); end >= 0 {
 			line = line[:end+1]
 		}
-		if partName.Match(line) {
+		inMessage := len(starts) > 0 && bytes.HasPrefix(frame[starts[len(starts)-1]:], []byte("MSH"))
+		if partName.Match(line) && (!inMessage || !isNoteLine(frame[:at], line)) {
 			starts = append(starts, at)
 		}
 		at += len(line)
 	}
 	return starts
+}
+
+// isNoteLine reports whether a line that begins like a part is a field's text: it has no fields, and only line feeds come before it.
+func isNoteLine(before, line []byte) bool {
+	return !bytes.Contains(line, []byte("|")) && !bytes.HasSuffix(bytes.TrimRight(before, "\n"), []byte("\r"))
 }
 
 // batchShape matches the names of a whole batch's parts.

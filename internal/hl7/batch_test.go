@@ -220,3 +220,9 @@ func TestASoundBatchLandsOnceWithAnyLineEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestANotesLineThatIsAPartsNameDoesNotSpoilItsBatch(t *testing.T) {
+	for _, name := range strings.Fields("MSH BHS FHS BTS FTS") {
+		new(lateLog).bridge().wants(t, batchOf(numbered("1")+"NTE|from\n"+name+"\nlast week\r", anOrder), "AA AA")
+	}
+}

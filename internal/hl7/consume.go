@@ -23,6 +23,7 @@ type consumption struct {
 	idle       chan *listenerConn // the shards take turns at the connections
 	cursorLock io.Closer          // of a cursor that it has taken over
 	unanswered sync.Map           // the positions of the messages whose last try met silence
+	sinks      atomic.Int32       // that are open
 	skipped    []string           // ids
 	former     *formerCursor      // nil unless CursorFile can be read
 }
@@ -63,11 +64,38 @@ func (out Outbound) Consume(ctx context.Context, config consumer.Config) error {
 		last.Store(&Lag{Next: lag.Next, Entries: lag.Entries, Waiting: lag.Waiting, Delivered: c.delivered.Load(), NotHL7: c.notHL7.Load(), Training: c.training.Load()})
 		out.OnLag(*last.Load())
 	}
-	err := consumer.Run(ctx, out.Client, config, consumer.Each(c.send))
+	err := consumer.Run(ctx, out.Client, config, c.open)
 	if c.cursorLock != nil {
 		err = errors.Join(err, c.cursorLock.Close())
 	}
 	return err
+}
+
+// A shardSink is one shard's use of the connections.
+type shardSink struct {
+	consumer.Sink
+	*consumption
+}
+
+func (c *consumption) open(ctx context.Context, lease consumer.Lease) (consumer.Sink, error) {
+	c.sinks.Add(1)
+	sink, err := consumer.Each(c.send)(ctx, lease)
+	return shardSink{sink, c}, err
+}
+
+// Close hangs up after the last shard. A listener that serves one connection at a time would never hear the next holder.
+func (s shardSink) Close() {
+	if s.sinks.Add(-1) > 0 {
+		return
+	}
+	for range cap(s.idle) {
+		select {
+		case listener := <-s.idle:
+			listener.hangUp()
+			s.idle <- listener
+		default: // a new shard has taken it
+		}
+	}
 }
 
 func (c *consumption) send(ctx context.Context, lease consumer.Lease, e *client.Entry) error {

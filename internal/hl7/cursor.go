@@ -31,6 +31,9 @@ type cursor struct {
 	Reached ledger.Position `json:"reached"`          // Next, as the bridge left it
 	Key     string          `json:"key,omitempty"`    // scopedKey or wholeLogKey: the rights with which it last moved, if they are known
 
+	FilterFrom *ledger.Position `json:"filter_from,omitempty"` // where the filter began, if that is known
+	AtFrom     bool             `json:"at_from,omitempty"`     // the bridge itself left From at Next
+
 	Began ledger.Position `json:"began,omitempty"` // the lowest that Next has been
 	Last  client.Landmark `json:"last,omitzero"`   // of the last entry that the bridge has passed
 }
@@ -49,18 +52,37 @@ func (c *cursor) landmarks(path string) []client.Landmark {
 // checkFilter refuses a new filter once the old one has hidden entries, since the listener may be owed those.
 // Its error continues a sentence about the cursor.
 func (c *cursor) checkFilter(filter string) error {
-	if c.Filter == filter || c.Filter == "" || c.Next <= c.From {
+	since := c.filterFrom()
+	if c.Filter == filter || c.Filter == "" || c.Next <= since || c.Next == c.From && !c.AtFrom {
 		return nil
 	}
+	field := "from"
+	if c.AtFrom {
+		field = "filter_from"
+	}
 	return fmt.Errorf(`has passed positions %d to %d under another --hospital, --key, --type or --addressee, so it may have skipped messages that these flags choose. `+
-		`Give the earlier flags, or edit the cursor: set "next_position" to %[1]d to go back for those messages, or "from" to %[3]d to go on without them`,
-		c.From, c.Next-1, c.Next)
+		`Give the earlier flags, or edit the cursor: set "next_position" to %[1]d to go back for those messages, or %[3]q to %[4]d to go on without them`,
+		since, c.Next-1, field, c.Next)
+}
+
+func (c *cursor) filterFrom() ledger.Position {
+	if c.FilterFrom == nil {
+		return min(c.Began, c.From)
+	}
+	return *c.FilterFrom
 }
 
 // goOnWith takes note that the listener has missed messages, if the filter has changed, the key is wider, or a person has raised the cursor.
 func (c *cursor) goOnWith(filter string, scoped bool) {
 	if c.Filter != filter || c.Key == scopedKey && !scoped || c.Next > c.Reached || c.Next < c.From {
 		c.From = c.Next
+	}
+	c.FilterFrom = new(min(c.filterFrom(), c.Next))
+	if c.Filter != filter {
+		c.FilterFrom = new(c.Next)
+	}
+	if filter == "" {
+		c.FilterFrom = nil
 	}
 	c.Filter = filter
 	c.Key = wholeLogKey
@@ -151,6 +173,7 @@ const cursorBytes = 448
 
 func (c cursor) encode() []byte {
 	c.Reached = c.Next
+	c.AtFrom = c.Filter != "" && c.From == c.Next
 	text, _ := json.Marshal(c) // strings and numbers cannot fail
 	return fmt.Appendf(nil, "%-*s\n", cursorBytes-1, text)
 }

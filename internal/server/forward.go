@@ -190,6 +190,9 @@ func (f forwarder) ReadPage(ctx context.Context, req *api.ReadRequest) (res *api
 		}
 		res, err = forward(ctx, f.upstream, logTimeout, func(ctx context.Context, a *acceptor) (*api.ReadResponse, error) {
 			page, err := f.continuedPage(a, ctx, read.ReadRequest)
+			if fresh := freshIfEarly(read.ReadRequest, page); err == nil && fresh != nil {
+				page, err = f.continuedPage(a, ctx, fresh)
+			}
 			if err != nil {
 				return nil, err
 			}
@@ -215,14 +218,27 @@ func (f forwarder) Read(ctx context.Context, req *api.ReadRequest, client *conne
 	})
 }
 
+// beginRead returns once the first page has come.
+func (a *acceptor) beginRead(ctx context.Context, req *api.ReadRequest) (*connect.ServerStreamForClient[api.ReadResponse], error) {
+	call, err := a.Read(ctx, withProofs(req))
+	if err == nil && !call.Receive() {
+		err = cmp.Or(call.Err(), io.ErrUnexpectedEOF)
+	}
+	return call, err
+}
+
 // passRead streams a read from the upstream, and checks each page.
 func (f forwarder) passRead(ctx context.Context, read passedRead, client *connect.ServerStream[api.ReadResponse]) error {
 	from, call, err := forwardNamed(ctx, f.upstream, upstreamTimeout, func(ctx context.Context, a *acceptor) (*connect.ServerStreamForClient[api.ReadResponse], error) {
-		call, err := a.Read(ctx, withProofs(read.ReadRequest))
-		if err == nil && !call.Receive() {
-			err = cmp.Or(call.Err(), io.ErrUnexpectedEOF)
+		call, err := a.beginRead(ctx, read.ReadRequest)
+		if err != nil {
+			return call, err
 		}
-		return call, err
+		if fresh := freshIfEarly(read.ReadRequest, call.Msg()); fresh != nil {
+			_ = call.Close()
+			return a.beginRead(ctx, fresh)
+		}
+		return call, nil
 	})
 	if err != nil {
 		return err

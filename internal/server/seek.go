@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/history"
@@ -51,7 +53,17 @@ func awaitTime(ctx context.Context, req *api.ReadRequest) error {
 	return nil
 }
 
-// dropEarly is for the same node. It takes the plain entries that are before a time out of a page.
+// freshIfEarly returns the request to make again if a plain read since a time has begun at an acceptor's end, since that acceptor may be behind.
+func freshIfEarly(req *api.ReadRequest, first *api.ReadResponse) *api.ReadRequest {
+	if req.SinceUnixMs == 0 || req.Spans || req.Fresh || req.Follow || first.GetFrom() < first.GetEnd() {
+		return nil
+	}
+	fresh := proto.CloneOf(req)
+	fresh.Fresh = true
+	return fresh
+}
+
+// dropEarly is for a node with no log. It takes the plain entries that are before a time out of a page.
 func dropEarly(page *api.ReadResponse, unixMs uint64) {
 	for len(page.GetEntries()) > 0 && page.Entries[0].UnixMs < unixMs {
 		page.From = page.Entries[0].Position + 1

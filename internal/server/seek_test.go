@@ -191,3 +191,24 @@ func followFromALaterTime(t *testing.T, atGateway bool) {
 	}
 	_ = call.Close()
 }
+
+func TestAGatewayWhoseAcceptorIsBehindStartsNoReadBeforeItsTime(t *testing.T) {
+	n := start(t)
+	c, _ := n.front().client("north")
+	pageFrom(c, &api.ReadRequest{Fresh: true})
+	var last ledger.Header
+	fill := func() *api.ReadRequest {
+		n.fill("a", "b", "c") // of which the acceptor has not heard
+		n.lead(func(l *holdertest.Leader) { last = l.Head().Header })
+		return &api.ReadRequest{SinceUnixMs: last.Time}
+	}
+	if page := pageFrom(c, fill()); page.From != uint64(last.First) {
+		t.Errorf("the page begins at %d, want %d", page.From, last.First)
+	}
+	call, err := c.log.Read(t.Context(), fill())
+	n.must(err)
+	if !call.Receive() || call.Msg().From != uint64(last.First) {
+		t.Errorf("the stream begins with %v, want position %d: %v", call.Msg(), last.First, call.Err())
+	}
+	_ = call.Close()
+}

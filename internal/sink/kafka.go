@@ -44,6 +44,7 @@ type kafkaPlace struct {
 	Era uint64 `json:"era"`
 	client.Landmark
 	kafkaShape
+	Scoped bool `json:"scoped,omitempty"` // its writer was not given every entry before it
 }
 
 var errOtherPartitions = errors.New("the broker answered for other partitions than were asked for")
@@ -123,6 +124,9 @@ func (s *kafkaShard) goOnFrom(ctx context.Context, place kafkaPlace) (err error)
 		err = fmt.Errorf("the topic has entries of era %d, and these nodes are in era %d", place.Era, s.lease.Era)
 	case place.Era < s.lease.Era && place.Next > 0: // other entries may have those positions now
 		s.next, err = s.Log.Survived(ctx, place.Era, []client.Landmark{place.Landmark})
+	}
+	if err == nil && place.Scoped && !s.Log.Scoped() { // to go back for the rest would put a key's entries out of order
+		s.lease.LeftOut(s.next)
 	}
 	return err
 }
@@ -223,7 +227,7 @@ var batchRefusals = []error{kerr.MessageTooLarge, kerr.RecordListTooLarge, kerr.
 func (s *kafkaShard) commit(ctx context.Context, records []*kgo.Record, last client.Landmark) error {
 	ctx, done := s.bounded(ctx)
 	defer done()
-	place, _ := json.Marshal(kafkaPlace{s.lease.Era, last, s.shape}) // numbers and a hash cannot fail
+	place, _ := json.Marshal(kafkaPlace{s.lease.Era, last, s.shape, s.Log.Scoped()}) // numbers and a hash cannot fail
 	final := records[len(records)-1]
 	final.Headers = append(final.Headers, kgo.RecordHeader{Key: placeHeader, Value: fmt.Appendf(nil, "%s %s", s.id, place)})
 	if err := s.brokers.BeginTransaction(); err != nil {

@@ -25,6 +25,7 @@ from .consumer_records import (
     shard_of,
 )
 from .errors import NewEra, Refused, Unavailable
+from .nodes import first_position
 from .structures import tip_of
 
 DEFAULT_SHARDS = 16
@@ -84,10 +85,14 @@ class _Held:
     queue: deque[Any] = field(default_factory=deque)  # its first receipt stays until it is delivered
     owed: set[str] = field(default_factory=set)  # the keys that the last holder left waiting
     draining: bool = False
+    stranded: bool = False  # the log has discarded the entries from added_to on, so it takes no later ones
+
+    def reached(self, read_to: int) -> int:
+        return self.added_to if self.stranded else max(read_to, self.added_to)
 
     def add(self, receipt: Any) -> bool:
         """Takes the shard's next entry, unless it has had it, or the last holder has delivered it."""
-        if receipt.position < self.added_to:
+        if receipt.position < self.added_to or self.stranded:
             return False
         self.added_to = receipt.position + 1
         if receipt.position in self.inherited.waiting:
@@ -98,7 +103,7 @@ class _Held:
         return True
 
     def place(self, read_to: int) -> Shard:
-        position = max(read_to, self.added_to)
+        position = self.reached(read_to)
         if position < self.inherited.next:  # it has yet to read all that the last holder left waiting
             return copy.copy(self.inherited)
         if self.queue:
@@ -110,7 +115,7 @@ class _Held:
 
     def may_deliver(self, read_to: int, full: bool) -> bool:
         """Inherited entries wait until all are read, since no place could say sooner that one is delivered. A full backlog cannot wait."""
-        return bool(self.queue) and not self.draining and (full or max(read_to, self.added_to) >= self.inherited.next)
+        return bool(self.queue) and not self.draining and (full or self.reached(read_to) >= self.inherited.next)
 
     def holds(self, shard: Shard) -> bool:
         return (shard.holder, shard.fence) == (self.inherited.holder, self.inherited.fence)
@@ -285,7 +290,10 @@ class Instance:
     def _read(self) -> None:
         page = Page([], self._read_to, None)
         while self._is_reader():
-            page = self._client._await_page(page, CALL_SECONDS * 2)
+            try:
+                page = self._client._await_page(page, CALL_SECONDS * 2)
+            except Refused as refused:
+                page = Page([], self._pass_gone(refused), None)
             self._check_era(self._client._lineage.latest_era)
             for receipt in page.receipts:
                 if not self._take(receipt):
@@ -293,6 +301,22 @@ class Instance:
             with self._changed:
                 if self._is_reader():
                     self._read_to = page.next  # past what a scoped key is not given
+
+    def _pass_gone(self, refused: Refused) -> int:
+        """Returns where to read on after discarded entries. Each shard that may have been owed some waits. If none could go on, it raises the refusal."""
+        first: int = first_position(refused)
+        with self._changed:
+            if not self._is_reader():
+                return 0
+            if refused.reason != "REASON_GONE" or not self._read_to < first <= max(s.next for s in self._record.shards):
+                raise refused
+            for i, held in self._held.items():
+                held.added_to = held.reached(self._read_to)
+                if held.added_to < first:
+                    held.stranded = True
+                    log.error("shard %d waits, because its next entries have been discarded: settle them, "
+                              "and have `kestrel consume --skip %d-discarded` hold it", i, held.added_to)
+            return first
 
     def _watch_retention(self) -> None:
         """Has a place saved once it is in the older half of what the log keeps. A scoped key cannot tell whether it passes orders or only records."""
@@ -394,7 +418,7 @@ class Instance:
         """Takes the shards that the record gives to this instance, and drains any beyond its share."""
         self._record = record
         for i, held in list(self._held.items()):
-            held.added_to = max(held.added_to, self._read_to)
+            held.added_to = held.reached(self._read_to)
             if not held.holds(record.shards[i]):
                 self._bytes -= sum(map(_size, self._held.pop(i).queue))
         me = record.member(self._id)
@@ -403,7 +427,7 @@ class Instance:
                 self._held[i] = _Held(shard, shard.first)
                 if me and record.surplus(me) > 0:
                     self._took_over_at = time.monotonic()
-        needed_from = min((held.added_to for held in self._held.values()), default=self._read_to)
+        needed_from = min((held.added_to for held in self._held.values() if not held.stranded), default=self._read_to)
         if needed_from < self._read_to:
             self._read_from(needed_from)
         surplus = max(0, record.surplus(me)) if me and time.monotonic() >= self._took_over_at + SHARE_AFTER else 0

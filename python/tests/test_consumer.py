@@ -11,7 +11,14 @@ from unittest import mock
 
 import kestrel
 from kestrel.consumer_instance import _Held
-from kestrel.consumer_records import Record, Shard, Store, decode_record
+from kestrel.consumer_records import (
+    Record,
+    Shard,
+    Store,
+    decode_record,
+    filter_hash,
+    shard_of,
+)
 
 from .cluster import HANG_SECONDS, KESTREL, Cluster, needs_cluster, wait_until
 
@@ -112,6 +119,29 @@ class ConsumerTest(unittest.TestCase):
         go.kill()
         self.append()
         self.assert_all_in_order()
+
+    def test_a_discarded_waiting_entry_holds_up_only_its_shard(self):
+        self.append()
+        (key, waiting), end = self.sent[0], self.client.end(HANG_SECONDS)
+        stuck = shard_of(key, 4)
+        shards = [Shard(next=end, waiting=[waiting] * (i == stuck)) for i in range(4)]
+        record = Record(revision=1, seen=end, era=self.client._lineage.latest_era, filter=filter_hash(frozenset(), frozenset(self.keys)), shards=shards)
+        self.client.writer().append(record.encode(), Store(self.client, self.name).key, timeout=HANG_SECONDS)
+        await_page = self.client._await_page
+
+        def discarding(before, timeout):
+            if before.next < end:
+                raise kestrel.Refused("REASON_GONE", "discarded", {"firstPosition": str(end)})
+            return await_page(before, timeout)
+
+        self.enterContext(mock.patch.object(self.client, "_await_page", discarding))
+        with self.assertLogs("kestrel", "ERROR"):
+            self.start()
+            self.append()
+            self.sent = [(key, position) for key, position in self.sent if position >= end and shard_of(key, 4) != stuck]
+            self.assert_all_in_order()
+        self.assertTrue(self.got)
+        self.assertEqual(self.record().shards[stuck].first, waiting)
 
     def test_it_goes_on_after_a_restore(self):
         folders = [node["data_dir"] for node in json.loads(self.cluster.dev("status", "--json"))["nodes"]]
