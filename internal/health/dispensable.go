@@ -26,7 +26,19 @@ func CheckRevocable(s *admin.Status, name string) error {
 	case seated && s.Tolerates == 0 && votes(s, target):
 		return errWouldStop(name)
 	}
-	return cmp.Or(CheckRest(s, name, len(s.Acceptors)/2+1), checkUpgraded(s, name))
+	return cmp.Or(CheckRest(s, name, len(s.Acceptors)/2+1), checkArchive(s, name), checkUpgraded(s, name))
+}
+
+// archiveFault is the leader's sentence for any acceptor's trouble with the archive.
+const archiveFault = "the archive needs attention"
+
+// checkArchive refuses while the archive is failing. A copy is whole by its own retention, and counts on the archive for the rest.
+func checkArchive(s *admin.Status, name string) error {
+	if s.Archive != nil && s.Archive.KeepFrom <= 1 || !slices.Contains(s.Problems, archiveFault) {
+		return nil
+	}
+	return fmt.Errorf("the archive is failing, so %s may have the last copy of old entries: mend the archive first, "+
+		"or force the revocation and keep that node's disk", name)
 }
 
 // checkUpgraded refuses while only some acceptors have protocol version 8. The others would commit a revocation that another has overtaken.
