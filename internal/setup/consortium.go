@@ -188,6 +188,8 @@ func (c *Consortium) checkUnclaimed(id enrol.Identity) error {
 		return inputf("the name %s belongs to another key, of %s: make a request with a new name", id.Name, earlier.Hospital)
 	case earlier.Hospital != id.Hospital:
 		return inputf("%s belongs to %s: for another hospital, make a new key with a new name", id.Name, earlier.Hospital)
+	case id.Operator && !earlier.Operator: // its hospital may have revoked it, which holds against any key but an operator's
+		return inputf("%s is no operator, and a renewal cannot make it one: make a new key with a new name", id.Name)
 	}
 	return earlier.checkKeepsRights(id)
 }
