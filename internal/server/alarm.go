@@ -53,7 +53,9 @@ func (s *server) onlyOperates(c *call) bool {
 
 // checkKey is asked at each call and each write, so that a revocation or a release reaches calls that are open.
 func (s *server) checkKey(ctx context.Context) error {
-	if c := callOf(ctx); s.barred(c.caller) || s.barred(c.sender) || s.onlyOperates(c) {
+	if c := callOf(ctx); c.passedOn() && s.barred(c.sender) { // no refusal of the caller, whom another node may serve
+		return wire(fmt.Errorf("the key of the node %s is revoked: use another node", c.sender.Name))
+	} else if s.barred(c.caller) || s.onlyOperates(c) {
 		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the key of %s is revoked: ask the consortium to enrol a new one", c.caller.Name))
 	} else if c.passedOn() && s.node.Status().Membership.Released(c.sender.Key) {
 		return wire(errReleased)

@@ -22,6 +22,15 @@ func TestAnOperatorThatItsHospitalRevokedNeitherReadsNorAppends(t *testing.T) {
 	eve.post("Admin/Actions", `{}`, 200) // deposing it takes a second hospital
 }
 
+func TestARevokedNodesCallerIsNotToldThatItsOwnKeyIsRevoked(t *testing.T) {
+	n := start(t)
+	f := n.front(func(c *server.Config) { c.Node = frozen{c.Node, c.Node.Status()} })
+	ward, _ := f.client("north")
+	n.revoke(f.credentials.Key)
+	n.grpc().post("Log/ReadPage", `{"fresh":true}`, 200)
+	ward.post("Log/Head", `{}`, 503)
+}
+
 func TestAnOperatorThatItsHospitalRevokedCannotAppendThroughAGateway(t *testing.T) {
 	n := start(t)
 	f := n.front(func(c *server.Config) { c.Node = frozen{c.Node, c.Node.Status()} })
