@@ -18,6 +18,7 @@ The FHIR bridge. These causes recur:
 - [A late resend made an active order beside its own cancellation](bug-late-resend-revived-an-order.md)
 - [A page from another bridge skipped orders](bug-pages-skipped-orders.md)
 - [A read from the cache was not recorded as out of scope](bug-cached-read-was-not-recorded.md)
+- [A refused write landed once its rival had left the index](bug-refusal-outlived-its-rival.md)
 - [A resent update landed again, and undid a later change of dose](bug-resent-update-landed-twice.md)
 - [A scoped bridge could never read a long history](bug-scoped-read-never-ended.md)
 - [A search that left out HL7 orders passed for the whole chart](bug-search-left-out-hl7-orders.md)
@@ -25,14 +26,15 @@ The FHIR bridge. These causes recur:
 - [A second, identical dispense with no identifier got 200 and was not stored](bug-identical-dispense-was-lost.md)
 - [An ETag from before a restore matched another HL7 message](bug-etag-outlived-a-restore.md)
 - [An `Idempotency-Key` with other content got 2xx](bug-key-with-other-content.md)
+- [An order that had left the index could not be cancelled](bug-old-order-could-not-be-cancelled.md)
 - [An order that was placed again was hidden at another bridge](bug-order-placed-again-was-hidden.md)
 - [An update by identifier made a cancelled order active again](bug-criteria-revived-an-old-order.md)
 - [An update landed after it had got 412](bug-write-landed-after-412.md)
 - [An upgrade hid a cancellation that followed a jump in version numbers](bug-upgrade-hid-a-cancellation.md)
 - [Identical racing writes of one hospital all got 2xx](bug-identical-racers-both-won.md)
+- [`If-None-Exist` in Latin-1 missed its order, and made a second](bug-criteria-in-latin1.md)
 - [One entry with the highest version number hid every later update](bug-version-wrapped.md)
 - [Stored writes got 400 when they were resent or cancelled](bug-stored-writes-were-refused.md)
 - [Three standard forms of search were refused](bug-standard-searches-were-refused.md)
 - [Two pharmacists who raced on one ETag were both told that they had won](bug-both-racers-won.md)
 - [Values that R4 forbids were stored](bug-invalid-values-were-stored.md)
-- [`If-None-Exist` in Latin-1 missed its order, and made a second](bug-criteria-in-latin1.md)

@@ -11,7 +11,9 @@ Deliveries to Kafka and to webhooks.
 - [A Kafka shard stopped for good at entries of 1 KB](bug-backlog-exceeded-a-lower-limit.md)
 - [A late commit made Kafka have an entry twice](bug-late-commit-repeated-entries.md)
 - [A repeat had another body under one `Idempotency-Key`](bug-repeat-had-another-body.md)
+- [A widened Kafka consumer claimed entries that it never sent](bug-widened-kafka-consumer.md)
 - [An HTTPS webhook stayed on a dead connection](bug-dead-http2-connection.md)
+- [Kafka got entries twice once it had forgotten their place](bug-kafka-forgot-the-place.md)
 - [Kafka got orders twice after a restore that lost none](bug-kafka-place-outlived-its-shards.md)
 - [Kafka's refusal named a sound entry](bug-refusal-named-a-sound-entry.md)
 - [Orders went to Kafka beyond loopback in the clear](bug-kafka-in-the-clear.md)

@@ -21,9 +21,12 @@ The status, and operators' commands. These causes recur:
 - [An operator's command waited for a node that had left](bug-command-waits-for-a-leaver.md)
 - [Any node could tell a leaderless member that it was released](bug-rumour-of-release.md)
 - [`kestrel actions` left out old vouches and did not say so](bug-actions-left-out-vouches.md)
+- [`kestrel scope` reported a period that was not in force](bug-scope-done-at-stale-nodes.md)
+- [`member replace` said that a dead newcomer had taken over](bug-replace-said-a-dead-newcomer-took-over.md)
 - [Nodes that were behind could call a waiver done](bug-waiver-done-at-stale-nodes.md)
 - [One quick node kept `kestrel vouch` from hearing the candidate](bug-quick-node-defeats-vouch.md)
 - [`revoke --node` skipped its guard, and ended the log](bug-revoke-without-its-guard.md)
+- [The status advised a replacement that the log refused](bug-advised-spare-was-refused.md)
 - [The status advised shutting out an honest node](bug-honest-node-called-noisy.md)
 - [The status did not see a cut link between two followers](bug-status-missed-a-cut-between-followers.md)
 - [The status had a fork and a conviction on two keys' word](bug-status-convicted-without-proof.md)
