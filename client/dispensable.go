@@ -130,7 +130,8 @@ func checkAroundEach(words []*api.StatusResponse, check func(*Status) error) err
 		if len(reached) == 0 {
 			continue
 		}
-		if refusal = check(firstHand(reached)); refusal == nil {
+		refusal = check(firstHand(reached))
+		if refusal == nil {
 			return nil
 		}
 	}
