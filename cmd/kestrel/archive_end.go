@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/archive"
@@ -45,13 +46,14 @@ func describeEnd(last *ledger.Header) string {
 }
 
 // checkReach fails if a known entry is beyond the archive's last block. A later era is beyond it at any position.
-// It fails too if the archive has another block of that era in the entry's place.
+// It fails too if the archive has another block in the entry's place, or a recovery has given the entry up.
 func (r *archiveRead) checkReach(ctx context.Context, known []knownEntry) error {
 	const cure = "the archive is stale, or lags the log: look for a later copy, or read again"
 	last := r.top.Round.Generation.Era()
 	for _, e := range known {
 		switch era := e.block.Round.Generation.Era(); {
-		case era < last:
+		case era < last && slices.ContainsFunc(r.lineage.Recoveries(), func(later *ledger.Recovery) bool { return later.Overrides(e.block) }):
+			return fmt.Errorf("%s is for position %d of era %d, which a recovery has given up: give it to `kestrel orphans`", e.path, e.position, era)
 		case era > last:
 			return fmt.Errorf("%s is of era %d, and the archive ends in era %d; %s", e.path, era, last, cure)
 		case e.position >= r.top.End():

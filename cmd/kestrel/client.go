@@ -32,6 +32,15 @@ func (f *clientFlags) add(cmd *cobra.Command) {
 	flags.DurationVar(&f.options.Timeout, "timeout", 10*time.Second, "give up after this long without progress; 0 is never")
 }
 
+// flagsOf returns the values of those client flags that a command has.
+func flagsOf(cmd *cobra.Command) *clientFlags {
+	f := new(clientFlags)
+	f.path, _ = cmd.Flags().GetString("profile")
+	f.options.Node, _ = cmd.Flags().GetString("node")
+	f.options.Timeout, _ = cmd.Flags().GetDuration("timeout")
+	return f
+}
+
 func (f *clientFlags) profile() (*client.Profile, error) {
 	path := cmp.Or(f.path, os.Getenv("KESTREL_PROFILE"))
 	switch {

@@ -184,6 +184,10 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		result["nodes_saved_in"] = r.Saved
 	}
 	result["end_in_doubt"] = r.Damage.Doubt != nil || r.Damage.Unverified != nil || len(r.Damage.Bundles) > 0
+	if r.Refusal != nil {
+		result["would_refuse"] = r.Refusal.Error()
+		text += fmt.Sprintf("\nWITHOUT --dry-run IT WOULD SIGN NOTHING: %v.", r.Refusal)
+	}
 	if r.Plan != nil {
 		result["recovery"], result["era"] = r.File, r.Plan.Era()
 		history := r.Plan.History(r.Damage)

@@ -43,7 +43,7 @@ func (f *lossFlags) readEvidence(cmd *cobra.Command, log ledger.Hash) error {
 	if f.r.GiveUp < 0 || f.r.Search.For < 0 {
 		return cli.Usagef("--search-for and --give-up must not be negative")
 	}
-	s := &sources{cmd: cmd, flags: new(clientFlags), log: log, each: f.r.Evidence.Add, needsRecords: true}
+	s := &sources{cmd: cmd, flags: flagsOf(cmd), log: log, each: f.r.Evidence.Add, needsRecords: true}
 	s.read(f.evidence)
 	if s.failed == nil && s.damaged != nil && !f.r.DeclareLost {
 		return fmt.Errorf("%w. To count its sound records, and give up whatever the rest proved, add --declare-lost", s.damaged)

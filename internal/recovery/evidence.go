@@ -173,13 +173,13 @@ func (s *Survivors) weighEvidence(ctx context.Context, d *Draft) error {
 			if !beyond && !rival {
 				continue
 			}
-			err := s.judge.JudgeCommit(commit)
+			err := s.judge.CheckCommit(commit)
 			switch {
 			case err == nil && rival:
 				d.Forked = true
 			case err == nil:
 				d.Proved = *block
-			case beyond && e == &s.Given && !errors.Is(err, ledger.ErrOverridden) && block.End() > claimed:
+			case beyond && e == &s.Given && block.End() > claimed:
 				claimed, failure = block.End(), err
 			}
 		}
@@ -202,7 +202,7 @@ func (s *Survivors) weighEvidence(ctx context.Context, d *Draft) error {
 // weighAnchors is weighEvidence for the blocks that only the root key's word shows to be committed.
 func (s *Survivors) weighAnchors(ctx context.Context, d *Draft) error {
 	for _, p := range slices.Concat(s.held.anchoredBases(s.judge), s.Given.anchoredBases(s.judge)) {
-		if s.isDealtWith(&p.Header, d.Base()) || s.judge.Overrider(&p.Header) != nil {
+		if s.isDealtWith(&p.Header, d.Base()) {
 			continue
 		}
 		rival, err := s.isRival(ctx, &ledger.Commit{Proposals: []ledger.Proposal{*p}}, d.Base())
@@ -218,9 +218,11 @@ func (s *Survivors) weighAnchors(ctx context.Context, d *Draft) error {
 	return nil
 }
 
-// isDealtWith reports whether an earlier recovery has kept a block or given it up.
+// isDealtWith reports whether an earlier recovery has kept a block or given it up. One of the base's own era is never dealt with:
+// an era that was signed after it may have given it up unknowingly.
 func (s *Survivors) isDealtWith(block, base *ledger.Header) bool {
-	return block.Round.Generation.Era() < base.Round.Generation.Era() || s.wasGivenUp(block.Tip())
+	era, own := block.Round.Generation.Era(), base.Round.Generation.Era()
+	return era < own || era > own && (s.wasGivenUp(block.Tip()) || s.judge.Overrider(block) != nil)
 }
 
 // isRival reports whether a commit is shown not to be in one log with the base.

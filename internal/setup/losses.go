@@ -3,8 +3,7 @@ package setup
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -20,15 +19,7 @@ func (c *Consortium) addOwnEvidence(r *Restoration) error {
 			r.Evidence.Add(record)
 		}
 	}
-	published, err := os.Open(c.LineagePath())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer published.Close()
-	_, err = audit.ReadBundle(published, r.Evidence.Add)
-	return err
+	return r.Evidence.AddBundles(filepath.Dir(c.LineagePath()))
 }
 
 // weigh notes what the draft's evidence and pending blocks show.

@@ -64,6 +64,7 @@ type Restored struct {
 	Damage    recovery.Damage
 	Answered  []string       // the nodes of the old log that are still running
 	Plan      *recovery.Plan // nil after a dry run
+	Refusal   error          // after a dry run, the loss at which a real one would stop, or nil
 	File      string
 
 	ScopedFile string // File for scoped nodes, if there are any
@@ -150,11 +151,14 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	archives := slices.ContainsFunc(members, func(m state.Member) bool { return m.HasArchive }) // the log records no archive that is only a backup
 	restored.ArchiveLeftOut = r.Archive == "" && (archives || draft.Membership.HasArchive())
 	eras.inForce(r.Unused).addLosses(restored)
-	if restored.Answered, err = c.probe(ctx, r, members, survivors.Top.Height); err != nil || r.DryRun {
+	if restored.Answered, err = c.probe(ctx, r, members, survivors.Top.Height); err != nil {
 		return restored, err
 	}
-	if err := restored.checkLosses(draft, earliest); err != nil {
-		return nil, err
+	restored.Refusal = restored.checkLosses(draft, earliest)
+	if r.DryRun {
+		return restored, nil
+	} else if restored.Refusal != nil {
+		return nil, restored.Refusal
 	}
 	if len(r.Nodes) == 0 {
 		if r.Nodes, err = r.Choose(draft.Membership, draft.Holder); err != nil {
@@ -258,7 +262,7 @@ func (c *Consortium) signEra(genesis *ledger.Genesis, eras signedEras, draft *re
 	if _, era, err := enrol.NamedRoot(c.authority.Root, ledger.NewLineage(genesis)); err == nil {
 		choice.LeastEra = max(choice.LeastEra, era+1)
 	}
-	choice.Revoke = append(choice.Revoke, eras.inForce(r.Unused).revokedSince(draft.Base())...)
+	choice.Revoke = append(choice.Revoke, eras.revokedSince(draft.Base())...) // a stolen key stays stolen, though its era was never used
 	plan, err := draft.Sign(key, choice)
 	if err != nil {
 		return nil, inputError{err}
