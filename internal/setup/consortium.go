@@ -111,6 +111,9 @@ func (c *Consortium) Enrol(request *enrol.Request, hospital string, rights []str
 	if err := c.checkUnclaimed(id); err != nil {
 		return err
 	}
+	if err := c.checkTwin(request); err != nil {
+		return err
+	}
 	hosts, err := c.hostsOf(request)
 	if err != nil {
 		return err

@@ -11,8 +11,8 @@ import (
 	"example.com/kestrel/internal/enrol"
 )
 
-// CheckTwin refuses a request whose P-256 key is certified under another name. A request does not show that its sender holds that key.
-func (c *Consortium) CheckTwin(request *enrol.Request) error {
+// checkTwin refuses a request whose P-256 key is certified under another name. A request does not show that its sender holds that key.
+func (c *Consortium) checkTwin(request *enrol.Request) error {
 	if c.hasTwin(request.Name, request.P256Key) { // a renewal
 		return nil
 	}

@@ -5,17 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"testing"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/dev"
-	"example.com/kestrel/internal/enrol"
-	"example.com/kestrel/internal/setup"
+	"example.com/kestrel/internal/lab/released"
 	"example.com/kestrel/internal/tools/bench"
 	"example.com/kestrel/internal/tools/scratch"
 	"example.com/kestrel/ledger"
@@ -27,67 +23,11 @@ const releasedOrders = 1200
 // startReleased unpacks what release 0161e2d stored, and starts it with this program.
 func (s *story) startReleased() (*scratch.Cluster, error) {
 	dir := s.TempDir()
-	s.must(exec.CommandContext(s.ctx, "tar", "-xzf", "testdata/released.tar.gz", "-C", dir).Run())
-	s.moveTo(dir)
-	cluster, err := dev.Open(dir)
-	s.must(err)
-	s.renewCertificates(cluster, dir)
-	s.must(cluster.WriteSeeds())
+	s.must(released.Unpack(s.ctx, "testdata/released.tar.gz", dir))
 	if _, err := dev.Up(s.ctx, dev.Options{Dir: dir, DieWithParent: true}); err != nil {
 		return nil, err
 	}
 	return scratch.Adopt(s.ctx, dir)
-}
-
-// moveTo gives the settings their new folder, and free ports. It touches nothing that a node or a client has stored.
-func (s *story) moveTo(dir string) {
-	address := regexp.MustCompile(`127\.0\.0\.1:7\d\d\b`)
-	moved := map[string][]byte{}
-	s.must(filepath.WalkDir(dir, func(path string, file fs.DirEntry, err error) error {
-		if path == filepath.Join(dir, "consortium") {
-			return fs.SkipDir
-		}
-		if err != nil || filepath.Ext(path) != ".toml" && file.Name() != setup.RequestFile && file.Name() != "dev.json" {
-			return err
-		}
-		text, err := os.ReadFile(path)
-		s.must(err)
-		text = address.ReplaceAllFunc(text, func(old []byte) []byte {
-			if moved[string(old)] == nil {
-				free, err := dev.ReserveAddresses(dir, 1)
-				s.must(err)
-				moved[string(old)] = []byte(free[0])
-			}
-			return moved[string(old)]
-		})
-		return os.WriteFile(path, bytes.ReplaceAll(text, []byte("file://FOLDER"), []byte("file://"+dir)), 0o600)
-	}))
-}
-
-// renewCertificates keeps the test from expiring with them.
-func (s *story) renewCertificates(cluster *dev.Cluster, dir string) {
-	renew := func(folder string, rights ...string) {
-		var moved enrol.Request // whose signature is for its old addresses
-		text, err := os.ReadFile(filepath.Join(folder, setup.RequestFile))
-		s.must(errors.Join(err, json.Unmarshal(text, &moved)))
-		key, err := enrol.ReadKey(filepath.Join(folder, "key.pem"))
-		s.must(err)
-		twin, err := enrol.ReadP256Key(filepath.Join(folder, "p256-key.pem"))
-		s.must(err)
-		request, err := enrol.NewRequest(moved.Name, key, twin, moved.Node)
-		s.must(err)
-		certificate, err := enrol.ReadCertificate(filepath.Join(folder, "certificate.pem"))
-		s.must(err)
-		id, err := enrol.IdentityOf(certificate)
-		s.must(err)
-		s.must(cluster.Consortium().Enrol(request, id.Hospital, rights))
-		s.must(setup.Deliver(cluster.Consortium().Issued(id.Name), folder))
-	}
-	for _, name := range []string{"n1", "n2", "n3", "n4", "n5"} {
-		renew(filepath.Join(dir, name), "node", "seat")
-	}
-	renew(filepath.Join(dir, "n6"), "node")
-	renew(dir, "writer", "reader", "operator")
 }
 
 func (s *story) switchTo(to ledger.Protocol) {
