@@ -94,6 +94,8 @@ func (r *Recorder) search(ctx context.Context, matches func(*batch, *Event) bool
 			batches, err := r.store.read(f.name, 0, f.size)
 			if err := cmp.Or(err, context.Cause(ctx)); err != nil {
 				return nil, false, err
+			} else if len(batches) < f.batches {
+				r.store.noteRot(in.id, f.name)
 			}
 			for _, b := range r.genuine(in.id, batches) {
 				visit(b)
@@ -130,7 +132,7 @@ func (s *store) listing() (all []series, _ error) {
 		for id, in := range s.series {
 			listed := series{id: id, dropped: in.dropped}
 			for _, f := range in.files {
-				listed.files = append(listed.files, &file{name: f.name, size: f.size})
+				listed.files = append(listed.files, &file{name: f.name, size: f.size, batches: f.batches})
 			}
 			all = append(all, listed)
 		}

@@ -40,9 +40,10 @@ type store struct {
 	maxBytes int64
 	keepsAll func() bool // as in [Config]
 
-	mu     await.Mutex
-	loaded bool
-	series map[seriesID]*series
+	mu        await.Mutex
+	loaded    bool
+	series    map[seriesID]*series
+	unindexed int // about how many files are full, and not in the index
 }
 
 type series struct {
@@ -60,12 +61,14 @@ type held map[uint64]ranges.Ranges
 func (h held) add(run uint64, numbers ranges.Range) { h[run] = h[run].With(numbers) }
 
 type file struct {
-	name string
-	size int
-	have held
-	cost int64
-	last place
-	sent map[ledger.Key]progress // by keeper
+	name    string
+	size    int
+	have    held
+	cost    int64
+	last    place
+	batches int
+	rotten  bool                    // a search has found fewer
+	sent    map[ledger.Key]progress // by keeper
 }
 
 // A progress says that a keeper, in one of its runs, has been given all that it wanted of a file's first bytes.
@@ -124,7 +127,7 @@ func (s *store) locked(step func() error) error {
 	return step()
 }
 
-// load reads every file. So a batch that has rotted counts as lacking, and is wanted again.
+// load reads every file that is not in the index. So a batch that has rotted counts as lacking, and is wanted again.
 func (s *store) load() error {
 	sizes, err := s.folder.List(Folder)
 	if err == nil && len(sizes) == 0 {
@@ -134,12 +137,23 @@ func (s *store) load() error {
 		return err
 	}
 	s.series = map[seriesID]*series{}
+	index := s.readIndex()
 	for _, base := range slices.Sorted(maps.Keys(sizes)) {
-		if id, suffix, ok := parseFileName(base); ok {
-			if err := s.loadFile(s.seriesOf(id), suffix, int(sizes[base])); err != nil {
-				return err
-			}
+		id, suffix, ok := parseFileName(base)
+		if !ok {
+			continue
+		} else if x := index[id.fileName(suffix)]; x != nil && x.size == uint64(sizes[base]) { //nolint:gosec // a size
+			s.seriesOf(id).addIndexed(x)
+			s.series[id].last, _ = strconv.ParseUint(suffix, 10, 64)
+			delete(index, x.name)
+		} else if err := s.loadFile(s.seriesOf(id), suffix, int(sizes[base])); err != nil {
+			return err
+		} else if len(s.series[id].files) > 1 {
+			s.unindexed++
 		}
+	}
+	if stale := len(index) > 0; (stale || s.unindexed >= maxUnindexed) && s.saveIndex() != nil {
+		return s.folder.Remove(indexFile) // the name of a file that was dropped may be used again
 	}
 	return nil
 }
@@ -187,6 +201,7 @@ func (in *series) addFile(name string) *file {
 
 // note indexes batches that have brought a file to the given size.
 func (in *series) note(f *file, size int, batches []*batch) {
+	f.batches += len(batches)
 	for _, b := range batches {
 		only := ranges.Range{Low: b.Number, High: b.Number}
 		f.have.add(b.Run, only)
@@ -223,6 +238,10 @@ func (s *store) write(in *series, batches []*batch) (count int, _ error) {
 	if len(in.files) == 0 || in.files[len(in.files)-1].size >= full {
 		in.last++
 		in.addFile(in.id.fileName(fmt.Sprintf("%012d", in.last)))
+		s.unindexed += min(1, len(in.files)-1)
+		if s.unindexed >= maxUnindexed {
+			_ = s.saveIndex() // or else a start reads more
+		}
 	}
 	f := in.files[len(in.files)-1]
 	var records []byte

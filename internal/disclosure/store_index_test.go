@@ -1,0 +1,56 @@
+package disclosure
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/disk/vfs"
+)
+
+// A countingFS counts the openings of files of batches.
+type countingFS struct {
+	vfs.FS
+	opened int
+}
+
+func (c *countingFS) Open(name string, flags vfs.Flags) (vfs.File, error) {
+	if strings.Contains(name, "-routine-") {
+		c.opened++
+	}
+	return c.FS.Open(name, flags)
+}
+
+func TestAStartReadsFewFilesAndRotInTheRestIsMended(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.keepAll()
+		w.node("n6").Note(lookup("ann", "dr-a"))
+		filler := read("filler", 0, 0)
+		filler.Keys = make([]pack.KeyHash, maxEventKeys)
+		for range 3 * maxUnindexed {
+			w.node("n6").Note(filler)
+			w.rest()
+		}
+		before := w.node("n1").store
+		w.node("n1").stop()
+		counted := &countingFS{FS: w.node("n1").disk}
+		after, id := &store{folder: before.folder}, w.node("n6").routine.id
+		after.folder.FS = counted
+		w.must(after.load())
+		if a, b := after.series[id], before.series[id]; counted.opened > maxUnindexed || a.cost != b.cost || !reflect.DeepEqual(a.have, b.have) {
+			t.Errorf("it read %d files of %d, and has %v of %v", counted.opened, len(b.files), a.have, b.have)
+		}
+
+		name := id.fileName("000000000001")
+		data, err := before.folder.Read(name, 0, 0, disk.ToEnd)
+		w.must(err)
+		w.must(before.folder.Replace(name, []byte(strings.ReplaceAll(string(data), "dr-a", "dr-x"))))
+		w.start("n1", w.node("n1").disk)
+		w.want("n1", "n6 "+hole)
+		w.node("n1").stop()
+		w.start("n1", w.node("n1").disk)
+		w.want("n1", "n6 ehr dr-a")
+	})
+}

@@ -1,0 +1,13 @@
+# What stays open in scopes and the records of access, and why
+
+A review of the documents and the journal listed each of these. Each has a `TestKnownBug…` that shows it. The fixes below were weighed by reasoning, and none was built.
+
+| What happens | Why it stays | Test |
+|---|---|---|
+| What a node gives between its last flush and its revocation, or after it, leaves only a `missing` line (K7) | To take records from a revoked key would let a thief write lines in the node's name. To have the node stop serving at the flush would let one operator's unseconded ask stop any node | `WhatANodeGivesAsItIsRevokedIsNeverListed` |
+| The plain record loses its last second at a crash, and one key can roll it over (K26) | It is promised to delay no call and to keep to `max_bytes`. A sync before each answer breaks the first, and keeping unshipped lines the second. The signed records have neither fault | `ThePlainRecordLosesLinesToACrashOrAFlood` |
+| A key that may only write learns from a refused condition where a patient has an entry (K61) | Marks that rise until one passes find the position, whatever the refusal hides. To refuse conditions to such keys would take the safety check from systems that are handed their marks | `AKeyThatMayOnlyWriteLearnsWhereAPatientHasAnEntry` |
+| Each source counts gained patients alone (K72) | One count needs the gains in the replicated state | `EachSourceCountsGainsAlone` |
+| Visits are kept beyond the period and the retention (K93) | Operators may lengthen the period, and an old visit then grants entries again. A node that had dropped it would withhold orders, or refuse reads for the new period | `VisitsOutlastTheScopeAndTheRetention` |
+| A log that discarded before any node kept the sets refuses scoped reads for a period (K103) | Nothing is left that says whose patients were whose. A guess would leak orders or hide them. Logs that begin to discard today keep the sets | `ALogThatDiscardedBeforeItKeptTheSetsRefusesScopedReads` |
+| A hospital that gains patients too fast waits for its older patients' orders too (K104) | A read is promised to be in order, and to wait at that limit and skip nothing. Holding back only the new patients breaks that | `GainingTooFastHoldsUpOrdersOnOlderPatientsToo` |
