@@ -748,7 +748,7 @@ type AdminClient interface {
 	// the candidate that Status names. It fails if the node has no use for it.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
 	// ShutOut has this node refuse a key for a while, on open connections too. It needs no
-	// quorum, and the node forgets it at a restart. A node obeys its own hospital's operators about
+	// quorum, and the node keeps it across a restart. A node obeys its own hospital's operators about
 	// any key, and others about their own hospital's keys. Operators and seated nodes are never shut out.
 	ShutOut(context.Context, *ShutOutRequest) (*ShutOutResponse, error)
 	// Actions lists what operators and the cluster itself have done, as the log records it.
@@ -845,7 +845,7 @@ type AdminHandler interface {
 	// the candidate that Status names. It fails if the node has no use for it.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
 	// ShutOut has this node refuse a key for a while, on open connections too. It needs no
-	// quorum, and the node forgets it at a restart. A node obeys its own hospital's operators about
+	// quorum, and the node keeps it across a restart. A node obeys its own hospital's operators about
 	// any key, and others about their own hospital's keys. Operators and seated nodes are never shut out.
 	ShutOut(context.Context, *ShutOutRequest) (*ShutOutResponse, error)
 	// Actions lists what operators and the cluster itself have done, as the log records it.
