@@ -49,6 +49,7 @@ func TestARunThatSavedNoBatchShows(t *testing.T) {
 		w.start("n6", files)
 		w.must(w.node("n6").Begin())
 		w.node("n6").Note(lookup("ann", "dr-a"))
+		w.must(w.node("n6").Sync(w.Context()))
 		w.node("n6").stop()
 		files.Intercept(nil)
 		w.start("n6", files)
