@@ -41,6 +41,9 @@ type Config struct {
 	// Set it for the first start only, or a consumer whose record is out of reach begins again at From.
 	New bool
 
+	// Variant, if set, names a choice of entries that may change between runs, and not between instances that run together.
+	Variant string
+
 	// OnCreate, if set, is called before a new consumer is recorded. An error ends Run, and leaves the name free.
 	OnCreate func(context.Context) error
 	// TakeOver, if set, is asked where a new consumer begins, instead of From.

@@ -209,6 +209,20 @@ func (in *instance) checkSettings() error {
 		return fmt.Errorf("%w: the consumer %s has %d shards and not %d: keep the settings that it began with, or use a new name",
 			client.ErrInvalid, in.Name, len(r.Shards), in.Shards)
 	}
+	return in.checkVariant()
+}
+
+// checkVariant fails once an earlier instance with another variant has shown that it is alive.
+func (in *instance) checkVariant() error {
+	for _, m := range in.current.Instances {
+		p, known := in.peers[m.ID]
+		switch {
+		case m.ID == in.id:
+			return nil
+		case known && m.Wrote != p.Wrote && m.Variant != "" && m.Variant != in.Variant:
+			return fmt.Errorf("%w: an instance of the consumer %s runs %s, and this one %s: stop all before you change that", client.ErrInvalid, in.Name, m.Variant, in.Variant)
+		}
+	}
 	return nil
 }
 
@@ -258,7 +272,7 @@ func (in *instance) plan() *record {
 	default:
 		return nil
 	}
-	me.Wrote = next.Revision
+	me.Wrote, me.Variant = next.Revision, in.Variant
 	me.Due = progress.busy
 	next.rescue(me)
 	next.assign()

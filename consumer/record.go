@@ -51,6 +51,8 @@ type member struct {
 	ID    string `json:"id"`
 	Wrote uint64 `json:"wrote"` // the revision of its last record
 	Due   bool   `json:"due"`   // it must write again, or be taken for dead
+
+	Variant string `json:"variant,omitempty"`
 }
 
 // A Shard is the holder and the saved place of one shard of keys.

@@ -2,9 +2,7 @@ package consumer
 
 import (
 	"context"
-	"errors"
 
-	"example.com/kestrel/client"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/ledger"
 )
@@ -44,10 +42,8 @@ func (f *feed) oldestSaved() (saved, readTo ledger.Position) {
 	return saved, f.readTo
 }
 
-// isDiscarded asks for the consumer's own key, so that it is given no patient's entry.
+// isDiscarded is false if the log cannot be asked.
 func (f *feed) isDiscarded(ctx context.Context, position ledger.Position) bool {
-	for _, err := range f.log.Read(ctx, client.Query{From: position, Before: position + 1, Key: f.key}) {
-		return errors.As(err, new(*client.GoneError))
-	}
-	return false
+	discarded, err := f.log.Discarded(ctx, position)
+	return discarded && err == nil
 }

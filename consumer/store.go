@@ -17,6 +17,7 @@ const firstWindow, windowGrowth = 256, 4
 type log interface {
 	Hospital() string
 	Scoped() bool
+	Discarded(context.Context, ledger.Position) (bool, error)
 	MostSurvived(era uint64) ledger.Position
 	End(ctx context.Context, fresh bool) (ledger.Position, error)
 	Read(context.Context, client.Query) iter.Seq2[client.Entry, error]

@@ -244,3 +244,8 @@ func (m *machine) ReadWithProgress(ctx context.Context, query client.Query, pass
 		}
 	}
 }
+
+func (m *machine) Discarded(ctx context.Context, position ledger.Position) (discarded bool, _ error) {
+	m.do(func() { discarded = position < m.discarded })
+	return discarded, m.travel(ctx)
+}

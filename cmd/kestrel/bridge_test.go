@@ -175,6 +175,7 @@ func TestBridgeAnswers(t *testing.T) {
 	short.answers(beyond, "\rMSA|AE|m9|", "beyond the end")
 	c.run("a\nb\nc\n", "append").exits(0)
 	wantAck(t, impatient.insist(beyond), "\rMSA|AE|m9|", "beyond the end")
+	wantAck(t, impatient.insist(hl7Message("RDE^O11", "m9", "ann", "ZKC|2")), "\rMSA|AA|m9|", "\rZKR|10|")
 }
 
 // Each message goes to two bridges at once, which have different certificates, while a node is replaced.

@@ -109,14 +109,18 @@ func (c fakeClient) AppendIf(ctx context.Context, key string, since ledger.Mark,
 	return &ledger.Receipt{Position: position, Commit: ledger.Commit{Proposals: make([]ledger.Proposal, 1)}}, nil
 }
 
-func (c fakeClient) Append(_ context.Context, key string, payload []byte) (*ledger.Receipt, error) {
+// notesOfRequest is the context's key for a count.
+type notesOfRequest struct{}
+
+func (c fakeClient) Append(ctx context.Context, key string, payload []byte) (*ledger.Receipt, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.notes++
+	*ctx.Value(notesOfRequest{}).(*int)++
 	return &ledger.Receipt{Position: c.add(c.hospital, key, string(payload))}, nil
 }
 
-// has does not count notes.
+// has does not count notes, which do checks for each request.
 func (l *fakeLog) has(t *testing.T, entries int) {
 	t.Helper()
 	if len(l.entries)-l.notes != entries {
@@ -153,7 +157,12 @@ func (b testBridge) do(method, path, body string, headers ...string) reply {
 		r.Header.Set(name, value)
 	}
 	w := httptest.NewRecorder()
-	b.ServeHTTP(w, r)
+	notes := 0
+	b.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), notesOfRequest{}, &notes)))
+	mayNote := w.Code == http.StatusConflict || strings.Contains(w.Body.String(), "beyond the end") || strings.Contains(w.Body.String(), codeMultipleMatches)
+	if notes > 1 || notes > 0 && !mayNote {
+		b.t.Errorf("%d notes were appended for the answer %d %.200s", notes, w.Code, w.Body)
+	}
 	return reply{w, b.t}
 }
 

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/fhir/r4"
 	"example.com/kestrel/ledger"
 )
@@ -60,7 +62,8 @@ func (m *model) newAct() *act {
 func (m *model) send(b testBridge, a *act) {
 	end := len(m.log.entries)
 	r := b.do(a.method, a.path, a.body, a.headers...)
-	if len(m.log.entries) > end && m.log.entries[end].Key == "ann" {
+	if i := slices.IndexFunc(m.log.entries[end:], func(e client.Entry) bool { return e.Key == "ann" }); i >= 0 {
+		end += i
 		if a.landed || a.refused && (a.judgedFrom == m.log.completeFrom || end-a.refusedAt <= modelWindow/2) {
 			m.t.Fatalf("%+v has landed after all", a)
 		}

@@ -20,7 +20,7 @@ var (
 	// errJudgeAgain has a change judged afresh, as a lost race does.
 	errJudgeAgain = fmt.Errorf("%w: the log has moved on", client.ErrConditionFailed)
 	errMarkBeyond = conditionFailed("If-Match is beyond the end of the log, or was so when this request was first sent")
-	errKeyReused  = problemf(http.StatusConflict, "duplicate", "a request for another patient had the same Idempotency-Key: give this one its own")
+	errKeyReused  = unsettled("a request for another patient had the same Idempotency-Key: give this one its own")
 	errWasRefused = problemf(http.StatusConflict, "duplicate", "the same request has been refused, for its Idempotency-Key or for an earlier resource")
 )
 
@@ -41,7 +41,7 @@ func (s *server) makeFinal(ctx context.Context, ch *change, c *chart, refusal er
 		} else if !bridge.RefusesMark(notes, ch.ifChart.Position) {
 			return errJudgeAgain
 		}
-	case p == errKeyReused, (p.status == http.StatusConflict || p.code == codeMultipleMatches) && c.hasOlderThan(s.ResendWindow/2):
+	case (p.status == http.StatusConflict || p.code == codeMultipleMatches) && c.hasOlderThan(s.ResendWindow/2):
 		recent := bridge.Notes{Log: s.log, Window: s.ResendWindow / 2} // an older note may be about to leave the index too
 		if _, err := recent.Add(ctx, ch.noteName(), c.asOf.Position, bridge.Note{Kind: refusedNote}); err != nil {
 			return err
@@ -50,10 +50,21 @@ func (s *server) makeFinal(ctx context.Context, ch *change, c *chart, refusal er
 	return refusal
 }
 
-// heedNotes refuses a change that its patient's chart would let in, if anything else keeps it out.
-// A cached chart may lack the change's first copy, so it leads to no refusal.
+// admit turns away a change that its patient's chart would let in, if anything else keeps it out.
+// A cached chart may lack the change's first copy, so it leads to no such answer.
+func (s *server) admit(ctx context.Context, ch *change, c *chart, cached bool) error {
+	err := s.heedNotes(ctx, ch, c, cached)
+	if err == nil && ch.idempotencyKey != "" && !s.usedKeys.claim(ch.idempotencyKey, ch.key) {
+		err = errKeyReused // which is no refusal, since another bridge may take a copy
+	}
+	if cached && errors.As(err, new(*problem)) {
+		return errJudgeAgain
+	}
+	return err
+}
+
 func (s *server) heedNotes(ctx context.Context, ch *change, c *chart, cached bool) error {
-	if ch.idempotencyKey == "" && c.completeFrom == 0 && (ch.ifChart == nil || ch.ifChart.Position == 0) {
+	if c.completeFrom == 0 && (ch.ifChart == nil || ch.ifChart.Position == 0) {
 		return nil
 	}
 	notes, err := s.notes().Of(ctx, ch.noteName(), c.asOf.Position, cached)
@@ -64,11 +75,6 @@ func (s *server) heedNotes(ctx context.Context, ch *change, c *chart, cached boo
 		err = errMarkBeyond
 	case slices.ContainsFunc(notes, func(n bridge.Note) bool { return n.Kind == refusedNote }):
 		err = errWasRefused
-	case ch.idempotencyKey != "" && !s.usedKeys.claim(ch.idempotencyKey, ch.key):
-		err = errKeyReused
-	}
-	if err != nil && cached {
-		return errJudgeAgain
 	}
 	return err
 }

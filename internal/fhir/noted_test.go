@@ -15,8 +15,7 @@ func TestAKeyServesOnePatient(t *testing.T) {
 	b := l.bridge(t, "north")
 	b.create(orderFor(bob), keyB).is(201) // so that his chart is cached
 	b.create(orderFor(ann), keyA).is(201)
-	b.create(orderFor(bob), keyA).is(409, "another patient")
-	l.bridge(t, "north").create(orderFor(bob), keyA).is(409)
+	b.create(orderFor(bob), keyA).is(503, "another patient")
 	b.create(orderFor(ann), keyA).is(200)
 	l.has(t, 2)
 }
@@ -51,4 +50,15 @@ func TestAWriteOnATagBeyondTheLogStaysOutAfterIts412(t *testing.T) {
 	b.create(order("1"), beyond).is(412, "beyond the end") // from a paused bridge
 	b.create(order("3"), beyond).is(201)
 	l.has(t, 2)
+}
+
+func TestARefusalForARecentRivalNeedsNoNote(t *testing.T) {
+	l := new(fakeLog)
+	b := l.bridge(t, "north")
+	b.ResendWindow = 100
+	b.create(order("1"), keyA).is(201)
+	b.create(order("1"), keyB).is(409)
+	if len(l.entries) != 1 {
+		t.Errorf("the log has %d entries", len(l.entries))
+	}
 }

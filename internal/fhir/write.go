@@ -71,7 +71,7 @@ func (s *server) apply(ctx context.Context, ch *change, by reader) (_ *entry, ap
 		c, v, err := s.decide(ctx, ch, cached, by)
 		s.charts.forgetIfIncomplete(name, err)
 		if err == nil && v.next != nil {
-			err = s.heedNotes(ctx, ch, c, c == cached)
+			err = s.admit(ctx, ch, c, c == cached)
 		}
 		if err = s.makeFinal(ctx, ch, c, err); bridge.DecideAgain(err) {
 			continue

@@ -24,7 +24,6 @@ type order struct {
 	message
 	payload []byte
 	key     string
-	expired []string // the patient's former numbers
 	digest  *digest
 	since   *condition // the sender's, if any
 	stored  *answer    // in a batch, for a message that is unfit, and is in the log all the same
@@ -92,7 +91,7 @@ func (s *server) check(payload []byte) (order, *answer) {
 		return unfit(codeSegment, "a line after a line feed may be a segment or part of a field: end every segment with a carriage return, and escape the line feeds in fields")
 	}
 	var err error
-	o.key, o.expired, err = m.patient(s.Authority, s.IdentifierType)
+	o.key, err = m.patient(s.Authority, s.IdentifierType)
 	if err != nil {
 		return unfit(codeMissing, "%v", err)
 	}
@@ -153,7 +152,7 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	slot.last = nil
 	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id) && (!known.cancelled || !o.digest.places())
 	var history *history
-	if !usable || len(o.expired) > 0 || o.since != nil && *o.since != (condition{Mark: known.mark}) {
+	if !usable || o.since != nil && *o.since != (condition{Mark: known.mark}) {
 		var err error
 		if history, err = s.confirmedHistory(ctx, o); err != nil {
 			return answer{}, err

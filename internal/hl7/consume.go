@@ -45,6 +45,10 @@ func (out Outbound) Consume(ctx context.Context, config consumer.Config) error {
 		config.Shards = 1
 	}
 	config.Logger = out.Logger
+	config.Variant = "with FHIR documents"
+	if out.WithoutFHIR {
+		config.Variant = "with --without-fhir"
+	}
 	config.Filter.Label = fmt.Sprintf("hl7 %q %q", sorted(out.Types), sorted(out.Addressees))
 	config.Filter.Match = func(e *client.Entry) bool {
 		m, _ := c.wanted(e)

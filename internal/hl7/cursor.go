@@ -33,6 +33,7 @@ type cursor struct {
 
 	FilterFrom *ledger.Position `json:"filter_from,omitempty"` // where the filter began, if that is known
 	AtFrom     bool             `json:"at_from,omitempty"`     // the bridge itself left From at Next
+	NoFHIRFrom *ledger.Position `json:"no_fhir,omitempty"`     // since where it has had --without-fhir
 
 	Began ledger.Position `json:"began,omitempty"` // the lowest that Next has been
 	Last  client.Landmark `json:"last,omitzero"`   // of the last entry that the bridge has passed
@@ -70,6 +71,24 @@ func (c *cursor) filterFrom() ledger.Position {
 		return min(c.Began, c.From)
 	}
 	return *c.FilterFrom
+}
+
+// chooseFHIR refuses to deliver FHIR resources once the cursor has passed over some, as checkFilter does. To leave them out needs no consent.
+func (c *cursor) chooseFHIR(without bool) error {
+	since := c.Next
+	if c.NoFHIRFrom != nil {
+		since = min(since, *c.NoFHIRFrom)
+	}
+	switch {
+	case without:
+		c.NoFHIRFrom = &since
+	case since < c.Next:
+		return fmt.Errorf(`has had --without-fhir since position %d. Give that flag, or edit the cursor: `+
+			`set "next_position" to %[1]d to go back for the FHIR resources, or "no_fhir" to %d to go on without them`, since, c.Next)
+	default:
+		c.NoFHIRFrom = nil
+	}
+	return nil
 }
 
 // goOnWith takes note that the listener has missed messages, if the filter has changed, the key is wider, or a person has raised the cursor.
@@ -169,7 +188,7 @@ func (d *delivery) enterEra(era uint64, survived ledger.Position) error {
 }
 
 // cursorBytes is the size of every cursor file. It is less than a sector, so a write in place is never torn.
-const cursorBytes = 448
+const cursorBytes = 496
 
 func (c cursor) encode() []byte {
 	c.Reached = c.Next

@@ -42,3 +42,25 @@ func TestARaisedCursorKnowsWhereItsFilterBegan(t *testing.T) {
 		check(t, saved.checkFilter("wide"))
 	}
 }
+
+func TestACursorThatPassedOverFHIRSaysSo(t *testing.T) {
+	c := cursor{Next: 3}
+	check(t, c.chooseFHIR(true))
+	c.Next = 9
+	check(t, c.chooseFHIR(true))
+	if err := c.chooseFHIR(false); !strings.Contains(fmt.Sprint(err), `"next_position" to 3 `) {
+		t.Errorf("the advice is: %v", err)
+	}
+	c.Next = 3
+	check(t, c.chooseFHIR(false))
+}
+
+func TestWithoutFHIRFreesAFeedFromAWaitingNotice(t *testing.T) {
+	d := &delivery{Outbound: Outbound{WithoutFHIR: true}}
+	check(t, d.undelivered.open(t.TempDir()+"/cursor"))
+	check(t, d.undelivered.add("1-ann.hl7", noticeOf(Outbound{}, aCancellation)))
+	check(t, d.retryWaiting(t.Context()))
+	if !d.noneUndelivered() {
+		t.Error("the notice still waits")
+	}
+}

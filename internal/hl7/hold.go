@@ -67,31 +67,24 @@ func (s *server) noteHold(ctx context.Context, o order, h hold) error {
 func isHeld(notes []bridge.Note, history *history) bool {
 	return slices.ContainsFunc(notes, func(note bridge.Note) bool {
 		var h hold
-		return note.Kind == holdNote && ledger.Unmarshal(note.Detail, &h) == nil && slices.ContainsFunc(h, history.lacksCancellation)
+		return note.Kind == holdNote && ledger.Unmarshal(note.Detail, &h) == nil &&
+			slices.ContainsFunc(h, func(wanted digest) bool { return history.lacksCancellation(wanted, note.Position) })
 	})
 }
 
-// lacksCancellation is false once the message has landed, corrected under its own control id, or once others have cancelled the same orders.
-func (h *history) lacksCancellation(wanted digest) bool {
-	cancelled := make([]bool, len(wanted.controls))
-	for _, e := range h.entries {
-		if e.digest == nil {
-			continue
-		}
-		corrected := e.digest.id == wanted.id && e.digest.cancels()
-		for i, w := range wanted.controls {
-			for _, c := range e.digest.controls {
-				if c.sameOrder(w) {
-					cancelled[i] = c.cancels
-				}
+// lacksCancellation is false once the message has landed, corrected under its own control id,
+// or once others since the hold have cancelled the same orders. The cancellation of a dose or of a child is not the order's.
+func (h *history) lacksCancellation(wanted digest, heldAt ledger.Position) bool {
+	return slices.ContainsFunc(wanted.controls, func(w control) bool {
+		return w.cancels && !slices.ContainsFunc(h.entries, func(e earlier) bool {
+			switch d := e.digest; {
+			case d == nil, d.code != wanted.code && (d.code == give || d.code == administration):
+				return false
+			case d.id == wanted.id:
+				return d.cancelsOrder(w) || d.cancels() && !w.sameOrder(w) // w may have no number
+			default:
+				return e.position > heldAt && slices.ContainsFunc(d.controls, func(c control) bool { return c.cancels && c.sameOrder(w) && w.namesAll(c) })
 			}
-			cancelled[i] = cancelled[i] || corrected && (e.digest.cancelsOrder(w) || !w.sameOrder(w)) // w may have no number
-		}
-	}
-	for i, w := range wanted.controls {
-		if w.cancels && !cancelled[i] {
-			return true
-		}
-	}
-	return false
+		})
+	})
 }

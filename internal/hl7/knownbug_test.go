@@ -70,3 +70,9 @@ func TestTextAfterAFrameIsAnsweredWhenItsTimeIsOver(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownBugAnExpiredNumberBesideThePresentOneIsRefused(t *testing.T) {
+	s := new(lateLog).bridge()
+	s.Authority = "NHS"
+	expectKnown(t, s.statuses(t, strings.Replace(anOrder, "ann", "900^^^NHS^^^^2015~ann^^^NHS", 1)) == "AE", "the order is refused")
+}

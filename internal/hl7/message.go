@@ -180,8 +180,8 @@ func (m message) unstamped() message {
 
 // patient returns the identifier in PID-3 that the authority assigned, or with no authority the first.
 // If a type is given, it passes over identifiers of any other.
-// It also returns the expired identifiers that stand beside that one.
-func (m message) patient(authority, identifierType string) (key string, expired []string, _ error) {
+// An expired identifier counts: it may have open orders, and an append cannot be conditional on a second key.
+func (m message) patient(authority, identifierType string) (string, error) {
 	var ids []string
 	unnamed := false // a PID has none of the wanted identifiers
 	for _, pid := range m.segments("PID") {
@@ -202,34 +202,28 @@ func (m message) patient(authority, identifierType string) (key string, expired 
 			}
 		}
 		unnamed = unnamed || len(chosen) == 0
-		chosen = unlessAll(chosen, isBlank)
-		present := unlessAll(chosen, m.hasExpired)
-		for _, identifier := range chosen {
-			id := piece(identifier, "^", 0)
-			if len(present) < len(chosen) && m.hasExpired(identifier) && bridge.CheckKey(id) == nil && len(expired) < maxExpired {
-				expired = append(expired, id)
-			} else {
-				ids = append(ids, id)
-			}
+		for _, identifier := range unlessAll(chosen, isBlank) {
+			ids = append(ids, piece(identifier, "^", 0))
 		}
 	}
 	ids = slices.Compact(ids)
 	switch {
 	case len(ids) > 1 && identifierType == "":
-		return "", nil, errors.New("PID-3 names more than one patient: if they are one patient's numbers of several types, start the bridge with --identifier-type")
+		return "", errors.New("PID-3 names more than one patient: if they are one patient's numbers of several types, start the bridge with --identifier-type. " +
+			"If one has expired, cancel any open orders under it alone, and then leave it out")
 	case len(ids) > 1, len(ids) == 1 && unnamed:
-		return "", nil, errors.New("PID-3 names more than one patient")
+		return "", errors.New("PID-3 names more than one patient")
 	case len(ids) == 0 && identifierType != "":
-		return "", nil, fmt.Errorf("PID-3 has no patient identifier whose type is %s and whose assigning authority is %s", identifierType, cmp.Or(authority, "any"))
+		return "", fmt.Errorf("PID-3 has no patient identifier whose type is %s and whose assigning authority is %s", identifierType, cmp.Or(authority, "any"))
 	case len(ids) == 0 && authority != "":
-		return "", nil, fmt.Errorf("PID-3 has no patient identifier whose assigning authority is %s", authority)
+		return "", fmt.Errorf("PID-3 has no patient identifier whose assigning authority is %s", authority)
 	case len(ids) == 0 || ids[0] == "" || ids[0] == `""`:
-		return "", nil, errors.New("PID-3 has no patient identifier")
+		return "", errors.New("PID-3 has no patient identifier")
 	}
 	if err := bridge.CheckKey(ids[0]); err != nil {
-		return "", nil, fmt.Errorf("the identifier in PID-3 %w", err)
+		return "", fmt.Errorf("the identifier in PID-3 %w", err)
 	}
-	return ids[0], slices.DeleteFunc(expired, func(id string) bool { return id == ids[0] }), nil
+	return ids[0], nil
 }
 
 // unlessAll leaves out the identifiers of some kind, if there are others.

@@ -58,7 +58,7 @@ func TestAPatientHasOnlyOneKey(t *testing.T) {
 		`\X39\434765919`: false, `\H\9434765919\N\`: false, `A\B`: false, "9434765919&": false,
 		"9434765919\ufe0f": false, "9434765919\u3164": false, "9434765919\u2800": false, "AB-12/u\u0308": false, "AB-12/ü": false,
 	} {
-		if key, _, err := (message{"PID|1||" + id + "^^^NHS"}).patient("NHS", ""); (err == nil) != taken || taken && key != id {
+		if key, err := (message{"PID|1||" + id + "^^^NHS"}).patient("NHS", ""); (err == nil) != taken || taken && key != id {
 			t.Errorf("%q has the key %q: %v", id, key, err)
 		}
 	}

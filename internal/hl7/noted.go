@@ -32,11 +32,6 @@ func (s *server) refuseMark(ctx context.Context, o order, history *history) (ans
 // heedNotes answers an order that its patient's entries would let in, if anything else keeps it out.
 // The history is nil if the chart stands in for a lookup.
 func (s *server) heedNotes(ctx context.Context, o order, known *chart, history *history) (*answer, error) {
-	if len(o.expired) > 0 {
-		if refusal, err := s.judgeExpired(ctx, o, history); refusal != nil || err != nil {
-			return refusal, err
-		}
-	}
 	if !o.digest.places() && (o.since == nil || o.since.Position == 0) {
 		return nil, nil
 	}

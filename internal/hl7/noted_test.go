@@ -97,30 +97,22 @@ func TestABatchWhoseHoldIsNotInTheLogGetsNoAnswer(t *testing.T) {
 	s.wants(t, batchOf(numbered("18")+"ORC|CA|7\rZKC|misspelt\r", anOrder+"ORC|NW|8\r"), "")
 }
 
-const expiredNumber = "900"
-
-func (l *lateLog) bridgeOfNHS() *server {
-	s := l.bridge()
-	s.Authority = "NHS"
-	return s
-}
-
-func renumbered(id string) string {
-	return strings.Replace(numbered(id), "ann", expiredNumber+"^^^NHS^^^^2015~ann^^^NHS", 1)
-}
-
-func TestAnExpiredNumberIsPassedOverUnlessItHasAChart(t *testing.T) {
-	l := new(lateLog)
-	s := l.bridgeOfNHS()
-	s.wants(t, renumbered("1"), "AA")
-	l.stalled = true
-	l.bridgeOfNHS().wants(t, renumbered("2"), "AR")
-	l.stalled = false
-	_, _ = l.book.Append(t.Context(), expiredNumber, []byte(anOrder))
-	s.wants(t, renumbered("3"), "AE")
-	s.wants(t, renumbered("1"), "AA")
-	s.wants(t, renumbered("2"), "AA") // since its first copy may still land
-	if l.copies(renumbered("2")) != 1 || l.copies(renumbered("3")) != 0 {
-		t.Errorf("the log has %d entries", len(l.entries))
+func TestOnlyItsOwnCancellationLiftsAHold(t *testing.T) {
+	dose := func(id string) string { return strings.Replace(numbered(id), "RDE", "RGV", 1) + "ORC|CA|7\r" }
+	child := func(id string) string { return numbered(id) + "ORC|CA|7|F1\r" }
+	for _, other := range []func(string) string{dose, child} {
+		l, replacement := new(lateLog), anOrder+"ORC|NW|8\r"
+		l.bridge().wants(t, other("1"), "AA")
+		l.bridge().wants(t, batchOf(numbered("2")+"ORC|DC|7\rZKC|0\r", replacement), "AE AR")
+		l.bridge().wants(t, other("3"), "AA")
+		l.bridge().wants(t, replacement, "AR")
 	}
+}
+
+func TestAHoldStaysLiftedIfTheNumberIsPlacedAgain(t *testing.T) {
+	l := new(lateLog)
+	cancellation, again, other := numbered("2")+"ORC|CA|7\r", numbered("3")+"ORC|NW|7\r", numbered("4")+"ORC|NW|8\r"
+	l.bridge().wants(t, numbered("1")+"ORC|NW|7\r", "AA")
+	l.bridge().wants(t, batchOf(cancellation+"ZKC|0\r", again, other), "AE AR AR")
+	l.bridge().wants(t, batchOf(cancellation, again, other), "AA AA AA")
 }

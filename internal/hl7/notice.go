@@ -26,6 +26,10 @@ var (
 // noticeHeader is what a filter sees of every notice.
 var noticeHeader = message{"MSH" + delimiters + "|||||||MDM^T02"}
 
+func isNotice(m message) bool {
+	return m.header(mshSendingApplication) == "KESTREL" && m.isOfType("MDM^T02")
+}
+
 // notice returns the message that stands for an entry, or nil unless that is a FHIR resource under a patient's key.
 func (out Outbound) notice(e *client.Entry) []byte {
 	payload := bytes.TrimPrefix(e.Payload, []byte(byteOrderMark))

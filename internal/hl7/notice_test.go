@@ -20,7 +20,7 @@ func TestAFeedTellsOfAFHIRCancellation(t *testing.T) {
 		text := noticeOf(Outbound{Authority: "NHS"}, payload)
 		m, err := parse([]byte(text))
 		check(t, err)
-		key, _, _ := m.patient("NHS", "")
+		key, _ := m.patient("NHS", "")
 		if key != "ann" || !m.isOfType("MDM^T02") || len(m) != 7 || hidesHeader([]byte(text)) || len(text) > maxMessageBytes ||
 			!strings.Contains(piece(m[5], "|", 5), `"cancelled"`) || piece(m[6], "|", 11) != "F" {
 			t.Errorf("the notice is %.1000q", text)

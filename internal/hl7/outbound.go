@@ -2,6 +2,7 @@ package hl7
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -244,7 +245,7 @@ func (d *delivery) load(ctx context.Context) error {
 	if err != nil {
 		_ = os.Remove(trailPath(d.CursorFile)) // there is seldom one
 	}
-	if err := d.cursor.checkFilter(d.filterHash()); err != nil {
+	if err := cmp.Or(d.cursor.checkFilter(d.filterHash()), d.cursor.chooseFHIR(d.WithoutFHIR)); err != nil {
 		return fmt.Errorf("the cursor %s %w", d.CursorFile, err)
 	}
 	if c := &d.cursor; c.Key == "" && c.From < c.Next && c.Next <= c.Reached && d.givesMarks() && !d.Client.Scoped() {
@@ -391,6 +392,10 @@ func (d *delivery) retryOne(ctx context.Context, name string) (taken bool, _ err
 	text, err := d.undelivered.read(name)
 	if err != nil {
 		return false, err
+	}
+	if d.WithoutFHIR && isNotice(split(text)) {
+		d.notHL7.Add(1)
+		return true, d.undelivered.remove(name)
 	}
 	f, known := d.failures[name]
 	if f.silent && d.madeWay { // its turn comes once that message is taken or given up

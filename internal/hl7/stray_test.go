@@ -24,9 +24,6 @@ type lateLog struct {
 }
 
 func (l *lateLog) Lookup(ctx context.Context, key string, options client.LookupOptions) (*client.History, error) {
-	if key == expiredNumber {
-		return l.book.Lookup(ctx, key, options)
-	}
 	h, err := l.fakeIndex.Lookup(ctx, key, options)
 	if err == nil && l.others > 0 {
 		h.AsOf.Position += l.others

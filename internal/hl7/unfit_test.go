@@ -55,11 +55,11 @@ func TestAMessageThatHidesAnotherIsRefused(t *testing.T) {
 	}
 }
 
-func TestTheKeyIsThePresentIdentifier(t *testing.T) {
+func TestAnEmptyIdentifierIsPassedOverButNoExpiredOne(t *testing.T) {
 	const header = "MSH|^~\\&|CPOE|NORTH|||20270104120000||RDE^O11|17|P|2.5\rPID|1||"
 	for field, want := range map[string]string{
-		"900^^^NHS^MR^^20100101^20150101~1001^^^NHS^MR^^20150102": "1001",
-		"1001^^^NHS^MR^^^2030~900^^^NHS^MR^^^202612":              "1001",
+		"900^^^NHS^MR^^20100101^20150101~1001^^^NHS^MR^^20150102": "",
+		"1001^^^NHS^MR^^^2030~900^^^NHS^MR^^^202612":              "",
 		`^^^NHS^MR~1001^^^NHS~""^^^NHS`:                           "1001",
 		"^^^NHS~900^^^NHS^MR^^^2015":                              "900",
 		"900^^^NHS^MR^^^20270104~1001^^^NHS":                      "",
@@ -67,7 +67,7 @@ func TestTheKeyIsThePresentIdentifier(t *testing.T) {
 		"^^^NHS\rPID|2||1001^^^NHS":                               "",
 		"^^^NHS":                                                  "",
 	} {
-		if key, _, err := split(header+field).patient("NHS", ""); key != want {
+		if key, err := split(header+field).patient("NHS", ""); key != want {
 			t.Errorf("%q has the key %q, want %q: %v", field, key, want, err)
 		}
 	}
@@ -97,7 +97,7 @@ func TestANotesLineThatIsASegmentsNameIsText(t *testing.T) {
 }
 
 func TestASecondPIDWithoutTheSharedIdentifierIsRefused(t *testing.T) {
-	if key, _, err := (message{"PID|1||1001^^^NHS", "PID|2||77^^^NORTH"}).patient("NHS", ""); err == nil {
+	if key, err := (message{"PID|1||1001^^^NHS", "PID|2||77^^^NORTH"}).patient("NHS", ""); err == nil {
 		t.Errorf("both patients have the key %s", key)
 	}
 }

@@ -267,7 +267,11 @@ func (f forwarder) passRead(ctx context.Context, read passedRead, client *connec
 		rest.AfterBlock = page.LastBlock
 		rest.Last = 0
 		rest.SinceUnixMs = 0
+		began := page.From
 		dropEarly(page, read.SinceUnixMs)
+		if read.Limit > 0 && (page.From > began || page.Next > began && timeToCome(read.ReadRequest) > 0) { // they use the limit up
+			return errTimeToCome
+		}
 		if !read.Spans && page.From == page.Next && time.Since(sentAt) < api.Heartbeat-spansHeartbeat {
 			continue // a plain reader expects fewer signs of life
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -211,4 +212,24 @@ func TestAGatewayWhoseAcceptorIsBehindStartsNoReadBeforeItsTime(t *testing.T) {
 		t.Errorf("the stream begins with %v, want position %d: %v", call.Msg(), last.First, call.Err())
 	}
 	_ = call.Close()
+}
+
+func TestEarlyEntriesDoNotUseUpALimitAtAGateway(t *testing.T) {
+	n := start(t)
+	c, _ := n.front().client("north")
+	n.fill("first")
+	since := pageFrom(c, &api.ReadRequest{Fresh: true, Last: 1}).Entries[0].UnixMs + 1<<40
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	call, err := c.log.Read(ctx, &api.ReadRequest{SinceUnixMs: since, Follow: true, Limit: 1})
+	if err != nil {
+		return
+	}
+	for call.Receive() {
+		n.fill("early")
+		pageFrom(c, &api.ReadRequest{Fresh: true})
+	}
+	if call.Err() == nil {
+		t.Error("the stream has ended well, before its time")
+	}
 }

@@ -1,8 +1,8 @@
 # Bridges keep notes in the log
 
 A bridge's refusal must stop every copy of its request, at any bridge. That held only where the refusal rested on an entry of the patient.
-Checks showed four cases where it did not: [a mark beyond the log](../bugs/hl7/bug-mark-beyond-the-log.md), [a batch's replacement](../bugs/hl7/bug-replacement-landed-alone.md),
-[a rival that leaves the index](../bugs/fhir/bug-refusal-outlived-its-rival.md) and [an expired number](../bugs/hl7/bug-expired-number-was-a-second-patient.md).
+Checks showed three cases where it did not: [a mark beyond the log](../bugs/hl7/bug-mark-beyond-the-log.md), [a batch's replacement](../bugs/hl7/bug-replacement-landed-alone.md),
+and [a rival that leaves the index](../bugs/fhir/bug-refusal-outlived-its-rival.md). Notes were tried and undone for [an expired number](../bugs/hl7/bug-expired-number-was-a-second-patient.md) and [a reused key](../bugs/fhir/bug-key-with-other-content.md).
 
 | Where the decision is kept | Why not, or why |
 |---|---|

@@ -8,6 +8,8 @@
 
 **Fix.** A line whose only carriage return is in a final CRLF always loses it.
 
+**Across an upgrade** the resend of such a file is a conflict (BA11), since 0a5b7b2 stored other bytes for it. No rule for one line can give both.
+
 **Cost.** A payload that ends in its only carriage return needs `--file`.
 
 **Again.** A check of that fix (A05) found that a plain first line still made later HL7 lines lose their last carriage return. Each line is now judged alone. One with other carriage returns keeps one at its end, whatever came before it.

@@ -6,12 +6,17 @@
 
 **Cause.** `patient` counted every repetition of the authority's.
 
-**Fix.** It passes over empty ones. An expired one is looked up, and the message gets `AE` only if that has entries. An append is conditional on one key, so [a note](../../design/bridge-notes.md) records that it had none, and every copy goes by whether the note or the first entry came first.
+**Fix.** It passes over empty ones. An expired one still gets `AE`, which says how to go on.
 
-**Undone.** Expired numbers were first passed over unseen. An independent check of that fix (F01) had an order with `ZKC|0` taken beside warfarin under the old number.
+**Undone.** Expired numbers were passed over too. An independent check of that fix (F01) had an order with `ZKC|0` taken beside warfarin under the old number.
+The warfarin's cancellation went under the new number, and reached a listener first.
 
-**Script.** P01's script required that the log have only the three orders. Its copy leaves notes out of that count, and is otherwise the same.
+**Not chosen.** Looking the old number up. An append is conditional on one key, so an order that is on its way under the old one would be missed,
+and a paused bridge's copy could land after its `AE`. Nor does the index reach every open order.
 
-**Cost.** Each such message takes a note and several lookups. Orders under the old number that have left the index are not seen.
+**Undone again.** The old number was looked up, and a note recorded that it had no entry. A check showed three wrong answers: copies differ in MSH-7, and so on what has expired (BA06);
+an old note let an order past a later chart (BA08); and a copy landed after its `AE` once the old chart had left the index (BA10). A clear `AE` is better.
 
-**Test.** `TestTheKeyIsThePresentIdentifier`, `TestAnExpiredNumberIsPassedOverUnlessItHasAChart`.
+**Cost.** A sender must leave expired numbers out of PID-3, as in 0a5b7b2.
+
+**Test.** `TestAnEmptyIdentifierIsPassedOverButNoExpiredOne`, `TestKnownBugAnExpiredNumberBesideThePresentOneIsRefused`.

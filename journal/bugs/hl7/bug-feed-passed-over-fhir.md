@@ -10,6 +10,8 @@
 
 **Not chosen.** Translating to `RDE` could give a wrong dose. Stopping the feed for a person would let any FHIR writer stop every hospital's.
 
+**A check of the fix** found that `--without-fhir` was no part of any filter. Instances must now agree on it (BA04, `TestAVariantChangesOnlyOnceNoOtherInstanceRuns`), a cursor remembers it (BA05, `TestACursorThatPassedOverFHIRSaysSo`), and it drops a waiting notice (BA07, `TestWithoutFHIRFreesAFeedFromAWaitingNotice`). An instance of 0a5b7b2 cannot be kept out, and delivers no notices.
+
 **Cost.** A listener that refuses `MDM` now holds its feed, or that patient, until it takes them or the flag is given. A feed with `--type` or `--addressee` gets only what it names.
 
 **Test.** `TestAFeedTellsOfAFHIRCancellation`.

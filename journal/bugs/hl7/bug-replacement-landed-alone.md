@@ -12,6 +12,8 @@
 
 **Left.** If the log settles none of a batch, no note can be written. Messages that are then sent one by one are judged as if they had never been in a batch.
 
+**A check of the fix** had a cancelled dose or child lift a hold (BA01), and a number that was placed again bring one back (BA02). Only the corrected message, or a later cancellation of the same whole order, lifts it (`TestOnlyItsOwnCancellationLiftsAHold`, `TestAHoldStaysLiftedIfTheNumberIsPlacedAgain`).
+
 **Cost.** A lookup for each message that places an order. An engine that repeats an `AR` for ever waits for a person.
 
 **Test.** `TestAReplacementWaitsForItsCancellation`, `TestABatchWhoseHoldIsNotInTheLogGetsNoAnswer`.
