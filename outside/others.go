@@ -169,6 +169,7 @@ func second[T any](_ T, err error) error { return err }
 
 var (
 	accepted = regexp.MustCompile(`(?s)\rMSA\|AA\|.*\rZKR\|(\d+)`)
+	document = regexp.MustCompile(`^MSH\|[^\r]*\|MDM\^T02[^|]*\|([^|]+)\|(?s:.*)"resourceType"`)
 	mistaken = regexp.MustCompile(`\rMSA\|AE\|`)
 	fields   = regexp.MustCompile(`^(MSH[^\r]*\|)([^|\r]+)(\|P\|2.5\rPID\|1\|\|([^\r]+)\rRXE\|\|[^|]*\|(\d+)\|(?s:.*))$`)
 )
@@ -189,6 +190,10 @@ func (d *driver) useHL7(hospital int) {
 				message, err := readFrame(in)
 				if err != nil {
 					break
+				}
+				if found := document.FindSubmatch(message); found != nil { // of a FHIR resource, which is none of the log's messages
+					writeFrame(c, []byte("MSH|^~\\&\rMSA|AA|"+string(found[1])+"\r"))
+					continue
 				}
 				e, id := entry{Origin: hospitalName(hospital), System: systemName(hospital), Payload: message}, ""
 				if found := fields.FindSubmatch(message); found != nil {
