@@ -1,9 +1,16 @@
 package server_test
 
 import (
+	"encoding/base64"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
 	"testing"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
 	"example.com/kestrel/internal/server"
@@ -27,8 +34,28 @@ func TestARevokedNodesCallerIsNotToldThatItsOwnKeyIsRevoked(t *testing.T) {
 	f := n.front(func(c *server.Config) { c.Node = frozen{c.Node, c.Node.Status()} })
 	ward, _ := f.client("north")
 	n.revoke(f.credentials.Key)
-	n.grpc().post("Log/ReadPage", `{"fresh":true}`, 200)
-	ward.post("Log/Head", `{}`, 503)
+	n.onStatus.Store(new(func(status *paxos.Status) { // an acceptor is not released when it is revoked
+		membership := *status.Membership
+		membership.Members = slices.Clone(membership.Members)
+		membership.Member(f.credentials.Key).Standing = state.Serving
+		status.Membership = &membership
+	}))
+	passedOn := http.Header{"Kestrel-Client": {base64.StdEncoding.EncodeToString(ward.credentials.Certificate.Raw)}}
+	if got := n.with(f.credentials, true).statusOf(api.LogHeadProcedure, "{}", passedOn); got != http.StatusServiceUnavailable {
+		t.Errorf("the acceptor answers %d", got)
+	}
+}
+
+// statusOf returns the HTTP status of a JSON call.
+func (c *caller) statusOf(procedure, body string, header http.Header) int {
+	request, err := http.NewRequestWithContext(c.Context(), http.MethodPost, c.url+procedure, strings.NewReader(body))
+	c.must(err)
+	maps.Copy(request.Header, header)
+	request.Header.Set("Content-Type", "application/json")
+	answer, err := c.http.Do(request)
+	c.must(err)
+	c.must(answer.Body.Close())
+	return answer.StatusCode
 }
 
 func TestAnOperatorThatItsHospitalRevokedCannotAppendThroughAGateway(t *testing.T) {
