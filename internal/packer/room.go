@@ -6,13 +6,13 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// noRoom returns why the log takes nothing from this packer's hospital, if most of the other acceptors say so.
+// noRoom returns why the log takes nothing from this packer's hospital, if most of the other acceptors say so, or the only one does.
 func (m *Packer) noRoom() error {
 	var why string
 	lead := 0
 	for _, a := range m.acceptors {
 		switch {
-		case a.Local:
+		case a.Local && len(m.acceptors) > 1:
 		case a.session != nil && a.session.noRoom != "":
 			why = a.session.noRoom
 			lead++
