@@ -1,0 +1,52 @@
+package server_test
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/holder/holdertest"
+	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/internal/server"
+	"example.com/kestrel/ledger"
+)
+
+// unaware is the fork detector of a node that has heard of no revocation.
+type unaware struct{ server.ForkDetector }
+
+func (unaware) Barred(ledger.Key) bool { return false }
+
+func TestKnownBugANodeThatIsCutOffServesARevokedKey(t *testing.T) {
+	n := start(t, func(c *server.Config) {
+		c.Node, c.ForkDetector = frozen{c.Node, c.Node.Status()}, unaware{c.ForkDetector}
+	})
+	thief := n.with(enroltest.Credentials(t, n.authority, enrol.Identity{Name: "ward", Hospital: "north", Reader: true}), true)
+	n.system("north").post("Log/Append", order(1, "one"), 200)
+	n.revoke(thief.credentials.Key)
+	var broken error
+	if thief.statusOf(api.LogReadPageProcedure, `{"limit":1}`, nil) == http.StatusOK {
+		broken = errors.New("a revoked key was served")
+	}
+	knownbug.Expect(t, broken, "was served")
+}
+
+func TestKnownBugTheActionsLeaveOutAnOldVouch(t *testing.T) {
+	n := start(t)
+	n.lead(func(l *holdertest.Leader) {
+		c := l.ByPromises(l.Seat(1), l.Group(0, 1, 2))
+		c.Vouches = []ledger.Vouch{l.Vouch(l.Seat(0), c.Round)}
+		l.Open(l.Complete(c))
+		for bytes := 0; bytes < 9<<20; bytes += ledger.Size(l.Charter()) {
+			l.Open(l.ByPromises(l.Seat(1), l.Group(0, 1, 2)))
+		}
+	})
+	res, err := n.grpc().admin.Actions(t.Context(), &api.ActionsRequest{})
+	n.must(err)
+	if len(res.GetActions()) == 0 && res.GetVouchesAfter() > 0 {
+		err = errors.New("the vouch is left out, though the node has its charter")
+	}
+	knownbug.Expect(t, err, "is left out")
+}
