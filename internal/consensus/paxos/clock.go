@@ -60,15 +60,16 @@ func correctedClock(own uint64, clocks []uint64, majority int) uint64 {
 // that. It is then theirs. A refused block would stay the leader's tip, which later rounds must build on, after its clock is right again.
 func (v *view) blockTime() uint64 {
 	own := v.clock()
-	var all, live []uint64
+	var all, live, aged []uint64
 	for _, seat := range v.led.Acceptors {
 		p := v.peers[seat.Node]
 		switch {
 		case seat.Node == v.seat.Node:
-			all, live = append(all, own), append(live, own)
+			all, live, aged = append(all, own), append(live, own), append(aged, own)
 		case p != nil:
-			clock := max(p.Clock, p.Clock+uint64((v.ran-p.clockAt).Milliseconds())) //nolint:gosec // not negative
+			clock := p.clockAfter(v.now - p.heardAt)
 			all = append(all, clock)
+			aged = append(aged, p.clockAfter(v.wall.Sub(p.clockAt)))
 			if v.now < p.aliveUntil && skewOf(clock, v.chain.Committed().Time) != slow {
 				live = append(live, clock)
 			}
@@ -87,7 +88,12 @@ func (v *view) blockTime() uint64 {
 	if skewOf(own, agreed) == fast {
 		return agreed
 	}
-	return correctedClock(own, all, v.led.Acceptors.Majority())
+	return correctedClock(own, aged, v.led.Acceptors.Majority())
+}
+
+// clockAfter returns what the peer's clock shows, so long after its last heartbeat.
+func (p *peer) clockAfter(d time.Duration) uint64 {
+	return max(p.Clock, p.Clock+uint64(max(0, d.Milliseconds())))
 }
 
 // A skew says how one clock stands to another, in words that fit "over a day ... the other".

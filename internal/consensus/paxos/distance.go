@@ -33,13 +33,25 @@ func (v *view) distanceOf(node ledger.Key) time.Duration {
 // patience returns how long a planned pre-vote waits for its answers. A node that has missed a turn is allowed nothing for its distance,
 // or it could keep the leader from its other work.
 func (v *view) patience(asked *preVote) time.Duration {
-	var furthest time.Duration
-	for _, node := range asked.nodes {
+	return planTimeout + max(0, v.furthest(asked.nodes)-seatableTrip)
+}
+
+// transferTrips is how many round trips a successor needs: to be asked, for its pre-vote, its booking and the yield, and to be heard leading.
+const transferTrips = 5
+
+// transferPatience returns how long a leader leaves its successor to open a round of the given acceptors.
+func (v *view) transferPatience(acceptors []ledger.Key) time.Duration {
+	return max(transferTimeout, transferTrips*v.furthest(acceptors))
+}
+
+// furthest returns the longest of some nodes' distances, by the clock of the timeouts.
+func (v *view) furthest(nodes []ledger.Key) (furthest time.Duration) {
+	for _, node := range nodes {
 		if v.alive(node) && !v.waitsForTurn(node) {
 			furthest = max(furthest, v.distanceOf(node))
 		}
 	}
-	return planTimeout + max(0, furthest/time.Duration(v.stretch)-seatableTrip)
+	return furthest / time.Duration(v.stretch)
 }
 
 // dueHeight returns what a node must have committed, if it keeps up at its distance.

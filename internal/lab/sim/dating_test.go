@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"example.com/kestrel/internal/consensus/paxos"
 )
 
 func TestALeadersWrongClockMisdatesNoBlock(t *testing.T) {
@@ -12,10 +14,11 @@ func TestALeadersWrongClockMisdatesNoBlock(t *testing.T) {
 			t.Run(fmt.Sprint(skew, ", one down: ", oneDown), func(t *testing.T) {
 				s := tell(t, Options{Acceptors: 3})
 				right := s.followers()[0]
+				s.Leader().skew = skew
+				s.Run(time.Second) // a simulated clock has no monotonic reading, so its step looks like a pause until the next heartbeats
 				if oneDown {
 					s.followers()[1].PowerOff()
 				}
-				s.Leader().skew = skew
 				s.Run(20 * time.Second)
 				s.append()
 				dated := time.UnixMilli(int64(s.log[len(s.log)-1].Time))
@@ -23,6 +26,24 @@ func TestALeadersWrongClockMisdatesNoBlock(t *testing.T) {
 					t.Errorf("the block's time is %v out", off)
 				}
 			})
+		}
+	}
+}
+
+func TestAPauseBackdatesNoBlock(t *testing.T) {
+	s := tell(t, Options{Acceptors: 3})
+	s.steady = true
+	leader := s.Leader()
+	for _, m := range s.Members() {
+		m.Pause(9 * time.Second)
+	}
+	s.Run(8 * time.Second)
+	s.Intercept = func(_, to *Machine, m paxos.Message) bool { return to != leader || !is[*paxos.Heartbeat](m) }
+	sent, blocks := leader.clock(), len(s.log)
+	s.append()
+	for _, block := range s.log[blocks:] {
+		if early := sent.Sub(time.UnixMilli(int64(block.Time))); early > 0 {
+			t.Errorf("block %d is dated %v before the entry was sent", block.Height, early)
 		}
 	}
 }

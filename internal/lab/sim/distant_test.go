@@ -57,3 +57,21 @@ func TestAFollowerThatReachesOnlyTheLeaderCatchesUp(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaderDoesNotOutbidASuccessorThatWaitsForDistantNewcomers(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := tell(t, Options{Seed: seed, Acceptors: 3})
+			old := []*Machine{s.Leader(), s.followers()[0]}
+			rounds := s.Counts["round"]
+			for _, newcomer := range s.Replace(old...) {
+				s.Distance(newcomer, 300*time.Millisecond)
+			}
+			s.keepBusy()
+			s.await("released", func() bool { return s.Released(old[0]) && s.Released(old[1]) })
+			if n := s.Counts["round"] - rounds; n != 1 {
+				t.Errorf("the replacement took %d rounds, want one", n)
+			}
+		})
+	}
+}

@@ -12,6 +12,8 @@ Self-healing allows the same. The choice of the next leader does not, and nor do
 
 **Tried.** Allowing only for the nodes that had yet to answer did not work: the pre-vote was over its time the moment that the distant one answered.
 
-**Cost.** A planned pre-vote can wait 1.6 s longer. Appends go on meanwhile.
+An independent check then found that a leaving leader outbid its successor after a second, at any distance (BM06). It now allows five round trips.
 
-**Test.** `TestADistantNewcomerIsSeatedWhileTheLogIsBusy`, at 200, 400 and 800 ms.
+**Cost.** A planned pre-vote can wait 1.6 s longer, while appends go on. A successor that dies half way is waited for as long as those trips.
+
+**Test.** `TestADistantNewcomerIsSeatedWhileTheLogIsBusy`, at 200, 400 and 800 ms, and `TestALeaderDoesNotOutbidASuccessorThatWaitsForDistantNewcomers`.

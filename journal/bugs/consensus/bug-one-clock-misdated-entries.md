@@ -11,6 +11,8 @@ A dead acceptor counts by its last heartbeat, and the time since. No minority ca
 Clocks that are over a day ahead are still not followed, since a time in the far future cannot be taken back.
 
 **Cost.** If most clocks are wrong in the same direction, by under a day, a leader with the right time now follows them.
-After all the nodes have been paused together, a block in the 50 ms before the next heartbeats is dated at the pause's start.
 
-**Test.** `TestALeadersWrongClockMisdatesNoBlock`.
+**The first fix backdated blocks.** It aged the others' clocks by the core's own, which stands still in a pause. An independent check paused a leader for 9 s, and its next order was dated at the start (BM05).
+They are now aged by the monotonic clock. A suspended machine stops that too, until the next heartbeats. The simulator has no such clock, so the test's dead follower now dies after the leader's clock is set.
+
+**Tests.** `TestALeadersWrongClockMisdatesNoBlock`, `TestAPauseBackdatesNoBlock`.

@@ -1,6 +1,6 @@
 # Volumes that were mounted late stopped the log for good
 
-**Found by** a reading of the journal (K109), and then shown in the simulator. It was not tried on real processes.
+**Found by** a reading of the journal (K109), and then shown in the simulator.
 
 **How it showed.** After a power cut, most acceptors started on empty folders. With every true disk back, and all restarted, there was no leader. All ten histories stalled.
 
@@ -9,6 +9,8 @@
 **Fix.** An acceptor with no record of its certified seat backs no election, unless the candidate is the certified round's own leader. No other could get its promises with such backers.
 Refusing an empty folder was not chosen, since a node that has lost its disk must come back unaided.
 
+That left a leader that ran on, as an independent check showed on real processes (BM01). So no candidate books a round while most matchmakers' heartbeats show that they have lost their seats.
+
 **Cost.** After an election, such a node gets its seat one round later.
 
-**Test.** `TestVolumesThatAreMountedLateStopNothing`.
+**Tests.** `TestVolumesThatAreMountedLateStopNothing`, `TestVolumesThatAreMountedLateBesideARunningLeaderStopNothing`.
