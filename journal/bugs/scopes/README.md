@@ -15,6 +15,7 @@ Scoped keys, and records of access. These causes recur:
 - [A lookup out of scope was answered while only a minority had its record](bug-lookup-answered-on-two-disks.md)
 - [A lookup that was refused was listed as if it had been answered](bug-refused-lookup-listed-as-answered.md)
 - [A newcomer waited for ever for the sets of blocks that were written off](bug-written-off-headers-held-every-release.md)
+- [A node read all its records of access at each start](bug-start-read-every-record.md)
 - [A nurse's lookup of owed entries was marked out of scope](bug-owed-lookup-marked-out-of-scope.md)
 - [A paged lookup joined two eras, and ended in a good mark](bug-lookup-joined-two-eras.md)
 - [A recovery left a scoped node's entries behind, and after a kill its records too](bug-recovery-left-entries-and-records-behind.md)
@@ -41,3 +42,4 @@ Scoped keys, and records of access. These causes recur:
 - [The report forgot nodes that had held every order](bug-report-forgot-holders.md)
 - [The report left out reads, and denied patients, whose gain was older than the index](bug-report-forgot-old-gains.md)
 - [The status said healthy while a scoped node could not get its entries](bug-healthy-with-a-stuck-scoped-node.md)
+- [What stays open in scopes and the records of access, and why](bug-what-stays-open.md)
