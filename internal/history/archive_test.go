@@ -37,7 +37,9 @@ func (f *fakeArchiver) Whole() bool { return f.whole.Load() }
 
 func (f *fakeArchiver) Sound() bool { return f.sound.Load() }
 
-func (f *fakeArchiver) Release(_ context.Context, heights blockstore.Range) ledger.Height {
+func (*fakeArchiver) Damaged() blockstore.Ranges { return nil }
+
+func (f *fakeArchiver) Release(_ context.Context, heights blockstore.Range, _ ...blockstore.Range) ledger.Height {
 	return min(heights.High+1, ledger.Height(f.below.Load()))
 }
 
@@ -221,7 +223,7 @@ type rottenArchiver struct {
 	mended atomic.Bool
 }
 
-func (r *rottenArchiver) Release(_ context.Context, heights blockstore.Range) ledger.Height {
+func (r *rottenArchiver) Release(_ context.Context, heights blockstore.Range, _ ...blockstore.Range) ledger.Height {
 	if heights.Has(r.rotten) && !r.mended.Load() {
 		return r.rotten
 	}

@@ -63,7 +63,7 @@ func (k *Keeper) lookAlone(ctx context.Context, status *paxos.Status, g *grounds
 	owed := k.owed(status, archive.Evidence).Overlap(g.due)
 	s.forgetStale(g.due, k.config.Going(g.due.High+1))
 	switch {
-	case len(g.damaged) > 0: // a reading would be old before it was of use, and mending needs the link
+	case g.undamagedThrough() < g.held[0].Low: // a reading would be old before it was of use, and mending needs the link
 		s.read, s.cleared = nil, 0
 		k.noteUnread(nil)
 		return
@@ -82,7 +82,7 @@ func (k *Keeper) lookAlone(ctx context.Context, status *paxos.Status, g *grounds
 		s.inspectedAt = time.Now()
 		s.inspectedFrom = owed.Low
 	}
-	g.present = k.inspect(ctx, status, g.held, unlisted) == nil
+	g.present = k.inspect(ctx, status, within(g.held, disk.Range{Low: 1, High: g.undamagedThrough()}), unlisted) == nil
 	g.checked, g.listed, g.gaps = s.read, s.read, k.gaps(status)
 	if s.followDamage(*g) {
 		g.checked = nil
@@ -90,6 +90,8 @@ func (k *Keeper) lookAlone(ctx context.Context, status *paxos.Status, g *grounds
 	s.cleared = g.due.High
 	if droppable(*g) <= g.due.High {
 		s.cleared = 0
+	}
+	if s.cleared == 0 || len(g.gaps) > 0 { // while there are gaps, each look lists all that is due
 		k.drops.refusedAt = time.Now()
 	}
 }

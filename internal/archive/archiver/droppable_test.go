@@ -17,7 +17,8 @@ func TestWhatMayBeDropped(t *testing.T) {
 	}{
 		"all is in order":                 {func(*grounds) {}, 21},
 		"the archive is away":             {func(g *grounds) { g.present = false }, 0},
-		"the log has damage elsewhere":    {func(g *grounds) { g.damaged = blocks(2, 2) }, 0},
+		"the log has damage elsewhere":    {func(g *grounds) { g.damaged = blocks(2, 2) }, 21},
+		"the log has damage in them":      {func(g *grounds) { g.damaged = blocks(12, 12) }, 12},
 		"nothing is checked":              {func(g *grounds) { g.checked = nil }, 10},
 		"the top is not checked":          {func(g *grounds) { g.checked = blocks(1, 19) }, 20},
 		"the bottom is not checked":       {func(g *grounds) { g.checked = blocks(11, 30) }, 10},

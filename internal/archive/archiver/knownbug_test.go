@@ -1,14 +1,12 @@
 package archiver
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/kestrel/internal/lab/knownbug"
-	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -44,20 +42,4 @@ func TestKnownBugALoneSegmentIsUploadedAgainWhenAllBecomeSlow(t *testing.T) {
 // No store could send the peak to sixty replicas, so they share a check.
 func TestKnownBugOnABusyLogAReplicaDropsOnAnEarlierCheck(t *testing.T) {
 	simulateAt(t, ledger.Protocol7, 3, 2, func(c *cluster) { knownbug.Expect(c.T, c.dropAfterRot(), "the last sound copy") })
-}
-
-// No node has the lost blocks, so keeping the later ones mends nothing, and every disk fills until a person acts.
-func TestKnownBugOneLostObjectStopsEveryDrop(t *testing.T) {
-	simulateAt(t, ledger.Protocol7, 3, 0, func(c *cluster) {
-		c.grow(3)
-		c.archiveWithGap()
-		c.dropped = 7
-		c.start()
-		c.await("the log has the damage", func() bool { return c.custody().Damaged.Has(4) })
-		var broken error
-		if c.release(c.nodes[0].Keeper, disk.Range{Low: 7, High: c.top()}) <= c.top() {
-			broken = errors.New("sound blocks above the gap are kept")
-		}
-		knownbug.Expect(c.T, broken, "above the gap are kept")
-	})
 }

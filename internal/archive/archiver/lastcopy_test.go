@@ -228,3 +228,24 @@ func TestDamageEndsThoughTheLeaderIsTheLastToFindItMended(t *testing.T) {
 		}
 	})
 }
+
+func TestOneLostObjectStopsOnlyItsOwnDrop(t *testing.T) {
+	simulate(t, 3, 1, func(c *cluster) {
+		c.grow(3)
+		c.archiveWithGap()
+		c.dropped = 7
+		c.start()
+		c.await("the damage is known", func() bool { return c.nodes[0].Damaged().Has(4) })
+		time.Sleep(5 * time.Second) // for the log to record it
+		all := disk.Range{Low: 1, High: c.top()}
+		for _, i := range []int{0, 3} {
+			k := c.nodes[i].Keeper
+			c.await("the blocks above it may go", func() bool { return k.Release(c.Context(), disk.Range{Low: 7, High: all.High}) > all.High })
+			c.await("and those around it", func() bool { return k.Release(c.Context(), all, k.Damaged()...) > all.High })
+			time.Sleep(2 * choreEvery)
+			if below := c.release(k, all); below > 4 {
+				c.Errorf("node %d may drop the blocks below %d", i, below)
+			}
+		}
+	})
+}

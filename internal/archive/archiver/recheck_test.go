@@ -146,7 +146,7 @@ func TestAnotherNodeReadsBackForOneThatDoesNot(t *testing.T) {
 }
 
 // Block 3 has rotted, and at first no node will give it. A liar says all along that it has read every block back.
-func TestRotStopsEveryDropUntilItIsMended(t *testing.T) {
+func TestRotStopsItsDropUntilItIsMended(t *testing.T) {
 	for name, dropper := range map[string]int{"an acceptor": 1, "a replica that is no archiver": 7} {
 		t.Run(name, func(t *testing.T) {
 			simulateAt(t, ledger.Protocol7, 3, 5, func(c *cluster) {
@@ -167,7 +167,7 @@ func TestRotStopsEveryDropUntilItIsMended(t *testing.T) {
 					c.nodes[i].stop()
 				}
 				c.startWithNoScrub(honest...)
-				if time.Sleep(5 * time.Second); c.releases(dropper, 2) || c.nodes[0].Sound() || !c.nodes[2].says("has lost blocks 3 to 3") {
+				if time.Sleep(5 * time.Second); c.releases(dropper, 3) || c.nodes[0].Sound() || !c.nodes[2].says("has lost blocks 3 to 3") {
 					c.Fatalf("the damage is forgotten: an acceptor says %v", c.nodes[2].Problems())
 				}
 				c.locked(func() { c.bodiesDropped = 0 })

@@ -52,10 +52,10 @@ func (s *Store) Bytes(packs ...disk.Extent) (bytes int64) {
 }
 
 // Drop frees the segments whose blocks are all below the given height, except
-// any that the next start needs. It leaves their evidence.
-func (s *Store) Drop(below ledger.Height) error {
+// any that the next start needs or that have a block to be kept. It leaves their evidence.
+func (s *Store) Drop(below ledger.Height, kept ...Range) error {
 	return s.withFiles(func() error {
-		dropped, heights := s.forgetSegments(below)
+		dropped, heights := s.forgetSegments(below, kept)
 		if len(dropped) > 0 {
 			// The catalog goes first: a block that it lists and that is gone counts as damage.
 			if err := s.file(); err != nil {
@@ -74,6 +74,9 @@ func (s *Store) Drop(below ledger.Height) error {
 			return err
 		}
 		for p := pageOf(heights.Low); p.heights().High <= heights.High; p++ {
+			if Ranges(kept).Overlaps(p.heights()) {
+				continue
+			}
 			if err := s.folder.Remove(s.index.file(p)); err != nil {
 				return err
 			}
@@ -110,13 +113,13 @@ func (s *Store) passed(g segment, below ledger.Height) bool {
 }
 
 // forgetSegments returns the segments that it took out of the catalog, and the heights that they span.
-func (s *Store) forgetSegments(below ledger.Height) (dropped map[disk.SegmentID]segment, heights Range) {
+func (s *Store) forgetSegments(below ledger.Height, kept Ranges) (dropped map[disk.SegmentID]segment, heights Range) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	dropped = map[disk.SegmentID]segment{}
 	heights.Low = below
 	s.Segments = slices.DeleteFunc(s.Segments, func(segment segment) bool {
-		if !s.passed(segment, below) {
+		if !s.passed(segment, below) || kept.Overlaps(segment.Heights) {
 			return false
 		}
 		dropped[segment.ID] = segment
@@ -126,8 +129,9 @@ func (s *Store) forgetSegments(below ledger.Height) (dropped map[disk.SegmentID]
 		return true
 	})
 	if len(dropped) > 0 {
-		s.Held = s.Held.Without(Range{Low: 1, High: heights.High})
-		s.unreadHeld = s.unreadHeld.Without(Range{Low: 1, High: heights.High})
+		gone := kept.Holes(Range{Low: 1, High: heights.High})
+		s.Held = s.Held.Minus(gone)
+		s.unreadHeld = s.unreadHeld.Minus(gone)
 		s.changed = true
 		s.recent.trim(heights.High)
 		s.Undecided = slices.DeleteFunc(s.Undecided, func(u undecided) bool {

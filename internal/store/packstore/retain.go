@@ -133,20 +133,22 @@ func (s *Store) Extents() []disk.Extent {
 // Drop frees each segment, other than those being written, of which every pack was
 // listed below the given height or has its last height below it.
 func (s *Store) Drop(below ledger.Height) error {
-	return s.drop(below, func(*segment) bool { return true })
+	return s.drop(below, nil, func(*segment) bool { return true })
 }
 
-// DropDue is Drop, for only the segments that [Store.Due] has told of.
-func (s *Store) DropDue(below ledger.Height) error {
-	return s.drop(below, func(g *segment) bool { return g.due })
+// DropDue is Drop, for only the segments that [Store.Due] has told of, and that have no body of a block to be kept.
+func (s *Store) DropDue(below ledger.Height, kept ...disk.Range) error {
+	return s.drop(below, kept, func(g *segment) bool { return g.due && !slices.ContainsFunc(kept, g.heights.Overlaps) })
 }
 
-func (s *Store) drop(below ledger.Height, may func(*segment) bool) error {
+func (s *Store) drop(below ledger.Height, kept disk.Ranges, may func(*segment) bool) error {
 	return s.withFiles(func() error {
 		var largest uint64
 		dropped := s.forgetSegments(func(g *segment) bool {
 			if s.passed(g, below) && may(g) {
-				s.doubt(disk.Range{Low: 1, High: g.Keep})
+				for _, run := range kept.Holes(disk.Range{Low: 1, High: g.Keep}) {
+					s.doubt(run)
+				}
 				return true
 			}
 			largest = max(largest, g.Bytes)

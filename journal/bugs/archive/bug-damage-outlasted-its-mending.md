@@ -16,3 +16,5 @@ So the story's clock probably starts too soon. A correction has not been verifie
 **Cost.** The check that ends damage bears an older date, so a replica may have it made again.
 
 **Tests.** `TestDamageEndsThoughTheLeaderIsTheLastToFindItMended`. In two traced runs of the story, drops went on 7 s after the backup was back.
+
+The story also failed [for another reason](bug-one-lost-object-stopped-every-drop.md).

@@ -123,7 +123,7 @@ var bugs = []Bug{
 		Exposure: "with an archive and a small retention, write several times as much during an outage of the archive",
 		edits: []Edit{{"internal/node/archive.go", "standing := n.keeper.Standing()\n",
 			"standing := n.keeper.Standing(); if standing.Faulty { standing.Below = h.Through }\n"},
-			{"internal/history/chores.go", "h.config.Archiver != nil && len(held) > 0", "len(held) < 0"}},
+			{"internal/history/drop.go", "h.config.Archiver != nil && len(held) > 0", "len(held) < 0"}},
 	},
 	{
 		Name:     "marks-any-place",

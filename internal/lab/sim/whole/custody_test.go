@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/johannesboyne/gofakes3"
@@ -26,7 +27,7 @@ const custody promise = "custody"
 const (
 	// mostSent is what the archive may send out for each byte that it is given: to the checker, to one reader for all the replicas,
 	// to the scrub, and to each acceptor.
-	mostSent = 2.5 + acceptors
+	mostSent = 1.5 + acceptors
 	// mostKept is what a disk may hold with keepLittle: the retention, the slack of its files, and what waits for the archive and for a check.
 	mostKept = 48 * mb
 )
@@ -66,10 +67,9 @@ func init() {
 			change: change{archiver + "seal.go", "(k.config.Trusted ||", "(PLANTED || k.config.Trusted ||"},
 			story:  "rot-after-a-check", breaks: custody,
 		},
-		"drops-go-on-past-damage": {
-			change: change{archiver + "drop.go", "g := grounds{due: heights, damaged: status.Membership.Custody.Damaged}",
-				"g := grounds{due: heights, damaged: status.Membership.Custody.Damaged}; if PLANTED { g.damaged = nil }"},
-			story: "lasting-damage", breaks: custody,
+		"damage-stops-every-drop": {
+			change: change{archiver + "drop.go", "} else if !g.present {", "} else if !g.present || PLANTED && len(g.damaged) > 0 {"},
+			story:  "lasting-damage", breaks: archived,
 		},
 		"sealer-is-believed": {
 			change: change{archiver + "jobs.go", "hash, err := k.checkSealed(ctx, status, j.object)", "if own, err := k.config.Proposal(j.object.High); PLANTED && err == nil " +
@@ -126,6 +126,8 @@ type vault struct {
 	writers map[string]string          // by path
 	readers map[string]map[string]bool // likewise
 	rotten  map[string]bool
+
+	closedThrough atomic.Uint64 // it takes no bodies that begin at or below this height
 }
 
 func inVault(adjust, trouble func(*vault)) story {
@@ -159,7 +161,7 @@ func (v *vault) serve() {
 	s3 := gofakes3.New(backend).Server()
 	server := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case v.guarded && r.Method != http.MethodGet && r.Header.Get("If-None-Match") != "*":
+		case v.guarded && r.Method != http.MethodGet && r.Header.Get("If-None-Match") != "*", v.isClosedTo(r):
 			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
 		case v.note(r):
 			s3.ServeHTTP(zeroed{w}, r)
@@ -206,10 +208,20 @@ func (v *vault) setRotten(path string, rotten bool) {
 func (v *vault) newestBodies() string {
 	bodies := v.objects(archive.Bodies)
 	newest := bodies[len(bodies)-1]
-	first, err := strconv.ParseUint(strings.Split(filepath.Base(newest), "-")[1], 10, 64)
-	v.must(err)
+	first := v.firstBlock(newest)
 	v.await(archived, "KeepFrom to pass them", func() bool { return v.archiveStatus().KeepFrom > ledger.Height(first) })
 	return newest
+}
+
+func (v *vault) firstBlock(path string) uint64 {
+	first, err := strconv.ParseUint(strings.Split(filepath.Base(path), "-")[1], 10, 64)
+	v.must(err)
+	return first
+}
+
+func (v *vault) isClosedTo(r *http.Request) bool {
+	putsBodies := r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/"+string(archive.Bodies)+"/")
+	return putsBodies && v.firstBlock(r.URL.Path) <= v.closedThrough.Load()
 }
 
 func (v *vault) healthy() bool {
@@ -268,23 +280,35 @@ func (v *vault) rotAfterACheck() {
 	v.atMost(custody, "the objects sealed where a liar could delete them", float64(len(v.objects(archive.Headers))), 0)
 }
 
-// All that the nodes have dropped rots, and later a backup is put back.
+// The oldest objects rot, and later a backup is put back. Nodes still hold the first blocks, whose bodies ride in their outlines.
+// So the store takes no new copies meanwhile, or the damage that the scrub finds first would not last.
 func (v *vault) lastingDamage() {
 	time.Sleep(10 * time.Second)
 	old := v.objects(archive.Bodies)
 	time.Sleep(14 * time.Second)
 	for _, path := range old {
+		v.closedThrough.Store(max(v.closedThrough.Load(), v.firstBlock(path)))
 		v.setRotten(path, true)
 	}
 	v.await(custody, "the scrub to find the damage", func() bool { return !v.healthy() })
-	time.Sleep(mostKept / logRate * time.Second)
-	for _, h := range v.hospitals {
-		v.atMost(custody, "the megabytes that "+h.Name+" has dropped meanwhile, at least", float64(mostKept-h.kept())/mb, 0)
+	for range mostKept / logRate {
+		time.Sleep(time.Second)
+		if v.healthy() {
+			v.t.Errorf("%s%s: the cluster is healthy while the archive has lost entries", broken, custody)
+		}
+	}
+	_, followers := v.roles() // the leader held few bodies until the damage, and has far more to read back
+	for _, m := range v.members() {
+		if slices.Contains(v.seats, m) && !slices.Contains(followers, m) {
+			continue
+		}
+		v.atMost(archived, "the megabytes that "+m.Name+" holds while the damage lasts", float64(m.kept())/mb, mostKept/mb)
 	}
 	for _, path := range old {
 		v.setRotten(path, false)
 	}
-	v.await(archived, "the drops to go on", func() bool { return v.healthy() && v.hospitals[0].kept() < mostKept })
+	v.closedThrough.Store(0)
+	v.await(archived, "the damage to end", func() bool { return v.healthy() && v.hospitals[0].kept() < mostKept })
 }
 
 func (v *vault) awaitTile() {

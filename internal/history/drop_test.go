@@ -1,0 +1,42 @@
+package history
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/ledger"
+)
+
+// damagedArchiver knows that block 150 is lost, until it is mended.
+type damagedArchiver struct {
+	fakeArchiver
+	mended atomic.Bool
+}
+
+func (d *damagedArchiver) Damaged() blockstore.Ranges {
+	if d.mended.Load() {
+		return nil
+	}
+	return blockstore.Ranges{{Low: 150, High: 150}}
+}
+
+func TestOnlyTheFilesThatCouldMendTheArchiveAreKept(t *testing.T) {
+	const top = 700
+	simulate(t, top, func(c *historyCluster) {
+		archiver := new(damagedArchiver)
+		archiver.below.Store(top - 10)
+		c.keepFrom.Store(top - 10)
+		config := Config{RetainBytes: 1, Archiver: archiver}
+		n := c.start(0, config).followOutlines(1, top, true)
+		has := func(h ledger.Height) bool { return n.packs.Has(&c.log.Block(h).Packs[0].PackHeader) }
+		c.await("it drops files on both sides", func() bool { return !has(2) && !n.store.Inventory().Held.Has(550) })
+		n.stop()
+		c.start(0, config)
+		if _, err := n.store.Read(150, 0); err != nil || !has(150) || !n.whole().Has(150) {
+			c.Fatalf("it has let block 150 go, and holds %v: %v", n.Held(), err)
+		}
+		archiver.mended.Store(true)
+		c.await("it drops the mended block", func() bool { return !has(150) })
+	})
+}
