@@ -1,9 +1,13 @@
 package state_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
 
@@ -62,6 +66,42 @@ func TestADeadNewcomerLapsesWithTheChangeThatCountedOnIt(t *testing.T) {
 		}
 		if told := c.membership().Actions.Lapsed([]string{"twin"}, 0) != ""; told != (remedy == "lapse n4") {
 			t.Errorf("after %s the actions say that the second request lapsed: %v", remedy, told)
+		}
+	}
+}
+
+// Genesis asks for three acceptors.
+func TestFromVersion8ALapseKeepsWhoeverCountedOnItsNewcomer(t *testing.T) {
+	for story, want := range map[string]string{
+		"replace n1=n4, replace n2=n1, replace n3=n5, lapse n4":                       "PPlwP",
+		"add n4, remove n1, replace n3=n5, lapse n4":                                  "PPlwP",
+		"add n4 n5, remove n1, lapse n4":                                              "lPPwP",
+		"replace n1=n4, replace n4=n5, release n4, replace n2=n4, lapse n5, lapse n4": "PPPww",
+		"replace n1=n4, replace n4=n5, release n4, replace n2=n4, lapse n4, lapse n5": "PPPww",
+	} {
+		founders := ledgertest.NewConsortium(1, 3, 2)
+		founders.Genesis.Policy.LeastAcceptors = 3
+		c := clerk{founders.Start(), t}
+		c.tell(story)
+		if got := sketch(c.membership()); got != want {
+			t.Errorf("%s: the membership is %s, want %s", story, got, want)
+		}
+	}
+}
+
+func TestFromVersion8ALapseNeverTurnsAReplacementIntoARemoval(t *testing.T) {
+	for seed := range uint64(100) {
+		c, random := newClerk(t, 3, 3), rand.New(rand.NewPCG(seed, 1))
+		name := func() string { return fmt.Sprint("n", 1+random.IntN(6)) }
+		for range 20 {
+			steps := []string{"replace " + name() + "=" + name(), "replace " + name() + "=" + name(), "cancel " + name(), "release " + name()}
+			_ = c.do(steps[random.IntN(len(steps))]) // many are refused
+		}
+		for _, key := range c.membership().Keys(func(m *state.Member) bool { return m.Unseated(c.Charter()) }) {
+			check(t, c.lapse(c.membership().NameOf(key)))
+		}
+		if got := sketch(c.membership()); !strings.HasPrefix(got, "PPP") || strings.Count(got, "P") != 3 {
+			t.Errorf("seed %d: once every newcomer has lapsed, the membership is %s", seed, got)
 		}
 	}
 }

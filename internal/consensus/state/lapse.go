@@ -26,10 +26,15 @@ func (r *Membership) checkLapse(newcomer ledger.Key, at Place) error {
 	trial := *r
 	trial.Members = slices.Clone(r.Members)
 	trial.lapse(trial.Member(newcomer), at)
-	if trial.lacksSuccessors(at.Charter) {
+	return trial.checkWithout(newcomer, r, at)
+}
+
+// checkWithout judges the membership that a lapse has made of an earlier one.
+func (r *Membership) checkWithout(newcomer ledger.Key, before *Membership, at Place) error {
+	if r.lacksSuccessors(at.Charter) {
 		return fmt.Errorf("without %s a leaver would have no successor", r.NameOf(newcomer))
 	}
-	for _, refusal := range []Refusal{trial.checkSizes(at.Lineage.Genesis().Policy), trial.checkHospitals(r), trial.checkQuorums(at.Charter)} {
+	for _, refusal := range []Refusal{r.checkSizes(at.Lineage.Genesis().Policy), r.checkHospitals(before), r.checkQuorums(at.Charter)} {
 		if refusal.Refused() {
 			return errors.New(refusal.String())
 		}
@@ -39,7 +44,30 @@ func (r *Membership) checkLapse(newcomer ledger.Key, at Place) error {
 
 // lapse gives a newcomer's roles back to its leaver, and returns the newcomers that lose theirs.
 func (r *Membership) lapse(newcomer *Member, at Place) []*Member {
-	return r.giveBack(newcomer, r.leaverOf(newcomer, at.Charter), at)
+	leaver := r.leaverOf(newcomer, at.Charter)
+	if leaver == nil && r.Protocol >= ledger.Protocol8 {
+		leaver = r.leaverThatCountsOn(newcomer.Key(), at)
+	}
+	return r.giveBack(newcomer, leaver, at)
+}
+
+// leaverThatCountsOn is for a newcomer that has no leaver's roles. If the groups cannot simply lose it, that is because some member
+// is leaving with no newcomer of its own, and that one is returned. Otherwise it returns nil.
+func (r *Membership) leaverThatCountsOn(newcomer ledger.Key, at Place) *Member {
+	leavers := r.Keys(func(m *Member) bool {
+		heir := r.HeirOf(m)
+		return m.IsLeaver() && (heir == nil || !heir.Unseated(at.Charter) || r.leaverOf(heir, at.Charter) != m)
+	})
+	for _, key := range append([]ledger.Key{{}}, leavers...) {
+		trial := *r
+		trial.Members = slices.Clone(r.Members)
+		leaver := trial.Member(key) // nil at first
+		trial.giveBack(trial.Member(newcomer), leaver, at)
+		if (leaver == nil || !leaver.Unseated(at.Charter)) && trial.checkWithout(newcomer, r, at) == nil {
+			return r.Member(key)
+		}
+	}
+	return nil
 }
 
 // giveBack takes a newcomer's roles, for a leaver unless that is nil. From protocol version 8 it goes on to the unseated newcomers
