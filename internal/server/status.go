@@ -235,5 +235,8 @@ func (s *server) member(status *paxos.Status, m *state.Member) *api.Member {
 	if m.Successor != (ledger.Key{}) {
 		member.Successor = status.Membership.NameOf(m.Successor)
 	}
+	if heir := status.Membership.HeirOf(m); m.Standing == state.Leaving && heir != nil && heir != m {
+		member.Successor = heir.Name()
+	}
 	return member
 }
