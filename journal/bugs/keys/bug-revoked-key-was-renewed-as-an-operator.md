@@ -10,4 +10,6 @@
 
 **Cost.** A client that is to be an operator needs a new key and name.
 
+**Script.** A copy accepts that one refusal, and goes on to try the key. It shows on `0a5b7b2`.
+
 **Tests.** `TestNoRenewalMakesAnOperator`.
