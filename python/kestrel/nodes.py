@@ -23,6 +23,7 @@ from .encoding import Invalid, require
 from .errors import Refused, Unavailable
 
 FIRST_TIMEOUT_SECONDS = 2  # for one node's answer; it doubles each time that all have been tried
+MAX_FIRST_TIMEOUT_SECONDS = 5  # it allows for round trips of 3 s
 MAX_TIMEOUT_SECONDS = 15  # longer than a node waits for a quorum
 FIRST_PAUSE_SECONDS, MAX_PAUSE_SECONDS = 0.05, 1  # after all have been tried
 BACKOFF_SECONDS = 10  # for how long a node that failed is tried last
@@ -87,6 +88,7 @@ class Nodes:
         self._known = {a: Node(a) for a in profile.remembered()[:MAX_LISTED] + profile.addresses}
         self._barred = set()  # names
         self._discovered_at = -math.inf
+        self.first_timeout: float = FIRST_TIMEOUT_SECONDS  # longer while even the nearest node is far
         self._lock = threading.Lock()  # guards _known, and each node's idle connections
         self._discovering = threading.Lock()
 
@@ -97,11 +99,12 @@ class Nodes:
         of those that is known to be a member, or one that the nodes of two hospitals agree on.
         """
         deadline = time.monotonic() + timeout
-        seconds, pause = FIRST_TIMEOUT_SECONDS, FIRST_PAUSE_SECONDS
         problem = f"no node of {self._profile.hospital} is known, and this client appends only at its own hospital's: start a replica there"
         refusals = {}  # by hospital
         self._discover(DISCOVERY_SECONDS, deadline)
+        seconds, pause = self.first_timeout, FIRST_PAUSE_SECONDS
         while True:
+            began = time.monotonic()
             nodes = [node for node in self._ranked() if not own or self._is_own(node)]
             for node in sorted(nodes, key=lambda node: (node is avoid, in_backoff(node), avoid is not None and node.hospital == avoid.hospital)):
                 if time.monotonic() >= deadline:
@@ -120,9 +123,10 @@ class Nodes:
                     problem = self.back_off(node, fault)
             if time.monotonic() >= deadline:
                 raise Unavailable(f"no valid answer in {timeout} s; the last problem: {problem}")
+            most = max(MAX_TIMEOUT_SECONDS, 2 * (time.monotonic() - began))  # a gateway is silent while pages cross its own link
             time.sleep(within(pause, deadline))
             self._discover(pause, deadline)
-            seconds, pause = min(2 * seconds, MAX_TIMEOUT_SECONDS), min(2 * pause, MAX_PAUSE_SECONDS)
+            seconds, pause = min(2 * seconds, most), min(2 * pause, MAX_PAUSE_SECONDS)
 
     @contextmanager
     def until(self, deadline):
@@ -263,6 +267,7 @@ class Nodes:
             if time.monotonic() - self._discovered_at < age:
                 return
             lists, witnesses = {}, []  # the first by the hospital that gave each
+            waits, timed_out = [], False
             queue = self._ranked()
             while queue:
                 node = queue.pop(0)
@@ -272,11 +277,14 @@ class Nodes:
                     break
                 if node.hospital in others or (settled and (node.spare or node.failed_at > -math.inf)):
                     continue
+                asked_at = time.monotonic()
                 try:
-                    with self.until(time.monotonic() + within(MAX_TIMEOUT_SECONDS, deadline)):
-                        answer = self.call(node, "Members", {"brief": True}, within(FIRST_TIMEOUT_SECONDS, deadline))
+                    with self.until(asked_at + within(MAX_TIMEOUT_SECONDS, deadline)):
+                        answer = self.call(node, "Members", {"brief": True}, within(self.first_timeout, deadline))
                     members = members_of(answer, node)
+                    waits.append(time.monotonic() - asked_at)
                 except (Refused, *NODE_FAULTS) as fault:
+                    timed_out = timed_out or isinstance(fault, TimeoutError)
                     self.back_off(node, fault)
                     if not lists and len(queue) > MAX_ASKED_IN_TURN:
                         queue = self._find_live(queue, deadline)
@@ -289,6 +297,9 @@ class Nodes:
                     witnesses.append(members)
             if lists:
                 self._learn(list(lists.values()))
+                self.first_timeout = min(max(2 * min(waits), FIRST_TIMEOUT_SECONDS), MAX_FIRST_TIMEOUT_SECONDS)
+            elif timed_out:
+                self.first_timeout = min(2 * self.first_timeout, MAX_FIRST_TIMEOUT_SECONDS)
             if {w.hospital for w in witnesses} - {self._profile.hospital} or not self._witnesses:
                 self._witnesses = witnesses
             self._discovered_at = time.monotonic()
@@ -303,7 +314,7 @@ class Nodes:
             answered = None
             try:
                 with self.until(time.monotonic() + within(MAX_TIMEOUT_SECONDS, deadline)):
-                    self.call(node, "Members", {"brief": True}, within(FIRST_TIMEOUT_SECONDS, deadline))
+                    self.call(node, "Members", {"brief": True}, within(self.first_timeout, deadline))
                 answered = node
             except (Refused, *NODE_FAULTS) as fault:
                 self.back_off(node, fault)
