@@ -22,11 +22,13 @@ type Reply[N, T any] struct {
 type Hedged[N comparable, T any] struct {
 	open    map[N]context.CancelFunc
 	replies chan Reply[N, T]
+	began   time.Time
+	watcher watcher
 }
 
 // NewHedged returns a call with no tries. The caller must End it.
 func NewHedged[N comparable, T any]() *Hedged[N, T] {
-	return &Hedged[N, T]{open: map[N]context.CancelFunc{}, replies: make(chan Reply[N, T])}
+	return &Hedged[N, T]{open: map[N]context.CancelFunc{}, replies: make(chan Reply[N, T]), began: time.Now()}
 }
 
 // Try begins a try at a node, unless one is open there.
@@ -34,7 +36,7 @@ func (h *Hedged[N, T]) Try(ctx context.Context, node N, call func(context.Contex
 	if h.Awaits(node) {
 		return
 	}
-	ctx, h.open[node] = context.WithCancel(ctx)
+	ctx, h.open[node] = context.WithCancel(h.watcher.watch(ctx))
 	go func() {
 		value, err := call(ctx)
 		select {
@@ -42,6 +44,16 @@ func (h *Hedged[N, T]) Try(ctx context.Context, node N, call func(context.Contex
 		case <-ctx.Done():
 		}
 	}()
+}
+
+// Delay returns how long to wait before one more try. That is the usual time, unless an answer is arriving.
+// More copies of it would divide a thin link, so the wait is then several times the call's age.
+func (h *Hedged[N, T]) Delay(usual time.Duration) time.Duration {
+	const ages = 3
+	if h.Open() > 0 && h.watcher.arriving(time.Now()) {
+		return max(usual, ages*time.Since(h.began))
+	}
+	return usual
 }
 
 // Replies gives the outcomes as they come. A try stays open until its reply is passed to Settle.
@@ -71,12 +83,13 @@ func (h *Hedged[N, T]) End() {
 	}
 }
 
-// Within ends a call that fails, or has not returned in time. Otherwise its context lasts as long as ctx.
+// Within ends a call that fails, or has not returned within a [Limit]. Otherwise its context lasts as long as ctx.
 func Within[T any](ctx context.Context, timeout time.Duration, call func(context.Context) (T, error)) (T, error) {
 	try, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(timeout, cancel)
+	try, limit := NewLimit(try, cancel)
+	limit.Reset(timeout)
 	value, err := call(try)
-	if !timer.Stop() {
+	if !limit.Stop() {
 		err = ErrSilent
 	}
 	if err != nil {

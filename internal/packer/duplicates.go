@@ -30,6 +30,10 @@ const (
 	maxLookups = 4
 	// An acceptor answers within a second, and remembers how far it got. The rest is for the response to travel.
 	lookupTimeout = 3 * api.DuplicateLookupFor
+	// The path may be slow. So that time doubles for the entries of a call that runs out of it, and halves with each answer.
+	maxLookupDoublings = 5
+	// A response that is arriving has this many times as long. No other acceptor is asked meanwhile, so a liar must not have for ever.
+	arrivingSlack = 8
 )
 
 var errStillSearching = errors.New("the sequence number is used, and the search for the entry that used it is not over: send the entry again")
@@ -166,6 +170,11 @@ func (m *Packer) lookUp(t lookupTarget, entries []*entry) {
 	defer m.unlock()
 	for _, e := range unsettled {
 		e.lookups++
+		if errors.Is(err, ask.ErrSilent) {
+			e.doublings = min(e.doublings+1, maxLookupDoublings)
+		} else if err == nil {
+			e.doublings = max(e.doublings-1, 0)
+		}
 	}
 	m.duplicates = append(m.duplicates, unsettled...)
 	m.lookups--
@@ -181,13 +190,16 @@ func (m *Packer) ask(t lookupTarget, entries []*entry) (map[uint64]Answer, error
 			System: e.writer.id.system, Writer: e.writer.id.id, Sequence: e.sequence, Leaf: leaf[:], Height: uint64(m.searchFrom(e, milestone)),
 		})
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, lookupTimeout)
+	timeout := lookupTimeout << entries[0].doublings
+	ctx, cancel := context.WithTimeoutCause(t.ctx, arrivingSlack*timeout, ask.ErrSilent)
 	defer cancel()
-	response, err := t.conn.Trace(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	answers, err := m.readLookup(ctx, t.conn, request, response)
+	answers, err := ask.Within(ctx, timeout, func(ctx context.Context) (map[uint64]Answer, error) {
+		response, err := t.conn.Trace(ctx, request)
+		if err != nil {
+			return nil, cmp.Or(context.Cause(ctx), err)
+		}
+		return m.readLookup(ctx, t.conn, request, response)
+	})
 	for i, a := range answers {
 		if a.Err == nil {
 			a.Link = entries[i].after(ledger.Hash(request.Entries[i].Leaf)).link
@@ -235,7 +247,7 @@ func (m *Packer) readLookup(ctx context.Context, conn Conn, request *api.TraceRe
 			if !m.usedBy(asked, other) || !a.Proves(ledger.LeafHash(other)) {
 				return nil, errors.New("it sent a bad proof of a conflict")
 			}
-			a = Answer{Index: a.Index, Err: conflict(&a)}
+			a = Answer{Index: a.Index, Err: &conflictError{conflict(&a), a.Listed}}
 		} else if !a.Proves(ledger.Hash(asked.Leaf)) {
 			return nil, errors.New("it sent a bad proof of a resent entry")
 		}
@@ -250,6 +262,14 @@ func (m *Packer) usedBy(asked *api.Resent, other []byte) bool {
 	return e.Decode(other) == nil && ledger.LeafHash(other) != ledger.Hash(asked.Leaf) &&
 		e.Origin == m.config.Signer.Hospital && e.System == asked.System && e.Writer == asked.Writer && e.Sequence == asked.Sequence
 }
+
+// A conflictError is a conflict that has been proved.
+type conflictError struct {
+	error
+	other *Listed
+}
+
+func (e *conflictError) Unwrap() error { return e.error }
 
 func conflict(other *Answer) error {
 	if position, skip := other.Position(); skip == nil {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/holder/holdertest"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/packer"
@@ -43,7 +44,8 @@ type home struct {
 	*cluster
 	follower *holdertest.Follower
 
-	roundTrip time.Duration // set before any packer starts
+	roundTrip  time.Duration // set before any packer starts
+	traceTakes time.Duration // likewise
 
 	cutOff    bool // it neither reaches the leader nor hears of blocks
 	ignoring  bool // it follows the log, and offers no pack
@@ -177,6 +179,9 @@ func (c conn) Check(_ context.Context, commit *ledger.Commit) error {
 }
 
 func (c conn) Trace(ctx context.Context, request *api.TraceRequest) (*api.TraceResponse, error) {
+	if c.home.traceTakes > 0 && !await.Sleep(ctx, c.home.traceTakes) {
+		return nil, ctx.Err()
+	}
 	response, err := c.Conn.Trace(ctx, request)
 	c.home.do(func() {
 		if err == nil && c.home.onTrace != nil {

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/ask"
 	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/packer"
@@ -83,7 +84,7 @@ func (s *server) dialAcceptor(ctx context.Context, config *Config, to packer.Con
 		}
 		return conn, err
 	}
-	client := api.NewLogClient(&http.Client{Transport: transport}, "https://"+address,
+	client := api.NewLogClient(&http.Client{Transport: ask.Transport{RoundTripper: transport}}, "https://"+address,
 		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(api.MaxResponseBytes), api.WithWeighedAnswers())
 	return remoteAcceptor{s, client, hospital, transport, address}
 }
