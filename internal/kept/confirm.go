@@ -16,8 +16,10 @@ const (
 	ConfirmEvery = time.Second
 	// ConfirmPause is the least time between two requests, however fast commits come.
 	ConfirmPause = 20 * time.Millisecond
-	// ConfirmTimeout bounds one request.
+	// ConfirmTimeout bounds one request, on a path that is quick.
 	ConfirmTimeout = 2 * time.Second
+	// MaxConfirmTimeout is how far that grows while requests run out of time.
+	MaxConfirmTimeout = 4 * ConfirmTimeout
 
 	// OverdueAfter is how long a commit waits before it may be above the end of an idle log. The
 	// holder then makes the log grow, with fresh reads, until nodes can judge that commit.

@@ -23,6 +23,9 @@ import (
 // not read. That also bounds how long it keeps blocks and proofs in memory.
 const stallTimeout = 30 * time.Second
 
+// stallBytes must pass within each stallTimeout, of a request or an answer that is longer. So a thin link is no stall, and a trickle is.
+const stallBytes = 256 << 10
+
 // Answers count against a limit while they are written. Small ones are bounded well enough
 // by the number of calls, and the largest counts as no more than one key may have.
 const (
@@ -185,6 +188,7 @@ func (s *server) serveCall(mux *http.ServeMux, w *timedWriter, r *http.Request, 
 	var body *meteredBody
 	if r.ContentLength != 0 {
 		body = &meteredBody{ReadCloser: r.Body, limit: s.allowance(ctx, bodyBytes)}
+		body.renew = func() { _ = w.control.SetReadDeadline(time.Now().Add(s.stallTimeout)) } // both protocols have deadlines
 		defer func() { body.limit.release(body.bytes) }()
 		r.Body = body
 	}
@@ -200,7 +204,7 @@ func (s *server) serveCall(mux *http.ServeMux, w *timedWriter, r *http.Request, 
 	}
 
 	if body != nil {
-		_ = w.control.SetReadDeadline(time.Now().Add(s.stallTimeout)) // both protocols have deadlines
+		body.renew()
 	}
 	if isReflection(r.URL.Path) {
 		w.unread = nil // it too reads as it answers, though only until the deadline
@@ -256,12 +260,16 @@ type meteredBody struct {
 	io.ReadCloser
 	limit allowance
 	bytes int64
+	renew func() // puts off the read deadline
 }
 
 func (b *meteredBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	if full := b.limit.take(int64(n)); full != nil {
 		return 0, wire(full)
+	}
+	if err == nil && b.bytes%stallBytes+int64(n) >= stallBytes {
+		b.renew()
 	}
 	b.bytes += int64(n)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -317,6 +325,17 @@ func (w *timedWriter) Write(p []byte) (int, error) {
 		defer w.answers.release(held)
 	}
 	w.begin()
+	written := 0
+	for {
+		n, err := w.writePiece(p[written:min(len(p), written+stallBytes)])
+		written += n
+		if err != nil || written == len(p) {
+			return written, err
+		}
+	}
+}
+
+func (w *timedWriter) writePiece(p []byte) (int, error) {
 	const renewals = 32 // at most, in each timeout, since each costs a timer
 	if now := time.Now(); now.Sub(w.renewed) > w.timeout/renewals {
 		w.renewed = now

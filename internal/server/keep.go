@@ -11,6 +11,7 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/ledger"
 )
@@ -248,6 +249,7 @@ func (s *server) keepConfirming(ctx context.Context) {
 	ctx = s.ownCall(ctx)
 	ticker := time.NewTicker(kept.ConfirmEvery)
 	defer ticker.Stop()
+	timeout := await.NewTimeout(kept.ConfirmTimeout, kept.MaxConfirmTimeout)
 	for turn := 0; ; time.Sleep(kept.ConfirmPause) {
 		crowded := false
 		select {
@@ -264,15 +266,17 @@ func (s *server) keepConfirming(ctx context.Context) {
 		}
 		turn++
 		to := s.upstream.reach(dealt(acceptors, s.upstream.rank(), turn/2)) // twice each, since only every other question is fresh
-		if err := s.confirmAt(ctx, to, kept.Ask(turn, waited, crowded)); err != nil {
+		asking, cancel := context.WithCancel(ctx)
+		finish := timeout.Start(cancel)
+		err := finish(s.confirmAt(asking, to, kept.Ask(turn, waited, crowded)))
+		cancel()
+		if err != nil {
 			s.logger.Debug("kept commits were not confirmed", "acceptor", to.ClientAddress, "err", err)
 		}
 	}
 }
 
 func (s *server) confirmAt(ctx context.Context, to api.LogClient, q kept.Question) error {
-	ctx, cancel := context.WithTimeout(ctx, kept.ConfirmTimeout)
-	defer cancel()
 	sample := s.kept.Sample(q)
 	request := &api.HeadRequest{Seen: sample.Seen(s.lineage), Confirm: q.Confirm}
 	if q.Fresh {

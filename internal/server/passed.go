@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/ask"
 	"example.com/kestrel/ledger"
 )
 
@@ -118,6 +120,7 @@ func (s *server) provedPage(from api.LogClient, ctx context.Context, req *api.Re
 // The read's earlier pages, and the proof that it is fresh, may have come from an acceptor that had more.
 func (s *server) continuedPage(from api.LogClient, ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) { //nolint:revive // as in a method expression
 	highest := s.kept.Highest()
+	began := time.Now()
 	page, err := s.provedPage(from, ctx, req)
 	if err != nil || req.From == 0 || req.Fresh || highest == nil || audit.Era(highest) != page.Era {
 		return page, err
@@ -127,7 +130,8 @@ func (s *server) continuedPage(from api.LogClient, ctx context.Context, req *api
 	if lacking() { // an acceptor is often behind by a moment, and is not left for that
 		waiting := proto.CloneOf(req)
 		waiting.Follow = true
-		page, err = within(ctx, upstreamTimeout, func(ctx context.Context) (*api.ReadResponse, error) { return s.provedPage(from, ctx, waiting) })
+		roundTrip := time.Since(began)
+		page, err = ask.Within(ctx, upstreamTimeout+2*roundTrip, func(ctx context.Context) (*api.ReadResponse, error) { return s.provedPage(from, ctx, waiting) })
 	}
 	if err != nil {
 		return nil, err

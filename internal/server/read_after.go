@@ -136,11 +136,11 @@ func (s *server) bearOutAfter(ctx context.Context, first *acceptor, req *api.Rea
 		return nil
 	}
 	probe := &api.ReadRequest{From: req.From, Limit: 1, AfterBlock: req.AfterBlock}
-	for _, second := range s.upstream.besides(first) {
-		page, err := within(ctx, upstreamTimeout, func(ctx context.Context) (*api.ReadResponse, error) { return second.ReadPage(ctx, probe) })
-		if err == nil && page.LastBlock != "" && differ(first, second) {
+	read := func(ctx context.Context, a *acceptor) (*api.ReadResponse, error) { return a.ReadPage(ctx, probe) }
+	for second := range opinions(ctx, s.upstream.besides(first), upstreamTimeout, logTimeout, read) {
+		if second.Err == nil && second.Value.LastBlock != "" && differ(first, second.From) {
 			return nil
-		} else if api.FailureOf(err).GetReason() == api.Reason_REASON_ABANDONED {
+		} else if api.FailureOf(second.Err).GetReason() == api.Reason_REASON_ABANDONED {
 			break
 		}
 	}
