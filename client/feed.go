@@ -29,12 +29,16 @@ type feed struct {
 	close  context.CancelFunc
 	opened time.Time
 
-	checking chan chan answer[*page]
-	received atomic.Int64 // bytes, whether or not they make a whole response yet
-	took     atomic.Int64 // to verify all that it was asked for; 0 until then
+	checking  chan chan answer[*page]
+	received  atomic.Int64  // bytes, whether or not they make a whole response yet
+	whole     atomic.Int64  // those of them that do
+	unchecked atomic.Int64  // whole responses that have yet to reach pages
+	carried   *atomic.Int64 // bytes on the connection, which are seen before their frame is whole
+	took      atomic.Int64  // to verify all that it was asked for; 0 until then
 
 	// The rest belongs to the reader.
 	start, stop ledger.Position // stop may be lowered
+	askedStop   ledger.Position
 	last        *ledger.Header  // the last block taken from the feed
 	cut         bool            // that block's page ended inside it
 	end         ledger.Position // of the log, as the node says
@@ -44,11 +48,13 @@ type feed struct {
 
 // openFeed asks a node for some positions. A node that lags waits for them.
 func (c *Client) openFeed(ctx context.Context, n *node, asked pageRequest, waiting int) *feed {
-	f := &feed{node: n, pages: make(chan answer[*page], waiting), opened: time.Now(), start: asked.from, stop: asked.stop}
+	f := &feed{node: n, pages: make(chan answer[*page], waiting), opened: time.Now(), start: asked.from, stop: asked.stop, askedStop: asked.stop}
 	ctx, f.close = context.WithCancel(context.WithValue(ctx, countKey{}, &f.received))
 	c.log.Debug("reading", "node", n.name(), "from", asked.from)
 	f.checking = make(chan chan answer[*page], maxChecking-1)
-	go c.receivePages(ctx, n.link(), asked, f.checking)
+	from := n.link()
+	f.carried = from.received
+	go c.receivePages(ctx, from, asked, f)
 	go func() {
 		for checked := range f.checking {
 			p := <-checked
@@ -59,21 +65,29 @@ func (c *Client) openFeed(ctx context.Context, n *node, asked pageRequest, waiti
 			case f.pages <- p:
 			case <-ctx.Done():
 			}
+			f.unchecked.Add(-1)
 		}
 	}()
 	return f
 }
+
+// midPage reports whether a part of a response has come.
+func (f *feed) midPage() bool { return f.received.Load() > f.whole.Load() }
+
+// busy reports whether a page is somewhere between its first byte and the reader.
+func (f *feed) busy() bool { return f.midPage() || f.unchecked.Load() > 0 || len(f.pages) > 0 }
 
 // backedUp reports whether the feed waits for this client's cores, and not for its node.
 func (f *feed) backedUp() bool { return len(f.checking) == cap(f.checking) }
 
 // receivePages verifies several responses at once, yet keeps their order: for each it
 // sends a channel, on which the page comes once it is verified.
-func (c *Client) receivePages(ctx context.Context, from link, asked pageRequest, checking chan<- chan answer[*page]) {
-	defer close(checking)
+func (c *Client) receivePages(ctx context.Context, from link, asked pageRequest, f *feed) {
+	defer close(f.checking)
 	queue := func(check func() (*page, error)) {
 		checked := make(chan answer[*page], 1)
-		checking <- checked
+		f.unchecked.Add(1)
+		f.checking <- checked
 		go func() {
 			p, err := check()
 			checked <- answer[*page]{value: p, err: err}
@@ -83,6 +97,7 @@ func (c *Client) receivePages(ctx context.Context, from link, asked pageRequest,
 	if err == nil {
 		defer call.Close() //nolint:errcheck // the stream is over
 		for first := true; ctx.Err() == nil && call.Receive(); {
+			f.whole.Store(f.received.Load())
 			response := call.Msg()
 			check := c.verifier.checkPage
 			if first && (len(response.GetSpan()) > 0 || response.GetSelection() != nil) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/ask"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/lab/ledgertest"
@@ -18,7 +19,7 @@ func TestEmptyBlocksThatComeAgainAreProgressOnce(t *testing.T) {
 	l.Append("b")
 	v := newVerifier(l.Genesis)
 	v.lineage, v.head = l.Lineage, l.Head().Header
-	dog := &watchdog{timer: time.NewTimer(time.Hour), limit: time.Hour}
+	dog := &watchdog{timer: idleLimit(t), limit: time.Hour}
 	r := &reader{client: &Client{verifier: v, credentials: new(enrol.Credentials)}, dog: dog, stop: noStop, sources: newSources(), passed: func(Landmark) {}}
 
 	for turn, want := range []int{3, 2, 0} {
@@ -37,4 +38,9 @@ func TestEmptyBlocksThatComeAgainAreProgressOnce(t *testing.T) {
 			t.Errorf("of feed %d, %d pages count as progress, want %d", turn+1, got, want)
 		}
 	}
+}
+
+func idleLimit(t *testing.T) *ask.Limit {
+	_, limit := ask.NewLimit(t.Context(), func() {})
+	return limit
 }

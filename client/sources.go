@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/ask"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/ledger"
 )
@@ -26,6 +27,11 @@ const (
 	maxGiveUpTicks  = 800 // that doubles too, in case it is this client's link that is slow
 	probeEveryTicks = 30  // while the log seems idle, or a better node exists
 
+	// A page that is arriving has longer, since it would start again at the next node, and this client's link may be the thin one.
+	// That doubles with each page that is given up, until the read has caught up.
+	minArrivingTicks = 240
+	maxArrivingTicks = minArrivingTicks << 10
+
 	// A read with more than heavyBytes to catch up gives its own hospital's node this long before it turns to others, unless the node is silent.
 	// When the log is busy many nodes are late at once, and the acceptors could not serve all their readers.
 	ownNodeTicks = 40
@@ -40,6 +46,8 @@ const (
 	maxFeeds        = 4
 	maxChunkBytes   = 32 << 20
 	minChunkEntries = 256
+	// A read whose feeds only divided a thin link keeps to one for this long.
+	narrowFor = 2 * time.Minute
 )
 
 // sources is how a reader chooses its nodes. All that it goes by is hints, and can cost only time.
@@ -48,12 +56,14 @@ const (
 // there in time. A late reader with much to read spreads it over several nodes. With
 // little to read, it moves to a node that has just answered.
 type sources struct {
-	timeout, giveUp pace.Backoff[int] // in ticks
+	timeout, giveUp, arriving pace.Backoff[int] // in ticks
 
 	silent    int   // ticks since the first feed's last byte
 	quiet     int   // ticks since the last page that got further
 	overtaken int   // ticks that the first feed has kept a finished one waiting
 	received  int64 // by the first feed, as of the last tick
+	carried   int64 // by its connection, likewise
+	arrived   int64 // bytes since the last page that got further
 
 	goal, goalFrom ledger.Position // and where the read was when it set that
 	late           int             // ticks since then
@@ -72,12 +82,14 @@ type sources struct {
 	chunk      ledger.Position // 0 unless the read is spread
 	widely     bool            // beyond the hospital's own nodes
 	fastest    *feed
+	narrowedAt time.Time
 }
 
 func newSources() sources {
 	return sources{
 		timeout:      pace.NewBackoff(minTimeoutTicks, maxTimeoutTicks),
 		giveUp:       pace.NewBackoff(minGiveUpTicks, maxGiveUpTicks),
+		arriving:     pace.NewBackoff(minArrivingTicks, maxArrivingTicks),
 		standbyTicks: suspectTicks,
 		entryBytes:   1 << 10,
 		avoided:      map[*node]time.Time{},
@@ -87,6 +99,7 @@ func newSources() sources {
 // progress notes a page that took the read further.
 func (s *sources) progress(p *page) {
 	s.quiet = 0
+	s.arrived = 0
 	s.giveUp.Reset()
 	s.refused = nil
 	s.pages++
@@ -105,13 +118,20 @@ func (r *reader) review(ctx context.Context) error {
 	standby := r.standby.node
 	ahead := r.finishedAhead()
 	late := r.late > 0 && r.late%(r.timeout.Wait()*minLateTicks/minTimeoutTicks) == 0
-	switch {
-	case max(r.silent, min(r.quiet, r.late)) >= r.giveUp.Wait():
+	waited := time.Duration(r.quiet) * tickInterval
+	arriving := f.busy() && pace.TimeFor(float64(r.arrived), ask.LeastBytesPerSecond) >= waited
+	switch overdue := min(r.quiet, r.late); {
+	case arriving && overdue >= r.arrivingTicks():
+		r.arriving.Grow()
+		return stalled(waited)
+	case r.silent >= r.giveUp.Wait(), !arriving && overdue >= r.giveUp.Wait():
 		return stalled(time.Duration(r.giveUp.Next()) * tickInterval)
 	case f.backedUp():
 		r.silent, r.overtaken = 0, 0
 	case r.waitsForOwnNode(f):
-	case standby != nil && r.silent >= r.timeout.Wait():
+	case arriving && r.quiet >= minGiveUpTicks && r.othersCrawl():
+		r.narrow()
+	case standby != nil && r.silent >= r.timeout.Wait() && !r.thin():
 		r.lastFailure = r.client.nodes.blame(f.node, errSilent)
 		r.move(ctx, standby)
 	case ahead != nil && r.overtaken >= max(r.timeout.Wait(), ahead.tookTicks())/2:
@@ -119,7 +139,7 @@ func (r *reader) review(ctx context.Context) error {
 		r.move(ctx, ahead.node)
 	case standby != nil && len(r.feeds) == 1 && (f.leaving || r.better(standby, f.node) && r.standby.value >= r.goalFrom):
 		r.move(ctx, standby)
-	case !late || r.filtered() || r.spread(ctx):
+	case !late || r.filtered() || r.thin() || r.spread(ctx):
 	case f.last == nil && r.timeout.Wait() == maxTimeoutTicks: // all are slow to begin, as from a far archive, so one must be given the time
 	case standby != nil && r.standby.value > r.next && r.flowed < flowingBytes:
 		r.timeout.Grow()
@@ -133,6 +153,19 @@ func (r *reader) review(ctx context.Context) error {
 	return nil
 }
 
+// thin reports whether several nodes were lately slow at once. It is then this client's link that is slow,
+// and a move would only fill it with pages that are thrown away.
+func (r *reader) thin() bool { return time.Since(r.narrowedAt) < narrowFor }
+
+// arrivingTicks is how long a page that is arriving may take.
+func (r *reader) arrivingTicks() int {
+	ticks := max(r.arriving.Wait(), r.giveUp.Wait())
+	if r.thin() || r.standby.node == nil { // no other node is likely to be quicker
+		return max(ticks, int(narrowFor/tickInterval))
+	}
+	return ticks
+}
+
 func (r *reader) waitsForOwnNode(f *feed) bool {
 	waitedEnough := r.late >= ownNodeTicks || r.silent >= r.timeout.Wait()
 	if len(r.feeds) > 1 || f.leaving || r.filtered() || waitedEnough {
@@ -144,13 +177,18 @@ func (r *reader) waitsForOwnNode(f *feed) bool {
 
 // count moves the clocks on by one tick.
 func (r *reader) count(f *feed) {
-	received := f.received.Load()
+	received, carried := f.received.Load(), f.carried.Load()
+	came := received - r.received
+	if f.midPage() {
+		came = carried - r.carried
+	}
 	r.silent++
-	if received > r.received {
+	if came > 0 || received > r.received {
 		r.silent = 0
 	}
-	r.flowed = r.flowed + received - r.received
-	r.received = received
+	r.flowed += came
+	r.arrived += came
+	r.received, r.carried = received, carried
 	r.overtaken++
 	if r.finishedAhead() == nil {
 		r.overtaken = 0
@@ -164,6 +202,7 @@ func (r *reader) count(f *feed) {
 	if r.next >= r.goal {
 		if r.late > 1 { // it has caught up
 			r.timeout.Reset()
+			r.arriving.Reset()
 			r.behind = 0
 		}
 		r.goal = r.knownEnd()
@@ -250,7 +289,9 @@ func (r *reader) watchFirst() {
 	r.silent = 0
 	r.quiet = 0
 	r.overtaken = 0
+	r.arrived = 0
 	r.received = r.feeds[0].received.Load()
+	r.carried = r.feeds[0].carried.Load()
 }
 
 // failOver replaces a feed that has failed, by way of any node that answers. It returns a refusal that is to be believed.
@@ -303,6 +344,25 @@ func (r *reader) spread(ctx context.Context) bool {
 	return true
 }
 
+// othersCrawl reports whether the read is spread, and each later feed has spent seconds on its first megabyte too.
+func (r *reader) othersCrawl() bool {
+	return len(r.feeds) > 1 && !slices.ContainsFunc(r.feeds[1:], func(f *feed) bool {
+		return !f.midPage() || f.received.Load() > heavyBytes || time.Since(f.opened) < minGiveUpTicks*tickInterval
+	})
+}
+
+// narrow gives the whole link to the first feed.
+func (r *reader) narrow() {
+	for _, f := range r.feeds[1:] {
+		f.close()
+	}
+	r.feeds = r.feeds[:1]
+	r.feeds[0].stop = r.feeds[0].askedStop
+	r.chunk = 0
+	r.widely = false
+	r.narrowedAt = time.Now()
+}
+
 // idleNode returns the best node that has no feed and may be given one, or nil.
 func (r *reader) idleNode() *node {
 	nodes := r.client.nodes.best(r.usable())
@@ -316,7 +376,7 @@ func (r *reader) idleNode() *node {
 
 // addFeeds asks idle nodes for the chunks that follow those already asked for, as far as the log is known to go.
 func (r *reader) addFeeds(ctx context.Context) {
-	for len(r.feeds) < maxFeeds {
+	for r.chunk > 0 && len(r.feeds) < maxFeeds {
 		from := r.next
 		if len(r.feeds) > 0 {
 			from = r.feeds[len(r.feeds)-1].stop

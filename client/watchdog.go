@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"example.com/kestrel/internal/ask"
 )
 
-// A watchdog ends a call that has gone for too long without progress.
+// A watchdog ends a call that has gone for too long without progress. It waits for an answer that is arriving.
 type watchdog struct {
-	timer *time.Timer
+	timer *ask.Limit
 	limit time.Duration
 }
 
@@ -20,7 +22,7 @@ func (c *Client) watch(ctx context.Context, limit time.Duration) (context.Contex
 	ctx, release := c.within(ctx)
 	ctx, cancel := context.WithCancelCause(ctx)
 	dog := &watchdog{limit: cmp.Or(limit, math.MaxInt64)}
-	dog.timer = time.AfterFunc(math.MaxInt64, func() {
+	ctx, dog.timer = ask.NewLimit(ctx, func() {
 		if c.verifier.fetcher.progressedWithin(limit) {
 			dog.feed()
 		} else {
