@@ -89,6 +89,9 @@ func (s realStore) outliveEveryDisk(t *testing.T, bucket string) {
 		t.Errorf("the status is:\n%s", status)
 	}
 	check(t, d.Down())
+	if left := s.objects(t, bucket, "/probes"); len(left) > 1 {
+		t.Errorf("no file system could hold both %s and %s", left[0].Key, left[1].Key)
+	}
 	if versioned {
 		s.doTheWorst(t, bucket)
 		s.takeFoldersNames(t, bucket)

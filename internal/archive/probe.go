@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -26,12 +27,17 @@ const probeName = "probe"
 var probeText = []byte("This object shows whether the store refuses overwrites and deletes.\n")
 
 // Probe tries, with the caller's keys, each way to destroy an object. It fails with ErrDeletable if one works.
-// It writes one small object, and needs no marker.
-func (a *Archive) Probe(ctx context.Context) error { return a.bucket.probe(ctx) }
+// It also fails so if the store would delete an object by itself. It writes up to three small objects, and needs no marker.
+func (a *Archive) Probe(ctx context.Context) error { return a.bucket.probe(ctx, a.Expire) }
+
+// Glance is the part of a probe that is cheap enough to precede each drop: a plain delete, and the lifecycle rules.
+func (a *Archive) Glance(ctx context.Context) error { return a.bucket.glance(ctx, a.Expire) }
 
 func deletable(how string) error { return fmt.Errorf("%w (%s)", ErrDeletable, how) }
 
-func (*folder) probe(context.Context) error { return deletable("it is a folder") }
+func (*folder) probe(context.Context, time.Duration) error { return deletable("it is a folder") }
+
+func (f *folder) glance(ctx context.Context, expire time.Duration) error { return f.probe(ctx, expire) }
 
 // checkConditions has nothing to try: a hard link refuses a name that is taken.
 func (*folder) checkConditions(context.Context) error { return nil }
@@ -48,9 +54,26 @@ func (b *s3) checkConditions(ctx context.Context) error {
 	return ErrIgnoresConditions
 }
 
-// probe requires that a delete is refused even where it would only add a delete marker, since that hides the object from listings.
+func (b *s3) probe(ctx context.Context, expire time.Duration) error {
+	if err := b.probeChanges(ctx); err != nil {
+		return err
+	}
+	if err := b.probeHiding(ctx); err != nil {
+		return err
+	}
+	return b.checkLifecycle(ctx, expire)
+}
+
+func (b *s3) glance(ctx context.Context, expire time.Duration) error {
+	if err := mustRefuse("a delete", b.removeWith(ctx, probeName, minio.RemoveObjectOptions{})); err != nil {
+		return err
+	}
+	return b.checkLifecycle(ctx, expire)
+}
+
+// probeChanges requires that a delete is refused even where it would only add a delete marker, since that hides the object from listings.
 // An overwrite must be refused too, unless the bucket keeps the earlier version and these keys can read it.
-func (b *s3) probe(ctx context.Context) error {
+func (b *s3) probeChanges(ctx context.Context) error {
 	if err := b.checkConditions(ctx); err != nil {
 		return err
 	}
