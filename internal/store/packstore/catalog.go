@@ -175,7 +175,11 @@ func (s *Store) recover(g *segment) error {
 	if err != nil {
 		return err
 	}
+	uncatalogued := g.Packs == 0
 	s.rebuild(g, scanned)
+	if uncatalogued {
+		s.recallListings(g)
+	}
 	if len(scanned) == 0 || s.readOnly {
 		return nil
 	}
@@ -188,6 +192,23 @@ func (s *Store) recover(g *segment) error {
 	}
 	defer s.evict(time.Time{})
 	return s.fileIndexes()
+}
+
+// recallListings takes from a scanned segment's index file, if it has one, the heights that listed its packs.
+// Without them its bytes would not count against the retention, and each pack would be kept until its last height.
+func (s *Store) recallListings(g *segment) {
+	file, err := disk.ReadItem[indexFile](s.folder, indexName(g.ID))
+	if err != nil || file == nil || file.segment != g.ID {
+		return
+	}
+	for _, row := range file.rows {
+		if at, ok := g.index[row.id]; ok && row.Keep < at.Keep {
+			at.Keep = row.Keep
+			g.index[row.id] = at
+			g.High = max(g.High, row.Keep)
+			g.lowered = true
+		}
+	}
 }
 
 // tidy deletes the segments that were dropped or hold nothing.
