@@ -231,9 +231,11 @@ func (h *History) CommitFrom(ctx context.Context, height ledger.Height) (*ledger
 	if unread == nil {
 		return new(span.Commit(0)), nil
 	}
+	// Other nodes have the evidence of a block that is only discarded, though a spare fills none.
+	discarded := errors.As(unread, new(*GoneError)) && !h.declaredLost().Has(height)
 	unread = h.explainEvidence(height, unread)
 	run, ok := h.store.Inventory().Proven.Around(height)
-	if !ok && height < h.evidenceFrom() {
+	if !ok && (discarded || height < h.evidenceFrom()) {
 		if commit, err := h.sealedCommit(ctx, height); err == nil {
 			return commit, nil
 		}
@@ -250,6 +252,11 @@ func (h *History) CommitFrom(ctx context.Context, height ledger.Height) (*ledger
 		return nil, unread
 	}
 	return &ledger.Commit{Proposals: e.Proposals[:tip.Height-height+1], Certificate: e.Certificates[0]}, nil
+}
+
+// AwaitSynced is [blockstore.Store.AwaitSynced].
+func (h *History) AwaitSynced(ctx context.Context, height ledger.Height) error {
+	return h.store.AwaitSynced(ctx, height)
 }
 
 // Locate returns the height of the committed block that has an entry at p.

@@ -139,6 +139,9 @@ func (l *Leader) CommitFrom(_ context.Context, height ledger.Height) (*ledger.Co
 	return new(l.Span(height, min(height+1, l.Head().Height)).Commit(0)), nil
 }
 
+// AwaitSynced returns at once, since a Leader has no disk.
+func (*Leader) AwaitSynced(context.Context, ledger.Height) error { return nil }
+
 // Locate returns the height of the block that holds position.
 func (l *Leader) Locate(_ context.Context, position ledger.Position) (ledger.Height, error) {
 	l.Lock()

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"context"
 	"math"
 	"sort"
 
@@ -38,6 +39,25 @@ func (r *recent) add(span *ledger.Span) {
 func (r *recent) synced() {
 	r.unsynced--
 	r.trim(0)
+}
+
+// AwaitSynced returns once the certificate of a committed block is durable.
+func (s *Store) AwaitSynced(ctx context.Context, height ledger.Height) error {
+	s.mu.Lock()
+	r := &s.recent
+	durable := r.unsynced == 0 || height < r.spans[len(r.spans)-r.unsynced].Blocks[0].Height
+	s.mu.Unlock()
+	if durable {
+		return nil
+	}
+	synced := make(chan struct{})
+	s.Write(nil, func() { close(synced) })
+	select {
+	case <-synced:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // trim lets go of durable commits that end at or below dropped, or that are over the bound.
