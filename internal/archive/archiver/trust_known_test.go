@@ -1,0 +1,82 @@
+package archiver
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/ledger"
+)
+
+func TestKnownBugDropsGoOnForAMinuteOnceOnlyBatchesMayDelete(t *testing.T) {
+	var broken error
+	if dropsOnceAllowed(t, http.MethodPost) {
+		broken = errors.New("it drops on the strength of an earlier probe")
+	}
+	knownbug.Expect(t, broken, "an earlier probe")
+}
+
+func TestKnownBugAnotherBranchsSegmentHidesRotBelowAGap(t *testing.T) {
+	simulate(t, 3, 0, func(c *cluster) {
+		const rotten = 3
+		c.settings = "?lost=4-6"
+		ghost := c.log.Fork()
+		for ghost.Head().Height < rotten {
+			ghost.Append("left out")
+		}
+		c.grow(3)
+		c.archiveWithGap()
+		c.declareLost()
+		c.flipBit(c.bodiesOf(rotten)[0])
+		_, err := c.open().Put(c.Context(), c.marker(), ghost.Lineage, archive.Spans{*ghost.Span(1, rotten)})
+		c.must(err)
+
+		k := c.keeper(0)
+		k.config.Proposal = func(h ledger.Height) (*ledger.Proposal, error) {
+			if h < 7 {
+				return nil, errMissing
+			}
+			return c.proposal(h)
+		}
+		c.must(k.checkMarker(c.Context(), c.marker(), false))
+		k.scrub.readBegan = time.Now() // so that it begins at the first block
+		for range c.top() {
+			time.Sleep(k.readAll(c.Context()))
+		}
+		if !k.damage.gaps.Has(rotten) {
+			err = errors.New("the scrub finds no rot")
+		}
+		knownbug.Expect(c.T, err, "finds no rot")
+	})
+}
+
+// The log gains 4 MiB a second, which is a thirtieth of the peak.
+func TestKnownBugTheScrubReadsLittleOfABusyLog(t *testing.T) {
+	simulateAt(t, ledger.Protocol7, 3, 0, func(c *cluster) {
+		c.start()
+		random, order := rand.NewChaCha8([32]byte{}), make([]byte, 512<<10)
+		for range 64 {
+			_, err := random.Read(order)
+			c.must(err)
+			c.locked(func() { c.log.Append(string(order)) })
+			c.grow(1)
+			time.Sleep(time.Second / 8)
+		}
+		k, read := c.nodes[0], 0
+		k.mu.Lock()
+		for _, run := range k.scrub.reading.vouched {
+			read += run.Len()
+		}
+		k.mu.Unlock()
+		var broken error
+		if archived := int(c.keepFrom()) - 1; read < archived/2 {
+			broken = fmt.Errorf("the scrub has read only %d blocks of %d", read, archived)
+		}
+		knownbug.Expect(c.T, broken, "has read only")
+	})
+}
