@@ -13,18 +13,17 @@ import (
 	"example.com/kestrel/internal/store/disk/vfs"
 )
 
-// A fullDisk takes no write until a file that holds something has been removed.
+// A fullDisk has only the room that removals have made.
 type fullDisk struct {
 	vfs.FS
-	freed atomic.Bool
+	free atomic.Int64
 }
 
 func (d *fullDisk) Remove(name string) error {
 	if f, err := d.FS.Open(name, 0); err == nil {
 		defer f.Close()
-		if n, _ := f.ReadAt(make([]byte, 1), 0); n > 0 {
-			d.freed.Store(true)
-		}
+		size, _ := f.Size()
+		d.free.Add(size)
 	}
 	return d.FS.Remove(name)
 }
@@ -40,9 +39,12 @@ type fullFile struct {
 }
 
 func (f fullFile) WriteAt(p []byte, offset int64) (int, error) {
-	if !f.disk.freed.Load() {
+	size, _ := f.Size()
+	growth := max(0, offset+int64(len(p))-size)
+	if growth > f.disk.free.Load() {
 		return 0, syscall.ENOSPC
 	}
+	f.disk.free.Add(-growth)
 	return f.File.WriteAt(p, offset)
 }
 

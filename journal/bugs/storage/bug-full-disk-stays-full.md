@@ -2,7 +2,7 @@
 
 **Open.** Found by a review of the known issues (K96).
 
-**How it shows.** In `TestKnownBugANodeCannotFreeItsFullDisk` the removal of any file would make room. The node removes none, and its first write fails.
+**How it shows.** In `TestKnownBugANodeCannotFreeItsFullDisk` the disk has only the room that the node makes. It makes too little to open its stores.
 
 **Cause.** A failed write stops the node, retention with it, and a drop begins by writing the catalog.
 
