@@ -23,7 +23,24 @@ func (h *History) drop(ctx context.Context, below ledger.Height) {
 	}
 	if below > 1 {
 		h.notePeersLack(below)
+		h.droppedBelow.Store(uint64(below))
 		_ = h.packs.DropDue(below, kept...) // each reports its own failure
 		_ = h.store.Drop(below, kept...)
 	}
+}
+
+// Copies returns the blocks of which this node may have a body that it has not let go.
+func (h *History) Copies() blockstore.Ranges {
+	dropped := blockstore.Range{Low: 1, High: max(ledger.Height(h.droppedBelow.Load()), 1) - 1}
+	return h.store.Inventory().Held.Without(dropped).Union(h.whole()).Union(h.packs.Due())
+}
+
+// Retained returns the blocks within the node's retention that it has whole, or has an acceptor's share of. It is cheap.
+func (h *History) Retained() blockstore.Ranges {
+	status := h.config.Status()
+	blocks := h.whole()
+	if share := h.stock.share.Load(); share != nil {
+		blocks = h.withShare(share.after)
+	}
+	return blocks.Without(blockstore.Range{Low: 1, High: h.retained(status).Low - 1})
 }

@@ -20,7 +20,7 @@ func (n *node) withInheritance(h paxos.Holding) paxos.Holding {
 	if n.config.Discard {
 		h.Dispensable = n.discardable(h.Dispensable)
 	}
-	return h
+	return n.withReading(h)
 }
 
 // uninherited measures what an acceptor lacks of the records of access and the sets of patients. It falls while the node makes headway.

@@ -48,13 +48,17 @@ func (s *readsAlone) followDamage(g grounds) (forgot bool) {
 // forgetStale forgets the old readings of the blocks that have just come due, or whose files have. They may have rotted since.
 // A segment is read whole, and a file goes only once all its blocks are due. On a quiet log days can lie between.
 func (s *readsAlone) forgetStale(due disk.Range, going disk.Ranges) {
-	stale := without(going, s.going).With(disk.Range{Low: s.asked + 1, High: due.High})
+	s.forgetOld(without(going, s.going).With(disk.Range{Low: s.asked + 1, High: due.High}))
+	s.going, s.asked = going, due.High
+}
+
+// forgetOld forgets the readings of some blocks, unless they are fresh.
+func (s *readsAlone) forgetOld(blocks disk.Ranges) {
 	s.lately = slices.DeleteFunc(s.lately, func(d dated) bool { return time.Since(d.at) > freshFor })
 	for _, d := range s.lately {
-		stale = stale.Without(d.Blocks)
+		blocks = blocks.Without(d.Blocks)
 	}
-	s.read = without(s.read, stale)
-	s.going, s.asked = going, due.High
+	s.read = without(s.read, blocks)
 }
 
 // lookAlone reads the marker, and reads back and lists the blocks that are due.
@@ -134,6 +138,11 @@ func (k *Keeper) readBack(ctx context.Context, status *paxos.Status, held disk.R
 		read := disk.Range{Low: rest[0].Low, High: next - 1}
 		s.read = s.read.With(read)
 		s.lately = append(s.lately, dated{state.Finding{Blocks: read}, time.Now()})
+		if !k.gaps(status).Overlaps(read) {
+			k.mu.Lock()
+			k.readToDrop.add(state.Finding{Blocks: read}, time.Now())
+			k.mu.Unlock()
+		}
 	}
 	return nil
 }

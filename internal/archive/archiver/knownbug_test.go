@@ -1,11 +1,13 @@
 package archiver
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
@@ -39,7 +41,19 @@ func TestKnownBugALoneSegmentIsUploadedAgainWhenAllBecomeSlow(t *testing.T) {
 	})
 }
 
-// No store could send the peak to sixty replicas, so they share a check.
-func TestKnownBugOnABusyLogAReplicaDropsOnAnEarlierCheck(t *testing.T) {
-	simulateAt(t, ledger.Protocol7, 3, 2, func(c *cluster) { knownbug.Expect(c.T, c.dropAfterRot(), "the last sound copy") })
+// Replicas that retain as much as the acceptors come seconds after them, and would otherwise each read the whole log back.
+func TestKnownBugAReplicaDropsOnReadingsOfSecondsBefore(t *testing.T) {
+	simulateAt(t, ledger.Protocol7, 3, 2, func(c *cluster) {
+		c.archiveQuietly(10)
+		c.startWithNoScrub()
+		for i := range 4 {
+			c.await("a node may drop", func() bool { return c.releases(i, c.top()) })
+		}
+		c.flipBit(c.objects(archive.Bodies)[0])
+		var broken error
+		if c.releases(4, c.top()) && c.firstLost(1) != 0 {
+			broken = errors.New("the last replica may drop the last sound copy")
+		}
+		knownbug.Expect(c.T, broken, "the last sound copy")
+	})
 }

@@ -249,3 +249,84 @@ func TestOneLostObjectStopsOnlyItsOwnDrop(t *testing.T) {
 		}
 	})
 }
+
+// Each node in turn drops the blocks. The object rots before the last one's turn, while the shared check is still fresh.
+func TestOnABusyLogTheLastReplicaReadsBackWhatItDrops(t *testing.T) {
+	simulateAt(t, ledger.Protocol7, 3, 4, func(c *cluster) {
+		readers := c.noteReaders()
+		c.archiveQuietly(10)
+		c.startWithNoScrub()
+		for i := range 6 {
+			c.await("a node may drop", func() bool { return c.releases(i, c.top()) })
+		}
+		if len(readers()) == 0 {
+			c.Fatal("the first replicas shared no check")
+		}
+		time.Sleep(readingStands)
+		c.flipBit(c.objects(archive.Bodies)[0])
+		c.await("the last may drop", func() bool { return c.releases(6, c.top()) })
+		if lost := c.firstLost(1); lost != 0 {
+			c.Errorf("it may drop the last sound copy of block %d", lost)
+		}
+	})
+}
+
+// One node has the last copy. Whatever its role and settings, it lets that go, by a drop or by its release, only once the store is sound again.
+func TestNoLastCopyGoesWhateverTheStoreTheRoleAndTheSettings(t *testing.T) {
+	harms := map[string]func(*cluster){
+		"sound":     func(*cluster) {},
+		"rotten":    func(c *cluster) { c.flipBit(c.objects(archive.Bodies)[0]) },
+		"deleted":   func(c *cluster) { c.must(os.Remove(c.objects(archive.Bodies)[0])) },
+		"unmounted": func(c *cluster) { c.must(os.Rename(c.dir, c.dir+".away")) },
+	}
+	settings := map[string]func(*cluster){
+		"plain": func(*cluster) {},
+		"quiet": func(c *cluster) {
+			c.prepare = func(k *Keeper) { holdScrub(k); k.config.Quiet = func() bool { return true } }
+		},
+		"discard": func(c *cluster) { c.discard = true },
+		"lost":    func(c *cluster) { c.settings = "?lost=1-10" },
+	}
+	for store, harm := range harms {
+		for role, last := range map[string]int{"acceptor": 2, "replica": 3, "swapped out": 3} {
+			for setting, set := range settings {
+				t.Run(strings.Join([]string{store, role, setting}, "/"), func(t *testing.T) {
+					simulateAt(t, ledger.Protocol7, 3, 2, func(c *cluster) {
+						c.archiveQuietly(10)
+						c.startWithNoScrub(c.allBut(last)...)
+						set(c)
+						c.start(last)
+						for _, i := range slices.Backward(c.allBut(last)) {
+							c.await("the others may drop", func() bool { return c.releases(i, c.top()) })
+						}
+						time.Sleep(readingStands)
+						harm(c)
+						c.wantKeptUntilSound(last, role == "swapped out")
+					})
+				})
+			}
+		}
+	}
+}
+
+func (c *cluster) wantKeptUntilSound(last int, leaves bool) {
+	letsGo := func() bool { return c.releases(last, c.top()) }
+	if leaves {
+		c.locked(func() {
+			c.membership = new(*c.membership)
+			c.membership.Members = slices.Clone(c.membership.Members)
+			c.member(last).Replica, c.member(last).Standing = false, state.Leaving
+		})
+		letsGo = func() bool { return c.nodes[last].ReadBelow() > 0 }
+	}
+	if _, err := os.Stat(c.dir + ".away"); err == nil {
+		if time.Sleep(5 * time.Second); letsGo() {
+			c.Fatal("it lets the blocks go while the archive is away")
+		}
+		c.must(os.Rename(c.dir+".away", c.dir))
+	}
+	c.await("it lets the blocks go", letsGo)
+	if lost := c.firstLost(1); lost != 0 {
+		c.Errorf("it lets the last sound copy of block %d go", lost)
+	}
+}

@@ -46,3 +46,27 @@ func TestALeaverWithTheOldestEntriesIsKeptUntilAnAcceptorThatMustHaveThemDoes(t 
 		})
 	}
 }
+
+// The newcomer has a limit, so it will never copy the leaver's oldest entries.
+func TestALeaverIsKeptUntilItHasReadBackWhatOnlyItHolds(t *testing.T) {
+	for _, protocol := range []ledger.Protocol{ledger.FirstProtocol, ledger.Protocol7} {
+		for readBelow, kept := range map[ledger.Position]bool{0: true, 499: true, 500: false} {
+			l := ledgertest.NewAt(protocol, 1, 3, 1)
+			l.Add(replacing(l, 3))
+			l.Reconcile()
+			l.Append("a")
+			v := newVictim(t, l)
+			v.view.membership().Archive = ledger.Hash{1}
+			v.Observe(Holding{Oldest: 500}, 0)
+			for i, h := range map[int]Holding{0: {Oldest: 500}, 2: Holding{Oldest: 100}.WithReadBelow(readBelow), 3: {Oldest: 700}} {
+				v.view.peers[l.Seat(i).Node] = &peer{Heartbeat: &Heartbeat{Holding: h}, aliveUntil: time.Hour}
+			}
+			v.view.led = v.chain.Charter()
+			v.reconciler.beganAt = -drainFor
+			v.reconciler.release()
+			if sought := len(v.reconciler.petitions) > 0; sought == kept {
+				t.Errorf("version %d, read below %d: that the leader seeks the release is %v", protocol, readBelow, sought)
+			}
+		}
+	}
+}

@@ -12,7 +12,7 @@
 So a node reads nothing back while the log records damage. Its reading takes more than 60% of the link only while that has no queue. And the reading that closes a gap also ends the damage, which took a second one. With the three together, drops went on after 6 s in one run. The story still failed now and then, for [another cause](bug-damage-outlasted-its-mending.md).
 
 **Replicas.** A replica reads for itself too, if its bodies came at under 1 MiB/s. On a busier log replicas still share checks, since sixty readings of the peak are 9 GB/s.
-There, one that retains more than every acceptor can still drop the last sound copy of an object that rots after its check: `TestKnownBugOnABusyLogAReplicaDropsOnAnEarlierCheck`.
+There, [the last to drop a block](bug-a-busy-replica-dropped-the-last-copy.md) read it back too.
 
 **Cost.** In the story `full-retentions`, with seven acceptors and four replicas all dropping, the archive sent 7.99 bytes for each that it took, against 2.00. That story's bound rose by one for each acceptor.
 An acceptor needs a link to the store that carries the whole log. With a quarter of that, as `TestDropsKeepUpWithSixteenSegmentsASecond` gave it, its drops fall behind.

@@ -12,8 +12,13 @@ The leader decides, since the other acceptors do not hear from each other.
 
 **Cost.** Such a release waits until the newcomer has copied as far back as the leaver, so promise 69's 10 s is missed. If the newcomer dies meanwhile, it must be started or replaced, or the leaver waived.
 
-**What is left.** By reading, the loss can still happen if the newcomer has a limit, at protocol version 6, or under a new leader that has yet to hear from the newcomer.
+**The rest.** That left the loss where the newcomer has a limit, at protocol version 6, and under a new leader that had yet to hear from the newcomer.
 Waiting for newcomers with a limit was rejected: among equal retentions a leaver often has slightly older entries than the rest, so routine swaps would wait for a whole restock.
-The whole cure is for a leaver to read back what only it holds.
 
-**Test.** `TestALeaverWithTheOldestEntriesIsKeptUntilAnAcceptorThatMustHaveThemDoes`.
+So a leaver that has lost its seat reads its blocks back, oldest first, and uploads what it finds damaged. The leader seeks no release until that reading has come to entries of which most acceptors have their share.
+The leaver's progress travels in a heartbeat's count of lacking blocks, which means nothing for it: older nodes refuse a longer heartbeat.
+A dead, revoked or waived leaver is not waited for, nor is one of an older release, which does not say how far back it goes. Such a release takes as long as that reading.
+
+**What is left.** A leaver that is silent at that moment, as in a restart, is taken for dead.
+
+**Tests.** `TestALeaverWithTheOldestEntriesIsKeptUntilAnAcceptorThatMustHaveThemDoes`, `TestALeaverIsKeptUntilItHasReadBackWhatOnlyItHolds` and `TestNoLastCopyGoesWhateverTheStoreTheRoleAndTheSettings`.

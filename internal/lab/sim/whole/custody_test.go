@@ -56,7 +56,7 @@ func init() {
 			story:  "rot-before-a-drop", breaks: custody,
 		},
 		"old-checks-count": {
-			change: change{archiver + "timeline.go", "return t[i].height + 1", "if PLANTED { return 0 }; return t[i].height + 1"},
+			change: change{archiver + "drop.go", "shared := k.askWhoRetains(ctx, status, due)", "shared := k.askWhoRetains(ctx, status, due); if PLANTED { shared, freshFrom = due, 0 }"},
 			story:  "rot-after-a-check", breaks: custody,
 		},
 		"one-setting-declares-a-gap": {
