@@ -9,7 +9,7 @@ Being late, it also divided the link among more feeds. What a closed feed had on
 
 **Fix.** In the middle of a page the reader counts the socket's bytes. A page that arrives at 8 KiB a second has 12 s, which doubles, or 2 minutes if no other node answers a probe.
 If every feed of a spread read crawls, the link is taken to be thin: the reader closes the later feeds, and keeps to its node for 2 minutes.
-A call's `Timeout`, and each try at a node, wait for [an answer that is arriving](bug-slow-duplicate-lookup.md).
+A call's `Timeout`, and each try at a node, wait for [an answer that is arriving](bug-slow-duplicate-lookup.md). In a lookup, the first hospital's page counts as progress.
 
 | Attempt | The script's time, with setting up |
 |---|---|
@@ -21,4 +21,4 @@ Reading found a like limit in the confirming of kept commits, by clients and by 
 
 **Cost.** A slow node that is sending a large page is left after 12 s instead of 2.5, unless the read is spread or the page comes at under about 128 KB a second.
 
-**Tests.** `TestAReaderOnAThinLinkDoesNotGiveUpEachPageThatIsArriving`, `TestFeedsThatOnlyDivideAThinLinkAreClosed`, `TestCommitsAreConfirmedThoughEveryAnswerIsSlow`.
+**Tests.** `TestAReaderOnAThinLinkDoesNotGiveUpEachPageThatIsArriving`, `TestFeedsThatOnlyDivideAThinLinkAreClosed`, `TestALookupOnAThinLinkHasTimeForTheSecondHospital`, `TestCommitsAreConfirmedThoughEveryAnswerIsSlow`.
