@@ -55,8 +55,9 @@ def payloads(text: str) -> list[bytes]:
 
 def start(name: str, *args: object) -> subprocess.Popen[bytes]:
     with open(home / f"{name}.out", "w") as out, open(home / f"{name}.err", "w") as err:
-        clients.append(subprocess.Popen([old, *map(str, args)], stdin=subprocess.PIPE, stdout=out, stderr=err))
-    return clients[-1]
+        client = subprocess.Popen([old, *map(str, args)], stdin=subprocess.PIPE, stdout=out, stderr=err)
+    clients.append(client)
+    return client
 
 
 def await_health() -> None:
