@@ -21,7 +21,7 @@ import (
 // archiveEvery is a keeper's round. It stores a batch in the second round that finds it lacking, since another keeper has usually done so by then.
 const archiveEvery = archive.MaxLag / 4
 
-// keepArchiving makes no request while the archive is known to have every batch.
+// keepArchiving only scrubs while the archive is known to have every batch.
 func (r *Recorder) keepArchiving(ctx context.Context) {
 	if r.config.Archive == nil || !r.config.Credentials.Seat {
 		return
@@ -35,10 +35,15 @@ func (r *Recorder) keepArchiving(ctx context.Context) {
 			if !r.catalogued || len(waiting) > 0 || r.store.overBound() {
 				err = r.archiveRound(ctx, waiting)
 			}
+			if err == nil {
+				err = r.scrubRound(ctx)
+			}
 			r.catalogued = err == nil
 			if r.catalogued {
 				waiting, err = r.unarchived()
 			}
+		} else {
+			r.catalogued = false // it may come back empty
 		}
 		if err == nil {
 			soundAt = time.Now()

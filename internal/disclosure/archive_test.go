@@ -23,13 +23,12 @@ type testArchive struct {
 	names   map[archive.Kind][]archive.Name
 	objects [][][]byte
 	away    error
-	calls   int
 }
 
 func (a *testArchive) call(step func()) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.calls++; a.away == nil {
+	if a.away == nil {
 		step()
 	}
 	return a.away
@@ -128,11 +127,12 @@ func TestTheRecordsComeBackFromTheArchiveWhenEveryDiskIsLost(t *testing.T) {
 		w.wantUsers("n1", "dr-a", "dr-b", "dr-c")
 
 		w.rest()
-		a.change(func() { a.calls = 0 })
+		var stored int
+		a.change(func() { stored = len(a.objects) })
 		w.rest()
 		a.change(func() {
-			if a.calls > 0 {
-				t.Errorf("idle keepers made %d requests", a.calls)
+			if len(a.objects) > stored {
+				t.Errorf("idle keepers stored %d objects", len(a.objects)-stored)
 			}
 		})
 	})
@@ -178,5 +178,37 @@ func TestAnArchiveThatIsLostIsGivenTheRecordsAgain(t *testing.T) {
 		w.rest()
 		w.loseEveryDisk()
 		w.wantUsers("n1", "dr-a", "dr-b")
+	})
+}
+
+func TestRecordsThatRotOrGoAreStoredAgainThoughNobodyReads(t *testing.T) {
+	for _, harm := range []func(*testArchive){
+		func(a *testArchive) { clear(a.names) },
+		func(a *testArchive) { clear(a.objects) },
+	} {
+		inArchivingWorld(t, func(w *world, a *testArchive) {
+			w.must(w.node("n6").Record(w.Context(), lookup("ann", "dr-a")))
+			w.rest()
+			a.change(func() { harm(a) })
+			w.rest()
+			w.loseEveryDisk()
+			w.wantUsers("n1", "dr-a")
+		})
+	}
+}
+
+func TestOldRecordsThatRotAreMadeAgainFromTheSmallObjects(t *testing.T) {
+	inArchivingWorld(t, func(w *world, a *testArchive) {
+		w.node("n6").Note(lookup("ann", "dr-a"))
+		w.flood()
+		a.change(func() {
+			for _, n := range a.names[archive.OldRecords] {
+				a.objects[n.Bytes-1] = nil
+			}
+		})
+		var pass time.Duration
+		a.change(func() { pass = time.Duration(len(a.objects))*archiveEvery + archive.MaxLag })
+		time.Sleep(3 * pass) // the one that is under way, one that finds the rot, and one of the small objects
+		w.wantUsers("n1", "dr-a")
 	})
 }

@@ -43,6 +43,8 @@ type catalog struct {
 	latest  map[ledger.Hash]ledger.Height // the last objects that were read, with their seconds. It is nil until the file is read
 	changed bool                          // since it was saved
 
+	scrub scrub
+
 	mu   sync.Mutex
 	have map[seriesID]held
 }
@@ -87,6 +89,7 @@ func (c *catalog) reset() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.latest, c.have = map[ledger.Hash]ledger.Height{}, map[seriesID]held{}
+	c.scrub = scrub{}
 }
 
 // refresh reads the objects that are new to a catalog. It enters an object's batches once take has had them.

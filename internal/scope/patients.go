@@ -68,7 +68,7 @@ type Patients struct {
 
 	saveBelow atomic.Uint64 // the outlines below this height wait for their visits to be saved
 
-	lacking sync.Map // by a node's key, the height through which it last said that it has no sets
+	lacking sync.Map // by a node's key, its last refusal
 
 	changing sync.Mutex
 	view     atomic.Pointer[view]

@@ -246,12 +246,15 @@ func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*c
 	var last lastCopy
 	for _, m := range slices.Clone(c.sources) {
 		page, err := c.askOne(ctx, m, req)
-		switch lacked, _ := c.lacking.Load(m.Key()); {
+		remembered, _ := c.lacking.Load(m.Key())
+		switch said, _ := remembered.(refusal); {
 		case err == nil:
 			c.lacking.Delete(m.Key())
 		case refusesForGood(err):
-			c.lacking.Store(m.Key(), tip.Height)
-		case m.Seated() && (lacked != tip.Height || errors.Is(err, errNotYet)):
+			c.lacking.Store(m.Key(), refusal{tip.Height, err})
+		case said.through == tip.Height && !errors.Is(err, errNotYet):
+			err = said.err
+		case m.Seated():
 			silent = append(silent, m.Name())
 		}
 		if err != nil || !page.follows(before) {

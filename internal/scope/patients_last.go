@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
 )
 
 // After lost disks, one hospital may be alone in having the sets of blocks whose outlines are gone. Nothing can confirm that copy.
@@ -17,6 +18,12 @@ var (
 	errLacks  = errors.New("it has no sets of patients for that block")
 	errNotYet = errors.New("it is still reading its sets of patients")
 )
+
+// A refusal is a source's last word on the sets through some block. It stands while the source is silent.
+type refusal struct {
+	through ledger.Height
+	err     error
+}
 
 // A lastCopy finds whether the sources' answers for one page show that only one hospital has it.
 type lastCopy struct {

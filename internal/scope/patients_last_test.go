@@ -90,3 +90,16 @@ func TestLimitTheLastCopyOfTheSetsOfPatientsIsBelieved(t *testing.T) {
 		knownbug.ExpectLimit(t, beyond, "pass for whole")
 	})
 }
+
+func TestADeadNodeThatRefusedTheSetsIsNotAwaitedForTheLastCopy(t *testing.T) {
+	inWorld(t, func(_ *testing.T, w *world) {
+		_, others := w.loseAllSetsButOne()
+		others[1].ofEarlierRelease.Store(true)
+		others[0].start().awaitSets()
+		others[1].ofEarlierRelease.Store(false)
+		time.Sleep(time.Minute)
+		others[0].awaitSets()
+		others[1].release()
+		others[0].wantRule()
+	})
+}

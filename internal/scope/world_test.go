@@ -219,6 +219,8 @@ func (w *world) must(err error) {
 
 // A node keeps the sets, and is a source for the others.
 type node struct {
+	ofEarlierRelease atomic.Bool // it answers only that its sets are incomplete
+
 	*world
 	self     ledger.Enrolment
 	scoped   bool
@@ -277,6 +279,9 @@ func (w *world) run(task func(context.Context)) (stop func()) {
 var errDown = errors.New("it is down")
 
 func (n *node) CopyPatients(ctx context.Context, req *api.CopyPatientsRequest) (*api.CopyPatientsResponse, error) {
+	if n.ofEarlierRelease.Load() {
+		return nil, connect.NewWireError(connect.CodeUnavailable, ErrIncomplete)
+	}
 	p := n.patients.Load()
 	if p == nil {
 		return nil, errDown

@@ -16,4 +16,10 @@ One kind of object would not do: a search would read some 170,000 small ones for
 **The cost.** With no archive, or while it is away, the records grow without bound, as entries do, and a reader's key can add to them. With one, it gets an object about every 15 s while anyone reads, and old routine records twice.
 A new acceptor reads every such object once, in the background. A search takes longer as the log ages.
 
-**What is left.** No scrub covers these objects. A lost archive is noticed and filled again, but one old object that rots is not.
+## The first fix read each object only once
+
+An independent check destroyed the archive and marked it anew while nobody read, and in another run let the objects rot (I03). The records were not stored again, and a restore lost a lookup out of scope.
+A keeper looks again whenever it has missed the marker. It also scrubs: eight small objects and one large one in each round, with 30 s between passes. What a pass has found replaces its catalog.
+`TestRecordsThatRotOrGoAreStoredAgainThoughNobodyReads` and `TestOldRecordsThatRotAreMadeAgainFromTheSmallObjects` show it.
+
+**What is left.** A pass takes about two days for each month of records, and the status does not report such rot. A rotten large object leaves a `missing` line even once its batches are stored again.
