@@ -4,7 +4,7 @@ Each find was shown on real processes, and passed with its trigger left out. No 
 
 | Part | Of | Finds | Not tried |
 |---|---|---|---|
-| The core | 0a5b7b2 | X01 to X06 | [253 promises](promise-verdicts-0a5b7b2.md) |
+| The core | 0a5b7b2 | X01 to X06 | [253 promises](promise-verdicts.md) |
 | Clients and bridges | 0a5b7b2 | Y01 to Y10 | |
 | The operator's tools | 0a5b7b2 | Z01 to Z16 | |
 | Clients and consumers | the fixes | A01 to A07 | |
