@@ -72,7 +72,7 @@ func TestAReaderThatBeganAtAnAnchorGetsTheChartersThatNameALiar(t *testing.T) {
 }
 
 // No node sends the old charters before the reader has ended. Nor does any call wait for them.
-func TestLimitAReaderThatEndsEarlyLacksTheChartersBeforeItsAnchor(t *testing.T) {
+func TestKnownBugAReaderThatEndsEarlyLacksTheChartersBeforeItsAnchor(t *testing.T) {
 	t.Parallel()
 	f, dropped := forkedLongAgo(t)
 	f.do(func() {
@@ -91,5 +91,5 @@ func TestLimitAReaderThatEndsEarlyLacksTheChartersBeforeItsAnchor(t *testing.T) 
 	if r := f.auditFolder(dropped); len(r.Verdict) == 0 && len(r.Gaps) > 0 {
 		err = errors.New("the audit names no one, and asks for more charters")
 	}
-	knownbug.ExpectLimit(t, err, "asks for more charters")
+	knownbug.Expect(t, err, "asks for more charters")
 }

@@ -90,13 +90,13 @@ func TestAFoundersDiscardedKeyConvictsNoOne(t *testing.T) {
 }
 
 // To a client that knows only genesis, this is the sound log in which n2 was never replaced, and n3 is down.
-func TestLimitMostFoundersKeysFeignAQuorumToANewClient(t *testing.T) {
+func TestKnownBugMostFoundersKeysFeignAQuorumToANewClient(t *testing.T) {
 	t.Parallel()
 	status, err := withDiscardedFounder(t, nil, nil).dial(client.Options{}).Status(deadline(t))
 	if check(t, err); status.Fresh {
 		err = errors.New("with no quorum, the status is fresh")
 	}
-	knownbug.ExpectLimit(t, err, "the status is fresh")
+	knownbug.Expect(t, err, "the status is fresh")
 }
 
 // With no quorum an honest node takes over a second to answer, and the liars claim nothing else that the client would wait for.

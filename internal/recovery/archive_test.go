@@ -165,14 +165,14 @@ func TestARestoreGoesPastBlocksThatHaveExpired(t *testing.T) {
 }
 
 // The state after an outline of which no copy is left cannot be worked out. The later entries are saved: see TestWhatARestoreGivesUpIsSavedWithItsProofs.
-func TestLimitEntriesAfterASegmentThatIsWhollyLostAreSavedButNotRestored(t *testing.T) {
+func TestKnownBugEntriesAfterASegmentThatIsWhollyLostAreSavedButNotRestored(t *testing.T) {
 	l, address := newHoledArchive(t, false, archive.Outlines, archive.Bodies)
 	draft, err := openArchived(t, l, address).Draft(t.Context(), true)
 	check(t, err)
 	if base := draft.Base().Height; base < 10 {
 		err = fmt.Errorf("the archive has blocks 9 and 10 whole, and the restore ends at block %d", base)
 	}
-	knownbug.ExpectLimit(t, err, "the restore ends at block 6")
+	knownbug.Expect(t, err, "the restore ends at block 6")
 }
 
 // wantSaved requires that a saved folder gives just the entries of a branch's blocks, each verified from genesis alone.

@@ -159,7 +159,7 @@ func TestAFolderWithOnlyTheHeadersOfALostSegmentLinksWhatIsBeforeIt(t *testing.T
 }
 
 // No hash that is left names blocks 16 to 20.
-func TestLimitBlocksJustBeforeALostSegmentCannotBeReadFromTheLog(t *testing.T) {
+func TestKnownBugBlocksJustBeforeALostSegmentCannotBeReadFromTheLog(t *testing.T) {
 	useFaultyDisks(t)
 	l, address := gapped(t)
 	damage, lost := restoreAcrossGap(t, l, address)
@@ -167,7 +167,7 @@ func TestLimitBlocksJustBeforeALostSegmentCannotBeReadFromTheLog(t *testing.T) {
 	if left := without(lost, damage.Missing); len(left) > 0 {
 		broken = fmt.Errorf("the archive has %v, which no node can link", left)
 	}
-	knownbug.ExpectLimit(t, broken, "no node can link")
+	knownbug.Expect(t, broken, "no node can link")
 }
 
 // No later header names a block below 15, but the charter names block 10.

@@ -81,10 +81,10 @@ func TestLimitALieThatForksNothingHaltsTheLog(t *testing.T) {
 }
 
 // While n3 is cut off, the liar raises n2's round number for a minute. Then n3 takes as long to believe it.
-func TestLimitPumpedRoundNumbersStallABareMajority(t *testing.T) {
+func TestKnownBugPumpedRoundNumbersStallABareMajority(t *testing.T) {
 	pair := survivors(t, ledgertest.New(1, 3, 0))
 	pair[0].pass(time.Minute, math.MaxUint64, 0)
-	knownbug.ExpectLimit(t, goOn(pair, 30*time.Second), "commits nothing")
+	knownbug.Expect(t, goOn(pair, 30*time.Second), "commits nothing")
 	if err := goOn(pair, 2*time.Minute); err != nil {
 		t.Errorf("the stall outlasts the pumping: %v", err)
 	}

@@ -451,7 +451,7 @@ func TestABlockOfAnotherRoundDoesNotStopTheVotes(t *testing.T) {
 }
 
 // Both copies have one seat, and neither knows what the other has signed.
-func TestLimitAProcessThatIsResumedTwiceIsConvicted(t *testing.T) {
+func TestKnownBugAProcessThatIsResumedTwiceIsConvicted(t *testing.T) {
 	n := newNode(t)
 	image := *n.Signer
 	first, err := n.Propose(child(&start, n.round(0, 1), 0).Header)
@@ -461,7 +461,7 @@ func TestLimitAProcessThatIsResumedTwiceIsConvicted(t *testing.T) {
 	if offence := ledger.Contradiction(new(first.Statement()), new(second.Statement())); refused == nil && offence != "" {
 		broken = fmt.Errorf("the node can be convicted of a %s", offence)
 	}
-	knownbug.ExpectLimit(t, broken, "convicted of a double proposal")
+	knownbug.Expect(t, broken, "convicted of a double proposal")
 }
 
 func TestOnlyAHardStateThatIsAsItWasMadeIsUnused(t *testing.T) {

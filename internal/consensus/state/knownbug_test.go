@@ -9,7 +9,7 @@ import (
 )
 
 // A change's time is its leader's word. The block's time would be harder to forge, but wrong clocks can put that ahead for good.
-func TestLimitALeaderCanBackdateAnExpiredOperatorsRequest(t *testing.T) {
+func TestKnownBugALeaderCanBackdateAnExpiredOperatorsRequest(t *testing.T) {
 	c := newClerk(t, 3, 1)
 	until := c.Head().Time - 1
 	change := c.Request(c.operatorUntil(until), ledger.Replacing("n1=n4"))
@@ -18,5 +18,5 @@ func TestLimitALeaderCanBackdateAnExpiredOperatorsRequest(t *testing.T) {
 	if c.try(change) == nil {
 		broken = errors.New("a block obeyed an operator who had expired before its parent was made")
 	}
-	knownbug.ExpectLimit(t, broken, "had expired")
+	knownbug.Expect(t, broken, "had expired")
 }

@@ -122,7 +122,7 @@ func TestACutLinkToAMatchmakerCounts(t *testing.T) {
 }
 
 // One end's word is not taken, or a liar could have any link called cut.
-func TestLimitALiarHidesACutLinkOfItsOwn(t *testing.T) {
+func TestKnownBugALiarHidesACutLinkOfItsOwn(t *testing.T) {
 	s := tell(t, Options{Acceptors: 3})
 	liar, honest := s.followers()[0], s.followers()[1]
 	s.Run(paxos.CutAfter)
@@ -132,5 +132,5 @@ func TestLimitALiarHidesACutLinkOfItsOwn(t *testing.T) {
 	if s.Leader().Status().Tolerates() == 1 {
 		broken = errors.New("it can still take one failure")
 	}
-	knownbug.ExpectLimit(t, broken, "one failure")
+	knownbug.Expect(t, broken, "one failure")
 }

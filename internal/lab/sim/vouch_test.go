@@ -122,7 +122,7 @@ func TestANodeThatRestartsAfterItsAnswerCanBeVouchedFor(t *testing.T) {
 }
 
 // It is the story of TestAVouchDoesNotCoverADiskThatIsRestoredAfterIt, as the two nodes see it, but the disk is sound.
-func TestLimitALiveMajorityWithARestartWaitsForAPerson(t *testing.T) {
+func TestKnownBugALiveMajorityWithARestartWaitsForAPerson(t *testing.T) {
 	s := tell(t, Options{Acceptors: 3})
 	restarted := s.followers()[0]
 	s.Leader().PowerOff()
@@ -131,5 +131,5 @@ func TestLimitALiveMajorityWithARestartWaitsForAPerson(t *testing.T) {
 	if !s.Append(timeout) {
 		broken = errors.New("two of three are up, and take no append")
 	}
-	knownbug.ExpectLimit(t, broken, "take no append")
+	knownbug.Expect(t, broken, "take no append")
 }

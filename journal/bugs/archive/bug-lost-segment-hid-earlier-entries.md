@@ -40,6 +40,6 @@ The tests are `TestALostSegmentHidesNoEarlierRound` and `TestALostSegmentCutsOff
 
 ## What is left
 
-A block whose every way down leads through the lost segment cannot be linked, and nor can the rest of its own segment be served: `TestLimitBlocksJustBeforeALostSegmentCannotBeReadFromTheLog`.
+A block whose every way down leads through the lost segment cannot be linked, and nor can the rest of its own segment be served: `TestKnownBugBlocksJustBeforeALostSegmentCannotBeReadFromTheLog`.
 At worst that is every earlier block of the gap's own round, which began at the last restart or replacement. `kestrel archive read --unlinked` prints them.
 A certificate alone does not show that a block is in the log, since a lying leader can have one certified and then leave it out. The recovery key could vouch for such blocks, but that would change what it signs, and was not built.
