@@ -3,8 +3,10 @@
 package main
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -71,7 +73,12 @@ func TestALaterRecoveryNeedsTheBlocksBeforeADeclaredLoss(t *testing.T) {
 	d.passACheckpoint()
 	check(t, d.Down())
 	check(t, os.RemoveAll(filepath.Dir(d.node("n1").Config)))
-	zero(t, filepath.Join(d.node("n2").DataDir, "packs", "*", "*"), []byte("third"))
+	check(t, filepath.WalkDir(d.node("n2").DataDir, func(path string, _ fs.DirEntry, err error) error { // it may be in a pack, in its block, or both
+		if data, _ := os.ReadFile(path); bytes.Contains(data, []byte("third")) {
+			zero(t, path, []byte("third"))
+		}
+		return err
+	}))
 	kestrel(t, "", "dev", "restore", "--dir", d.options.Dir).exits(cli.ExitFailed, "declare them lost")
 	kestrel(t, "", "dev", "restore", "--declare-lost", "--dir", d.options.Dir).exits(cli.ExitDone)
 	d.up()
