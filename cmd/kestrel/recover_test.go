@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,7 @@ import (
 	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/internal/tools/scratch"
+	"example.com/kestrel/ledger"
 )
 
 // A forked is a cluster of real processes that a real liar has forked.
@@ -250,6 +252,36 @@ func (f forked) recover(keep string) (honest, aside []string, length int) {
 	return honest, aside, signed.Length
 }
 
+// provesMoreOrphans reports whether a receipt shows an abandoned block before its own, or abandoned entries beside its own.
+func (f forked) provesMoreOrphans(receipt *ledger.Receipt) bool {
+	profile, err := client.LoadProfile(f.OperatorPath())
+	check(f.t, err)
+	c, err := client.Dial(deadline(f.t), profile, client.Options{})
+	check(f.t, err)
+	var evidence bytes.Buffer
+	check(f.t, errors.Join(c.Evidence(deadline(f.t), "", &evidence), c.Close()))
+	var base ledger.Hash
+	headers := ledger.Headers{}
+	_, err = audit.ReadBundle(&evidence, func(r audit.Record) {
+		if r.Charter != nil && r.Charter.Recovery != nil {
+			base = r.Charter.Recovery.Base.Hash
+		} else if r.Commit != nil {
+			for _, p := range r.Commit.Proposals {
+				headers[p.Hash()] = &p.Header
+			}
+		}
+	})
+	check(f.t, err)
+	kept := headers.Ancestry(base)
+	var abandoned ledger.Position
+	for _, p := range receipt.Commit.Proposals {
+		if !kept[p.Hash()] {
+			abandoned += p.End() - p.First
+		}
+	}
+	return abandoned > 1 || !kept[receipt.Commit.Proposals[0].Parent]
+}
+
 // wantOrphan requires the loser's entry at the fork among the orphans, and each of them called moved just if it is in the log.
 func (f forked) wantOrphan(loser *forks.Reader, aside []string) {
 	t, out := f.t, filepath.Join(f.t.TempDir(), "orphans")
@@ -270,8 +302,11 @@ func (f forked) wantOrphan(loser *forks.Reader, aside []string) {
 	}
 	receipt, err := json.Marshal(loser.Receipt)
 	check(t, errors.Join(err, os.WriteFile(out+".json", receipt, 0o600)))
-	if o := f.run("", "orphans", "--out", out+"-of-receipt", out+".json"); o.code != cli.ExitDone { // its block may not be the branch's first
-		o.exits(cli.ExitFailed, "no source has")
+	ofReceipt := f.run("", "orphans", "--out", out+"-of-receipt", out+".json")
+	if f.provesMoreOrphans(loser.Receipt) {
+		ofReceipt.exits(cli.ExitFailed, "no source has")
+	} else {
+		ofReceipt.exits(cli.ExitDone)
 	}
 	if alone, _ := os.ReadFile(filepath.Join(out+"-of-receipt", loser.Receipt.Entry.Origin+".jsonl")); f.Name != "altered-entry" &&
 		(len(alone) == 0 || !strings.Contains(string(lines), string(alone))) {

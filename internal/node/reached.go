@@ -43,8 +43,8 @@ func (n *node) notePlaces() []birthmark.Place {
 	return birthmark.Outside(n.config.HomeDir, n.config.DataDir)
 }
 
-// lastPlace is for a node that can write nowhere else. Only its birthmark is of use.
-func (n *node) lastPlace() birthmark.Place { return birthmark.Place{Dir: n.config.DataDir} }
+// dataPlace has only a birthmark. It shows that data_dir has been restored, where no note has survived to say how old that is.
+func (n *node) dataPlace() birthmark.Place { return birthmark.Place{Dir: n.config.DataDir} }
 
 func (n *node) folderOf(p birthmark.Place) disk.Folder {
 	return disk.Folder{FS: vfs.OS{}, Dir: p.Dir, Log: n.lineage.ID()}
@@ -56,7 +56,8 @@ func (n *node) keepsReached() bool { return n.config.Credentials.Seat && n.confi
 // A recollection is what a node finds of its notes when it starts.
 type recollection struct {
 	reached
-	copies []string // its birthmarks, if all are copies: the notes may then be as old as data_dir
+	copies []string // the birthmarks that are copies, if no note is an original: those may then be as old as data_dir
+	marked bool     // it has made its birthmarks
 }
 
 // loadReached returns the latest that was saved, or else the founders.
@@ -66,7 +67,7 @@ func (n *node) loadReached() recollection {
 		return found
 	}
 	original := false
-	for _, place := range append(n.notePlaces(), n.lastPlace()) {
+	for _, place := range append(n.notePlaces(), n.dataPlace()) {
 		saved, err := disk.ReadItem[reached](n.folderOf(place), place.Prefix+reachedFile)
 		if saved != nil && found.Round.Less(saved.Round) {
 			found.reached = *saved
@@ -74,7 +75,7 @@ func (n *node) loadReached() recollection {
 			n.log.Warn("cannot tell whether data_dir is from before the last change of members", "err", err)
 		}
 		verdict := birthmark.Judge(place.Path())
-		original = original || verdict == birthmark.Original
+		original = original || verdict == birthmark.Original && place != n.dataPlace()
 		if verdict == birthmark.Copy {
 			found.copies = append(found.copies, place.Path())
 		}
@@ -82,22 +83,19 @@ func (n *node) loadReached() recollection {
 	if original {
 		found.copies = nil
 	}
-	if found.copies == nil {
+	found.marked = found.copies == nil && n.store.Inventory().Top.Height > 0 // the notes of a machine that is set up anew know nothing yet
+	if found.marked {
 		n.makeBirthmarks()
 	}
 	return found
 }
 
 func (n *node) makeBirthmarks() {
-	made := false
 	for _, place := range n.notePlaces() {
-		made = birthmark.Make(place.Path()) == nil || made
+		_ = birthmark.Make(place.Path()) // it may be read-only
 	}
-	if made {
-		return
-	}
-	if err := birthmark.Make(n.lastPlace().Path()); err != nil {
-		n.log.Error("a copy of this node could not be told from the node: do not restore it from a backup", "err", err)
+	if err := birthmark.Make(n.dataPlace().Path()); err != nil {
+		n.log.Error("a copy of data_dir could not be told from it: do not restore it from a backup", "err", err)
 	}
 }
 
@@ -113,21 +111,21 @@ func (n *node) copyProblems() []string {
 
 // keepReached saves each change of the groups. It first waits until data_dir has the change, or a power cut would make a true disk look old.
 func (n *node) keepReached(ctx context.Context) {
-	saved, copied := n.reached.reached, n.reached.copies != nil
+	saved, copied, marked := n.reached.reached, n.reached.copies != nil, n.reached.marked
 	var seen ledger.Round
 	for n.keepsReached() {
 		moved := n.holder.Head().Moved()
 		if charter := n.Status().Charter; charter.Round != seen && saved.Round.Less(charter.Round) {
 			seen = charter.Round
 			next := reachedBy(charter)
-			isLive := copied && charter.Acceptors.Has(n.seat) // that round was opened since this process began
-			copied = copied && !isLive
+			copied = copied && !charter.Acceptors.Has(n.seat) // such a round was opened since this process began
 			changed := next.Groups != saved.Groups
 			if changed && n.saveReached(ctx, next) {
 				saved = next
 			}
-			if isLive || changed && !copied { // a restore that writes only the files which differ must write these too
+			if !copied && (changed || !marked) { // a restore that writes only the files which differ must write these too
 				n.makeBirthmarks()
+				marked = true
 			}
 		}
 		select {

@@ -25,6 +25,10 @@ import (
 func (s *story) restoreFounder(folder, reached string) {
 	founder, backup := s.node("n1"), s.TempDir()
 	s.wantAppends()
+	s.await(func() error {
+		_, err := os.Stat(filepath.Join(founder.DataDir, "birthmark"))
+		return err
+	})
 	s.must(syscall.Kill(founder.PID, syscall.SIGSTOP))
 	s.await(func() error { // the signal takes a moment
 		s.must(os.RemoveAll(backup))
@@ -88,6 +92,16 @@ func TestAFounderWhoseEveryFileIsRestoredOpensNoRound(t *testing.T) {
 		}
 		return nil
 	})
+	s.end("n1")
+}
+
+func TestAFounderThatIsSetUpAnewOnRestoredDataOpensNoRound(t *testing.T) {
+	s := beginWith(t, dev.Options{Acceptors: 1, Spares: 2}, 100)
+	s.restoreFounder(s.dataDir("n1"), s.home("reached"))
+	s.must(errors.Join(os.Remove(s.home("reached")), os.Remove(s.home("birthmark"))))
+	s.must(s.founderWaits(4 * time.Second))
+	s.start("n2", "n3")
+	s.wantHealthy()
 	s.end("n1")
 }
 

@@ -35,12 +35,15 @@ The note was no help if it went back too, or could not be written, as in a Kuber
 | A copy answers no candidate | One restored machine and a power cut would then need a vouch |
 | **A file holds its own time of birth** | No program can set that time on Linux, and nothing but making the file moves it |
 
-**Fix.** The note is also kept beside `data_dir`. Beside each note is a `birthmark`, or inside `data_dir` if the node can write nowhere else.
-If all of them are copies, the node stands for no election until it has a new seat. So a group of copies opens no round.
+**Fix.** The note is also kept beside `data_dir`. Beside each note is a `birthmark`, and one more is inside `data_dir`.
+If any is a copy, and none beside a note is an original, the node stands for no election until it has a new seat. So a group of copies opens no round.
 
 **Cost.** If every acceptor is moved at once by copying, the log waits until an operator deletes one birthmark, as each node's log says. `kestrel dev up` and `node recover` do that themselves where nothing newer can exist.
 
 **Tests.** `TestAFounderWhoseEveryFileIsRestoredOpensNoRound`, `TestAFounderThatKeepsNothingBesideItsSettingsOpensNoRound`.
+
+An independent check got round the first version (BM02), which kept no birthmark inside `data_dir`. A founder was set up anew from its key, with only its data restored, and so had none to judge.
+`TestAFounderThatIsSetUpAnewOnRestoredDataOpensNoRound` shows that. For the same reason a node with an empty folder makes none until it has followed the log.
 
 ## What is left
 
@@ -48,5 +51,5 @@ An image of the disk: `TestKnownBugAnEarlierGroupOfDiskImagesForksTheLog`. Take 
 Take another, whose founders' disks were imaged at that moment, and are put back after the log has grown, while they hear no newer node.
 Every bit that the founders can read is the same in both, and the clock can be too. So whatever goes on in the first forks the second.
 
-The same holds where there is no birthmark to judge: a backup made before the node ran this release, or a file system that keeps no time of birth.
+The same holds where there is no birthmark to judge: a founder's folder from before its first start, which may rightly be copied into place once, a backup made before the node ran this release, or a file system that keeps no time of birth.
 And a true disk of the earlier group, which has been off since before the change, can still lead the copies.
