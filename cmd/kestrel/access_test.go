@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -18,7 +19,8 @@ import (
 func (c cluster) enrol(name, rights string) string {
 	dir, consortium := filepath.Join(c.t.TempDir(), name), filepath.Join(filepath.Dir(c.ProfilePath()), "consortium")
 	kestrel(c.t, "", "profile", "init", "--dir", dir, "--name", name).exits(cli.ExitDone)
-	kestrel(c.t, "", "consortium", "enrol", "--dir", consortium, "--hospital", "hospital-01", "--rights", rights, filepath.Join(dir, setup.RequestFile)).exits(cli.ExitDone)
+	wholeLog := "--whole-log=" + strconv.FormatBool(!strings.Contains(rights, "scoped"))
+	kestrel(c.t, "", "consortium", "enrol", "--dir", consortium, "--hospital", "hospital-01", "--rights", rights, wholeLog, filepath.Join(dir, setup.RequestFile)).exits(cli.ExitDone)
 	check(c.t, setup.Deliver(filepath.Join(consortium, "issued", name), dir))
 	return dir
 }

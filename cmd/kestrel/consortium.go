@@ -101,7 +101,7 @@ func enrolCommand(dir *string) *cobra.Command {
 	// Admits a name that is close to another hospital's. Off, so that a misspelling does not make a new hospital; turn it on if it really is one. No gain
 	// was measured. No journal entry names it.
 	cmd.Flags().BoolVar(&newHospital, "new-hospital", false, "the hospital is a new one, though its name is close to another's")
-	cmd.Flags().BoolVar(&wholeLog, "whole-log", false, "let a key that is now scoped have every patient's entries")
+	cmd.Flags().BoolVar(&wholeLog, "whole-log", false, "let a key that is scoped, now or by default, have every patient's entries")
 	cli.Require(cmd, "hospital", "rights")
 	return cmd
 }

@@ -73,7 +73,7 @@ func TestSlipsAreMetWithTheirCures(t *testing.T) {
 	run("consortium enrol --dir DIR/c --hospital mercy --rights node,seat DIR/a/request.json").exits(cli.ExitDone)
 	run("profile init --dir DIR/b --name b").exits(cli.ExitDone)
 	for _, slip := range []string{"mercyy", "mrecy", "marcy"} {
-		run("consortium enrol --dir DIR/c --rights reader DIR/b/request.json --hospital "+slip).exits(cli.ExitUsage, `did you mean "mercy"`)
+		run("consortium enrol --dir DIR/c --rights reader,scoped DIR/b/request.json --hospital "+slip).exits(cli.ExitUsage, `did you mean "mercy"`)
 	}
-	run("consortium enrol --dir DIR/c --rights reader DIR/b/request.json --hospital marcy --new-hospital").exits(cli.ExitDone)
+	run("consortium enrol --dir DIR/c --rights reader,scoped DIR/b/request.json --hospital marcy --new-hospital").exits(cli.ExitDone)
 }

@@ -35,13 +35,20 @@ func (m *Member) checkScoped() error {
 	return nil
 }
 
+func (c *Consortium) scopesByDefault() (bool, error) {
+	_, err := os.Stat(filepath.Join(c.dir, scopedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // settleScopes gives the right "scoped" to the members that are to have it, and takes the archive out of their settings.
 func (c *Consortium) settleScopes(d *Description) error {
-	_, err := os.Stat(filepath.Join(c.dir, scopedFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	byDefault, err := c.scopesByDefault()
+	if err != nil {
 		return err
 	}
-	byDefault := err == nil
 	if d.scoped != nil {
 		byDefault = *d.scoped
 	}
@@ -75,7 +82,7 @@ func (c *Consortium) isToBeScoped(name string, m *Member, byDefault bool) (bool,
 	return enrolled.Scoped, err
 }
 
-// CheckScope refuses rights that would give a scoped key every patient's entries, unless wholeLog says that this is meant.
+// CheckScope refuses rights that would give a key that is scoped, or would be by default, every patient's entries, unless wholeLog says that this is meant.
 func (c *Consortium) CheckScope(request *enrol.Request, rights []string, wholeLog bool) error {
 	var asked enrol.Identity
 	if err := asked.SetRights(rights); err != nil {
@@ -95,6 +102,12 @@ func (c *Consortium) CheckScope(request *enrol.Request, rights []string, wholeLo
 		return inputf("%s is scoped to the patients of %s, and these rights would give it every patient's entries: "+
 			"to renew it as it is, give --rights %s; to widen it, add --whole-log",
 			enrolled.Name, enrolled.Hospital, strings.Join(enrolled.Rights(), ","))
+	case enrolled.Key == request.Key && (enrolled.Reader || enrolled.Node):
+		return nil
 	}
-	return nil
+	if byDefault, err := c.scopesByDefault(); !byDefault || asked.Seat {
+		return err
+	}
+	return inputf("these rights would give %s every patient's entries: to keep it to its hospital's, give --rights %s,scoped; or else add --whole-log",
+		request.Name, strings.Join(rights, ","))
 }

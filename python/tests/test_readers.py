@@ -30,7 +30,8 @@ class ReadersByEventsTest(unittest.TestCase):
     def enrol(self, name, rights):
         folder, consortium = self.cluster.folder / name, self.cluster.dir / "consortium"
         self.cluster.run("profile", "init", "--dir", folder, "--name", name)
-        self.cluster.run("consortium", "enrol", "--dir", consortium, "--hospital", CLINIC, "--rights", rights, folder / "request.json")
+        self.cluster.run("consortium", "enrol", "--dir", consortium, "--hospital", CLINIC, "--rights", rights,
+                         f"--whole-log={'scoped' not in rights}", folder / "request.json")
         shutil.copytree(consortium / "issued" / name, folder, dirs_exist_ok=True)
         return folder / "profile.toml"
 

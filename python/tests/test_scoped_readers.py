@@ -22,7 +22,8 @@ class ScopedReadersTest(unittest.TestCase):
     def enrol(self, name, hospital, rights):
         folder, consortium = self.cluster.folder / name, self.cluster.dir / "consortium"
         self.cluster.run("profile", "init", "--dir", folder, "--name", name)
-        self.cluster.run("consortium", "enrol", "--dir", consortium, "--hospital", hospital, "--rights", rights, folder / "request.json")
+        self.cluster.run("consortium", "enrol", "--dir", consortium, "--hospital", hospital, "--rights", rights,
+                         f"--whole-log={'scoped' not in rights}", folder / "request.json")
         shutil.copytree(consortium / "issued" / name, folder, dirs_exist_ok=True)
         return self.enterContext(kestrel.Client(folder / "profile.toml"))
 

@@ -59,7 +59,8 @@ class Consortium:
         return output
 
     def enrol(self, name, hospital, rights):
-        self.must(f"consortium enrol --dir c --hospital {hospital} --new-hospital {name}/request.json --rights {rights}")
+        self.must(f"consortium enrol --dir c --hospital {hospital} --new-hospital {name}/request.json --rights {rights} "
+                  f"--whole-log={'scoped' not in rights}")
 
     def install(self, name):
         shutil.copytree(self.dir / "c/issued" / name, self.dir / name, dirs_exist_ok=True)
