@@ -76,7 +76,7 @@ func TestAScopedNodeIsNotBelievedAloneAboutTheSets(t *testing.T) {
 	})
 }
 
-func TestLimitTheLastCopyOfTheSetsOfPatientsIsBelieved(t *testing.T) {
+func TestKnownBugTheLastCopyOfTheSetsOfPatientsIsBelieved(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		holder, others := w.loseAllSetsButOne()
 		holder.bendPage = func(page *copyPage) { page.hospital, page.rows = "", nil }
@@ -87,7 +87,7 @@ func TestLimitTheLastCopyOfTheSetsOfPatientsIsBelieved(t *testing.T) {
 		if others[0].awaitSets().patients.Load().Whole() == nil {
 			beyond = errors.New("empty sets pass for whole")
 		}
-		knownbug.ExpectLimit(t, beyond, "pass for whole")
+		knownbug.Expect(t, beyond, "pass for whole")
 	})
 }
 
