@@ -147,7 +147,7 @@ func TestOrphansPassesOverASavedRefusal(t *testing.T) {
 	l, _ := ledgertest.RecoveredFork(false)
 	dir := t.TempDir()
 	saveJSON(t, dir+"/refused-writer-2.json", &ledger.Refusal{Reason: ledger.Conflict, Listing: *l.Receipt(1)})
-	kestrel(t, "", "orphans", "--genesis", saveJSON(t, t.TempDir()+"/genesis.json", l.Genesis), "--out", t.TempDir()+"/lists", dir).exits(cli.ExitFailed, "no source has").prints("")
+	kestrel(t, "", "orphans", "--genesis", saveJSON(t, t.TempDir()+"/genesis.json", l.Genesis), "--out", t.TempDir()+"/lists", dir).lacksOnlyBlocks().prints("")
 }
 
 func TestAppendSaysHowToGoOnIfAReceiptCannotBeSaved(t *testing.T) {

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"example.com/kestrel/internal/tools/cli"
@@ -28,4 +29,13 @@ func TestOrphansSaysWhatAReceiptProvesAndNoSourceHolds(t *testing.T) {
 	orphans(stale+" "+latest).exits(cli.ExitFailed, "no source has")
 	orphans(latest).exits(cli.ExitFailed, "no source has")
 	orphans(stale + " " + latest + " " + earlier).exits(cli.ExitDone)
+}
+
+// lacksOnlyBlocks requires that orphans has failed, and that its only complaints are of blocks that no source has.
+func (o outcome) lacksOnlyBlocks() outcome {
+	o.t.Helper()
+	if !regexp.MustCompile(`what these lack: \[("no source has [^"]*" ?)+\]\n$`).MatchString(o.stderr) {
+		o.t.Fatalf("it says:\n%s", o.stderr)
+	}
+	return o.exits(cli.ExitFailed)
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/tools/cli"
@@ -39,6 +40,24 @@ func TestEntriesBeforeADeclaredLossOutliveTheNodeThatHadThem(t *testing.T) {
 
 func TestEntriesBeforeADeclaredLossAreArchived(t *testing.T) {
 	slowtest.Mark(t)
+	archiveAroundTwoLosses(t)
+}
+
+func TestKnownBugARestoreFromTheArchiveStopsAtARecentDeclaredLoss(t *testing.T) {
+	slowtest.Mark(t)
+	d := archiveAroundTwoLosses(t)
+	d.strike()
+	var r restored
+	kestrel(t, "", "dev", "restore", "--json", "--declare-lost", "--give-up", "1h", "--dir", d.options.Dir).decode(&r)
+	var broken error
+	if r.Next < 4 {
+		broken = fmt.Errorf("the archive has position 3, and the restore goes on from position %d", r.Next)
+	}
+	knownbug.Expect(t, broken, "from position 2")
+}
+
+// archiveAroundTwoLosses declares two entries lost that the archive never had, and requires that it gets those before each.
+func archiveAroundTwoLosses(t *testing.T) disaster {
 	t.Parallel()
 	o := dev.Options{Dir: t.TempDir(), Acceptors: 3, Spares: 1, DieWithParent: true, Archive: "file://" + t.TempDir()}
 	d := disaster{startClusterWith(t, o), o}
@@ -61,6 +80,7 @@ func TestEntriesBeforeADeclaredLossAreArchived(t *testing.T) {
 	d.declareAndReplace(1)
 	await(t, "the first sound entry is archived", archived(1, "first"))
 	await(t, "the second sound entry is archived", archived(3, "third"))
+	return d
 }
 
 func TestALaterRecoveryNeedsTheBlocksBeforeADeclaredLoss(t *testing.T) {
@@ -131,5 +151,6 @@ func (d disaster) declareAndReplace(first int) {
 	for offset, want := range map[int]string{0: "first", 2: "third", 4: "fifth"} {
 		d.run("", fmt.Sprint("read --raw --limit 1 --node ", newcomer, " --from ", first+offset)).exits(cli.ExitDone).prints(want + "\n")
 	}
+	d.run("", fmt.Sprint("read --raw --from ", first)).exits(cli.ExitFailed, fmt.Sprint("position ", first+2)).prints("first\n")
 	d.run("", fmt.Sprint("read --from ", first+1)).exits(cli.ExitFailed, fmt.Sprint("position ", first+2))
 }

@@ -251,8 +251,8 @@ func TestOrphansTakesAnEarlierListToMarkEntries(t *testing.T) {
 	d, receipts, lists := newDisaster(t, 1, false), t.TempDir(), t.TempDir()
 	d.run("first\n", "append --receipts "+receipts).exits(cli.ExitDone)
 	first, second := filepath.Join(lists, "first"), filepath.Join(lists, "second")
-	kestrel(t, "", "orphans", "--genesis", d.GenesisPath(), "--out", first, receipts).exits(cli.ExitFailed, "no source has")
-	kestrel(t, "", "orphans", "--genesis", d.GenesisPath(), "--out", second, receipts, first).exits(cli.ExitFailed, "no source has")
+	kestrel(t, "", "orphans", "--genesis", d.GenesisPath(), "--out", first, receipts).lacksOnlyBlocks()
+	kestrel(t, "", "orphans", "--genesis", d.GenesisPath(), "--out", second, receipts, first).lacksOnlyBlocks()
 	if was, is := readOrphans(t, first), readOrphans(t, second); len(was) != 1 || len(is) != 1 || was[0].Earlier || !is[0].Earlier {
 		t.Errorf("the first list is %+v, and the second %+v", was, is)
 	}

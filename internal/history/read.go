@@ -32,7 +32,7 @@ func (h *History) ReadSome(ctx context.Context, from ledger.Height, maxBytes int
 	}
 	var span *ledger.Span
 	if err == nil {
-		span, err = h.fillPage(ctx, outlines, maxBytes, needed)
+		span, err = h.fillShortOfLoss(ctx, outlines, maxBytes, needed)
 	}
 	if ctx.Err() != nil || !h.failedInGap(ctx, from, err) {
 		return span, h.explain(ctx, from, err)

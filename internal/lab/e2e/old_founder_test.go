@@ -55,11 +55,11 @@ func (s *story) home(name string) string {
 }
 
 // founderWaits starts the founder alone, and requires that it get nothing committed for a time.
-func (s *story) founderWaits(lasts time.Duration) error {
+func (s *story) founderWaits() error {
 	s.start("n1")
 	profile, err := s.cluster.Profile("south")
 	s.must(err)
-	alone, cancel := context.WithTimeout(s.ctx, lasts)
+	alone, cancel := context.WithTimeout(s.ctx, 4*time.Second)
 	defer cancel()
 	if c, err := client.Dial(alone, profile, client.Options{Node: "n1"}); err == nil {
 		defer c.Close()
@@ -74,7 +74,7 @@ func (s *story) founderWaits(lasts time.Duration) error {
 func TestAFounderRestoredFromBeforeTheLogGrewOpensNoRound(t *testing.T) {
 	s := beginWith(t, dev.Options{Acceptors: 1, Spares: 2}, 100)
 	s.restoreFounder(s.dataDir("n1"), s.home("reached"))
-	s.must(s.founderWaits(4 * time.Second))
+	s.must(s.founderWaits())
 	s.start("n2", "n3")
 	s.wantHealthy()
 	s.end("n1")
@@ -83,7 +83,7 @@ func TestAFounderRestoredFromBeforeTheLogGrewOpensNoRound(t *testing.T) {
 func TestAFounderWhoseEveryFileIsRestoredOpensNoRound(t *testing.T) {
 	s := beginWith(t, dev.Options{Acceptors: 1, Spares: 2}, 100)
 	s.restoreFounder(s.home(""), s.home("reached"))
-	s.must(s.founderWaits(4 * time.Second))
+	s.must(s.founderWaits())
 	s.start("n2", "n3")
 	s.wantHealthy()
 	s.await(func() error {
@@ -99,7 +99,7 @@ func TestAFounderThatIsSetUpAnewOnRestoredDataOpensNoRound(t *testing.T) {
 	s := beginWith(t, dev.Options{Acceptors: 1, Spares: 2}, 100)
 	s.restoreFounder(s.dataDir("n1"), s.home("reached"))
 	s.must(errors.Join(os.Remove(s.home("reached")), os.Remove(s.home("birthmark"))))
-	s.must(s.founderWaits(4 * time.Second))
+	s.must(s.founderWaits())
 	s.start("n2", "n3")
 	s.wantHealthy()
 	s.end("n1")
@@ -118,7 +118,7 @@ func TestAFounderThatKeepsNothingBesideItsSettingsOpensNoRound(t *testing.T) {
 	s.start("n1")
 	s.restoreFounder(data, data+".reached")
 	s.must(errors.Join(os.Remove(s.home("reached")), os.Remove(s.home("birthmark"))))
-	s.must(s.founderWaits(4 * time.Second))
+	s.must(s.founderWaits())
 	s.start("n2", "n3")
 	s.wantHealthy()
 	s.end("n1")
