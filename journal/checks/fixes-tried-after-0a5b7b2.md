@@ -14,8 +14,14 @@ Each find was shown on real processes, and passed with its trigger left out. No 
 | Recovery and audits | the fixes | G01 to G08, four of them caused by the fixes | Lying nodes, fast clocks, protocol 6 |
 | Revocations, power cuts and vouches | the fixes | H01 to H07, one of them caused by the fixes | Failing writes to disk |
 | Consumers, bridges and recovery | the fixes of A, F and G | J01 and J02, both caused by those | |
+| The core | 0cb97a83 | Q01 to Q08 | [Most promises](promise-verdicts.md) |
+| Clients and bridges | 0cb97a83 | U01 to U09 | Raw gRPC, a scope's end, Apache Kafka |
+| The operator's tools, and upgrades from both releases | 0cb97a83 | W01 to W05 | Cut links, scoped nodes in a roll |
+| Bridges and consumers | the fixes of 0cb97a83 | BA01 to BA12, nine of them caused by the fixes. The fix for expired numbers was undone | Kafka, notes across restores |
+| Protocol 8, elections and restored files | the same | BM01 to BM06, one of them caused by the fixes | The uplink, self-healing, wrong clocks |
+| Recovery and records of access | the same | I01 to I05, at least three of them caused by the fixes | Load with kills and cuts |
 
-The fixes of the finds D, E, H and J have had no independent check of their own.
+The fixes of the finds D, E, H, J, BA, BM, I and U, of most of Q and W, and of the probe of a bucket, have had no independent check of their own.
 
 ## Tests that the fixes made less strict
 

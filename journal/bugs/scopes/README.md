@@ -28,6 +28,7 @@ Scoped keys, and records of access. These causes recur:
 - [A whole run's records vanished, with no `missing` line](bug-run-vanished-with-no-missing-line.md)
 - [After a restore, the report told of reads that never happened](bug-reads-that-never-happened.md)
 - [An ask for a scope's period could not be taken back](bug-ask-could-not-be-taken-back.md)
+- [Enrolling by hand gave a new reader the whole log](bug-enrolling-by-hand-gave-the-whole-log.md)
 - [Half a history came with a mark to order on](bug-half-a-history-gave-a-mark.md)
 - [Later lookups pushed a lookup out of scope out of every store](bug-lookups-were-dropped-for-room.md)
 - [Lookups beyond the first 4,096 of a patient were never listed](bug-lookups-beyond-a-page-never-listed.md)
