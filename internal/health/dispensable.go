@@ -19,6 +19,8 @@ func CheckRevocable(s *admin.Status, name string) error {
 	target := named(s, name)
 	seated := slices.Contains(s.Acceptors, name) || slices.Contains(s.Matchmakers, name)
 	switch {
+	case target.Replica && !target.Scoped && !target.Barred && !seated && !target.Acceptor && !target.Matchmaker && target.Standing == "serving":
+		return checkArchive(s, name) // it may retain more than the acceptors
 	case target.Barred, !seated && !target.Acceptor && !target.Matchmaker && target.Standing != "leaving" && target.Standing != "withdrawing":
 		return nil
 	case s.Tolerates < 0 && !s.Healthy:

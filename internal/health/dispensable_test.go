@@ -70,3 +70,15 @@ func TestARevocationAwaitsTheEndOfAnUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestNoFullReplicaIsRevocableWhileTheArchiveIsFailing(t *testing.T) {
+	s := seatedAs(1, "sound", "sound", "sound")
+	s.Members = append(s.Members, admin.Member{Name: "full", Replica: true, Standing: "serving"}, admin.Member{Name: "scoped", Replica: true, Scoped: true, Standing: "serving"})
+	if err := CheckRevocable(s, "full"); err != nil {
+		t.Errorf("with a sound archive: %v", err)
+	}
+	s.Problems = []string{archiveFault}
+	if full, scoped := CheckRevocable(s, "full"), CheckRevocable(s, "scoped"); full == nil || scoped != nil {
+		t.Errorf("the full replica got %v, and the scoped one %v", full, scoped)
+	}
+}

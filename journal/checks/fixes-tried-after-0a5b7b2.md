@@ -20,8 +20,9 @@ Each find was shown on real processes, and passed with its trigger left out. No 
 | Bridges and consumers | the fixes of 0cb97a83 | BA01 to BA12, nine of them caused by the fixes. The fix for expired numbers was undone | Kafka, notes across restores |
 | Protocol 8, elections and restored files | the same | BM01 to BM06, one of them caused by the fixes | The uplink, self-healing, wrong clocks |
 | Recovery and records of access | the same | I01 to I05, at least three of them caused by the fixes | Load with kills and cuts |
+| Storage and revocations | the same | L11 to L14, one of them caused by the fixes | Load with random faults, renewals |
 
-The fixes of the finds D, E, H, J, BA, BM, I and U, of most of Q and W, and of the probe of a bucket, have had no independent check of their own.
+The fixes of the finds D, E, H, J, BA, BM, I, L and U, of most of Q and W, and of the probe of a bucket, have had no independent check of their own.
 
 ## Tests that the fixes made less strict
 
@@ -39,9 +40,25 @@ The checks read every altered test. These are the ones that ask for less than th
 | `TestTwoUsersOfAHospitalDoNotBothWinAnOrder` | It does not depend on the user | No two racers win, whoever they are |
 | The forms of HL7 notes | No note ends in a bare line `BID` | That is refused (K33) |
 | `TestOrphansPassesOverNoSourceInSilence` | An archive's folder need only exit 0 | It is read, and another test checks its entries |
+| The story `lasting-damage` | It requires that drops go on, and not that they stop. It checks no damaged block's survival, and its bound on disks leaves out the leader, which breaks it | It pinned K95. `TestOnlyTheFilesThatCouldMendTheArchiveAreKept` checks the survival |
+| The outside listener | It acknowledges FHIR documents, and does not check them | Feeds deliver those (K34) |
 
 `TestAppendReadAndVerify` required that one CRLF line among others keep its carriage return, which was find Y06. It requires the opposite.
 
 ## Not explained
 
 One outside run of `scoped`, on four busy cores, broke promise 72: a FHIR write got no answer in time.
+
+Later runs were on cores with a load of about six each. Two of `scoped` broke promises by waiting. At 5ee684c8, seed 2719 held in 14 scenarios, and `consumers` and `scoped` were stopped unfinished.
+In `broken-swaps` a replacement of all five did not end in 90 s (promises 7 and 33), and in `blackout` an HL7 order got no answer in time (55). None was run again on free cores.
+
+## What the fixes cost at the peak
+
+`kestrel-lab swap --rate 120000 --duration 12s --payload random` ran three times for each commit, alternately, on one quiet machine with 32 cores and no archive. No append was unacknowledged or wrong.
+
+| Least to most, in ms | 0a5b7b2 | aacc3f28 |
+|---|---|---|
+| Median wait | 24.7 to 29.1 | 24.8 to 26.4 |
+| The worst second's p99 | 63 to 115 | 59 to 83 |
+| Median delivery | 28.8 to 34.8 | 30.3 to 32.8 |
+| The leavers' release | 273 to 351 | 297 to 374 |

@@ -4,9 +4,19 @@ import (
 	"fmt"
 	"testing"
 	"time"
+	"unsafe"
 
 	"example.com/kestrel/internal/consensus/paxos"
 )
+
+// withMonotonic returns what a real machine's clock gives: a time whose monotonic reading does not move when the clock is set.
+// Package time has no way to make one.
+func withMonotonic(wall time.Time, uptime time.Duration) time.Time {
+	now := time.Now()
+	now = now.Add(wall.Sub(now))
+	(*[2]int64)(unsafe.Pointer(&now))[1] = int64(uptime)
+	return now
+}
 
 func TestALeadersWrongClockMisdatesNoBlock(t *testing.T) {
 	for _, skew := range []time.Duration{-2 * time.Hour, -time.Minute, time.Minute, 8 * time.Hour} {
@@ -14,11 +24,12 @@ func TestALeadersWrongClockMisdatesNoBlock(t *testing.T) {
 			t.Run(fmt.Sprint(skew, ", one down: ", oneDown), func(t *testing.T) {
 				s := tell(t, Options{Acceptors: 3})
 				right := s.followers()[0]
-				s.Leader().skew = skew
-				s.Run(time.Second) // a simulated clock has no monotonic reading, so its step looks like a pause until the next heartbeats
+				s.Leader().withUptime = withMonotonic
+				s.Run(time.Second)
 				if oneDown {
 					s.followers()[1].PowerOff()
 				}
+				s.Leader().skew = skew
 				s.Run(20 * time.Second)
 				s.append()
 				dated := time.UnixMilli(int64(s.log[len(s.log)-1].Time))

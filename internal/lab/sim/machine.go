@@ -39,6 +39,8 @@ type Machine struct {
 	hungUntil    time.Duration
 	gateway      *gateway // of its process
 
+	withUptime func(time.Time, time.Duration) time.Time // if set, it gives the clock a monotonic reading
+
 	behind       bool          // it says that it is seconds behind in fetching
 	reach        time.Duration // how far it says that it is from a majority; 0 is unknown
 	dispensable  ledger.Height // what it has verified in an archive, which is not simulated
@@ -63,7 +65,13 @@ func (m *Machine) Status() *paxos.Status {
 	return m.core.Status()
 }
 
-func (m *Machine) clock() time.Time { return time.Unix(1e9, 0).Add(m.w.now + m.skew) }
+func (m *Machine) clock() time.Time {
+	wall := time.Unix(1e9, 0).Add(m.w.now + m.skew)
+	if m.withUptime != nil {
+		return m.withUptime(wall, m.w.now)
+	}
+	return wall
+}
 
 // Start starts the process, if it is off.
 func (m *Machine) Start() {

@@ -13,6 +13,6 @@ Clocks that are over a day ahead are still not followed, since a time in the far
 **Cost.** If most clocks are wrong in the same direction, by under a day, a leader with the right time now follows them.
 
 **The first fix backdated blocks.** It aged the others' clocks by the core's own, which stands still in a pause. An independent check paused a leader for 9 s, and its next order was dated at the start (BM05).
-They are now aged by the monotonic clock. A suspended machine stops that too, until the next heartbeats. The simulator has no such clock, so the test's dead follower now dies after the leader's clock is set.
+They are now aged by the monotonic clock. A suspended machine stops that too, until the next heartbeats. The simulator had no such clock, so the test was at first made easier. An independent check objected, and the test's leader now has one.
 
 **Tests.** `TestALeadersWrongClockMisdatesNoBlock`, `TestAPauseBackdatesNoBlock`.

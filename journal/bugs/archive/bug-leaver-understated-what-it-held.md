@@ -1,0 +1,15 @@
+# A leaver was released before it had said all that it held
+
+**Found by** an independent check of the fixes to storage (L14).
+
+**How it showed.** An acceptor that could not reach the archive had kept more than its retention. It was released with the last sound copy of a rotten object, on 2 clusters of 6.
+
+**Cause.** Until it next took stock, a node that had lost its seat went on giving the start of its retention as the first entry that it held.
+
+**Fix.** Meanwhile it says that it may hold any entry.
+
+**Cost.** A release can wait for one more stocktaking.
+
+**What is left.** A leaver that has yet to hear of the round without it still gives its retention.
+
+**Test.** `TestALeaverThatHasJustLostItsSeatMayHoldAnyEntry`.
