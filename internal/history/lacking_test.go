@@ -114,14 +114,14 @@ func TestALeaverThatHasJustLostItsSeatMayHoldAnyEntry(t *testing.T) {
 	simulate(t, 40, func(c *historyCluster) {
 		config := c.archived("file://"+c.TempDir()+"/archive", 40)
 		config.RetainBytes, config.Archiver = 1, new(fakeArchiver) // which lets nothing go
-		n := c.startSeated(0, config).followOutlines(1, 40, true)
+		n := c.startSeated(1, config).followOutlines(1, 40, true)
 		c.keepFrom.Store(40)
 		c.await("its retention is past the first block", func() bool { return n.Oldest() > 0 && n.Oldest() <= c.log.Block(40).End() })
 		n.stop()
 		status := n.status()
 		status.Membership.Member(n.key).Standing = state.Leaving
 		status.Seat.Incarnation++
-		n.History.config.Status = func() *paxos.Status { return status }
+		n.config.Status = func() *paxos.Status { return status }
 		if oldest := n.Oldest(); oldest != 0 {
 			c.Errorf("it says that it has nothing before position %d", oldest)
 		}
