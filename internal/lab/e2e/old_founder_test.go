@@ -107,9 +107,9 @@ func TestAFounderThatIsSetUpAnewOnRestoredDataOpensNoRound(t *testing.T) {
 
 // So it is if the configuration's folder is read-only, or is made anew at each start.
 func TestAFounderThatKeepsNothingBesideItsSettingsOpensNoRound(t *testing.T) {
+	data := filepath.Join(t.TempDir(), "data") // first, so that it is removed only once the nodes have stopped
 	s := beginWith(t, dev.Options{Acceptors: 1, Spares: 2}, 100)
 	s.kill("n1")
-	data := filepath.Join(t.TempDir(), "data")
 	s.must(os.Rename(s.dataDir("n1"), data))
 	settings, err := os.ReadFile(s.node("n1").Config)
 	s.must(err)

@@ -18,3 +18,6 @@ So the story's clock probably starts too soon. A correction has not been verifie
 **Tests.** `TestDamageEndsThoughTheLeaderIsTheLastToFindItMended`. In two traced runs of the story, drops went on 7 s after the backup was back.
 
 The story also failed [for another reason](bug-one-lost-object-stopped-every-drop.md).
+
+**Still open.** The story as it now is passed five runs, and failed the sixth, at 6580ca22: one replica held 64.5 MB against 48, and the damage had not ended 20 s after the backup was put back.
+The cause is not traced. The leader, which the story leaves out, has held 52 and 56 MB. The story was given a job in CI, and that was taken away again after this failure.
