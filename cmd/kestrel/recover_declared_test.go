@@ -40,12 +40,12 @@ func TestEntriesBeforeADeclaredLossOutliveTheNodeThatHadThem(t *testing.T) {
 
 func TestEntriesBeforeADeclaredLossAreArchived(t *testing.T) {
 	slowtest.Mark(t)
-	archiveAroundTwoLosses(t)
+	archiveAroundTwoLosses(t, func(d disaster) { d.declareAndReplace(1) })
 }
 
 func TestKnownBugARestoreFromTheArchiveStopsAtARecentDeclaredLoss(t *testing.T) {
 	slowtest.Mark(t)
-	d := archiveAroundTwoLosses(t)
+	d := archiveAroundTwoLosses(t, func(d disaster) { d.declare() }) // a replacement would bring a checkpoint
 	d.strike()
 	var r restored
 	kestrel(t, "", "dev", "restore", "--json", "--declare-lost", "--give-up", "1h", "--dir", d.options.Dir).decode(&r)
@@ -57,7 +57,7 @@ func TestKnownBugARestoreFromTheArchiveStopsAtARecentDeclaredLoss(t *testing.T) 
 }
 
 // archiveAroundTwoLosses declares two entries lost that the archive never had, and requires that it gets those before each.
-func archiveAroundTwoLosses(t *testing.T) disaster {
+func archiveAroundTwoLosses(t *testing.T, declare func(disaster)) disaster {
 	t.Parallel()
 	o := dev.Options{Dir: t.TempDir(), Acceptors: 3, Spares: 1, DieWithParent: true, Archive: "file://" + t.TempDir()}
 	d := disaster{startClusterWith(t, o), o}
@@ -77,7 +77,7 @@ func archiveAroundTwoLosses(t *testing.T) disaster {
 	check(t, os.RemoveAll(folder))
 	check(t, os.Rename(away, folder))
 	d.rotPacks(key)
-	d.declareAndReplace(1)
+	declare(d)
 	await(t, "the first sound entry is archived", archived(1, "first"))
 	await(t, "the second sound entry is archived", archived(3, "third"))
 	return d
@@ -139,13 +139,19 @@ func (d disaster) rotPacks(key string) {
 	zero(d.t, filepath.Join(d.options.Dir, "n*", "data", "packs", "*", "*"), []byte(key))
 }
 
-// declareAndReplace recovers the log, replaces n1, and reads the five entries from its newcomer.
-func (d disaster) declareAndReplace(first int) {
+// declare recovers the log and starts it. It returns the name of a spare that has no entries.
+func (d disaster) declare() string {
 	newcomer := fmt.Sprint("n", d.options.Acceptors+1)
 	check(d.t, os.RemoveAll(d.node(newcomer).DataDir))
 	kestrel(d.t, "", "dev", "restore", "--declare-lost", "--dir", d.options.Dir).exits(cli.ExitDone)
 	check(d.t, os.RemoveAll(d.node(newcomer).DataDir)) // or the recovery itself would have given it the entries
 	d.up()
+	return newcomer
+}
+
+// declareAndReplace recovers the log, replaces n1, and reads the five entries from its newcomer.
+func (d disaster) declareAndReplace(first int) {
+	newcomer := d.declare()
 	d.run("", "member replace --timeout 2m n1="+newcomer).exits(cli.ExitDone)
 	check(d.t, d.Stop("n1"))
 	for offset, want := range map[int]string{0: "first", 2: "third", 4: "fifth"} {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"example.com/kestrel/internal/store/disk/vfs"
@@ -132,11 +133,12 @@ func (s shadow) reopen() error {
 	return nil
 }
 
+// namesIn leaves out the birthmark. That is not written through this file system, and so can be renamed during a sync.
 func namesIn(dir string) (map[string]inode, error) {
 	entries, err := os.ReadDir(dir)
 	names := map[string]inode{}
 	for _, e := range entries {
-		if !e.IsDir() && err == nil {
+		if !e.IsDir() && !strings.HasPrefix(e.Name(), "birthmark") && err == nil {
 			names[e.Name()], err = inodeOf(filepath.Join(dir, e.Name()))
 		}
 	}
