@@ -10,6 +10,7 @@
 
 **Cost.** A release can wait for one more stocktaking.
 
-**What is left.** A leaver that has yet to hear of the round without it still gives its retention.
+**Still open.** The find's script lost an entry again at aaa2ff30, with that fix in. It has no expected failure yet.
+A leaver that has yet to hear of the round without it still gives its retention, and the leader may act on that heartbeat. That is a guess at what remains.
 
 **Test.** `TestALeaverThatHasJustLostItsSeatMayHoldAnyEntry`.

@@ -11,6 +11,9 @@ Refusing an empty folder was not chosen, since a node that has lost its disk mus
 
 That left a leader that ran on, as an independent check showed on real processes (BM01). So no candidate books a round while most matchmakers' heartbeats show that they have lost their seats.
 
+**Still open.** That ends it in the simulator, but the script of BM01 still stopped the log at aaa2ff30. Why the two differ is not traced, and it has no expected failure yet.
+The case of a power cut was not run on real processes.
+
 **Cost.** After an election, such a node gets its seat one round later.
 
 **Tests.** `TestVolumesThatAreMountedLateStopNothing`, `TestVolumesThatAreMountedLateBesideARunningLeaderStopNothing`.
