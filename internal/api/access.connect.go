@@ -50,7 +50,7 @@ type AccessClient interface {
 	Disclosures(context.Context, *DisclosuresRequest) (*DisclosuresResponse, error)
 	// KeepRecords offers an acceptor some records, or hands them over. They are synced before it answers. Node.
 	KeepRecords(context.Context, *KeepRecordsRequest) (*KeepRecordsResponse, error)
-	// FlushRecords has a node sign what it has noted, and hand the caller all the records that it lacks. An acceptor.
+	// FlushRecords has a node sign what it has noted, and hand the caller all the records that it lacks. An acceptor, or any node with a revocation.
 	FlushRecords(context.Context, *FlushRecordsRequest) (*FlushRecordsResponse, error)
 }
 
@@ -128,7 +128,7 @@ type AccessHandler interface {
 	Disclosures(context.Context, *DisclosuresRequest) (*DisclosuresResponse, error)
 	// KeepRecords offers an acceptor some records, or hands them over. They are synced before it answers. Node.
 	KeepRecords(context.Context, *KeepRecordsRequest) (*KeepRecordsResponse, error)
-	// FlushRecords has a node sign what it has noted, and hand the caller all the records that it lacks. An acceptor.
+	// FlushRecords has a node sign what it has noted, and hand the caller all the records that it lacks. An acceptor, or any node with a revocation.
 	FlushRecords(context.Context, *FlushRecordsRequest) (*FlushRecordsResponse, error)
 }
 

@@ -553,7 +553,9 @@ type FlushRecordsRequest struct {
 	// The caller's run.
 	Run uint64 `protobuf:"varint,1,opt,name=run,proto3" json:"run,omitempty"`
 	// Set by a caller that is taking over as one of this group. A node that knows another group hands nothing over.
-	Group         []byte `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Group []byte `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	// A signed admin request that is about to revoke the node. The node closes its records, and hands over each later one before it answers.
+	Revocation    []byte `protobuf:"bytes,3,opt,name=revocation,proto3" json:"revocation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +600,13 @@ func (x *FlushRecordsRequest) GetRun() uint64 {
 func (x *FlushRecordsRequest) GetGroup() []byte {
 	if x != nil {
 		return x.Group
+	}
+	return nil
+}
+
+func (x *FlushRecordsRequest) GetRevocation() []byte {
+	if x != nil {
+		return x.Revocation
 	}
 	return nil
 }
@@ -717,10 +726,13 @@ const file_kestrel_v1_access_proto_rawDesc = "" +
 	"\x13KeepRecordsResponse\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12/\n" +
 	"\x06wanted\x18\x02 \x03(\v2\x17.kestrel.v1.RecordRangeR\x06wanted\x12\x14\n" +
-	"\x05group\x18\x03 \x01(\fR\x05group\"=\n" +
+	"\x05group\x18\x03 \x01(\fR\x05group\"]\n" +
 	"\x13FlushRecordsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\fR\x05group\"z\n" +
+	"\x05group\x18\x02 \x01(\fR\x05group\x12\x1e\n" +
+	"\n" +
+	"revocation\x18\x03 \x01(\fR\n" +
+	"revocation\"z\n" +
 	"\x14FlushRecordsResponse\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x18\n" +
 	"\aroutine\x18\x02 \x01(\x04R\aroutine\x12 \n" +

@@ -79,7 +79,7 @@ type batch struct {
 	Number     number
 	Previous   ledger.Hash // of the batch before. For a run's first, of the series' last on the node's disk, or zero
 	Time       uint64      // in Unix milliseconds
-	Final      bool        // the node has stopped serving
+	Final      bool        // the node gives nothing more until a keeper has a later batch
 	Lost       uint64      // how many events the node had no room for, since the batch before
 	Events     []Event
 	Signature  ledger.Signature

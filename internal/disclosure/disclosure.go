@@ -7,7 +7,7 @@
 // and where a chain has a gap (gaps.go).
 //
 // Nothing here enters the log, and no append waits for it. An answer waits until its event is on this node's disk (notes.go),
-// or for a lookup out of scope, on most keepers'.
+// or on most keepers' if it is a lookup out of scope, or the node is being revoked (closed.go).
 // docs/reference/formats.md has the format.
 package disclosure
 
@@ -99,6 +99,9 @@ type Recorder struct {
 	takeover             takeover
 	troubles             sync.Map // of toldTrouble, by the node's key
 
+	closedUntil atomic.Pointer[time.Time] // set while the keepers may take this run for closed
+	closed      await.Signal
+
 	mu      sync.Mutex
 	keepers map[Member]*keeper
 }
@@ -113,6 +116,8 @@ type chain struct {
 	previous ledger.Hash
 	signed   number
 	unsaved  []*batch
+	final    bool // of the last batch
+	stopped  bool
 }
 
 // New returns a recorder. It does not touch the disk until it is used.
@@ -124,7 +129,7 @@ func New(config Config) *Recorder {
 		recent: catalog{kind: archive.Records}, old: catalog{kind: archive.OldRecords},
 		routine: chain{id: seriesID{self, false}}, outOfScope: chain{id: seriesID{self, true}},
 		sealing: newSchedule(), relaying: newSchedule(), spreading: await.NewSignal(), regrouped: await.NewSignal(),
-		keepers: map[Member]*keeper{},
+		keepers: map[Member]*keeper{}, closed: await.NewSignal(),
 	}
 	r.notes.folder, r.notes.pending = config.Folder, &r.routine.pending
 	return r
@@ -165,7 +170,7 @@ func (r *Recorder) Record(ctx context.Context, e Event) (err error) {
 		return err
 	}
 	defer r.spreading.Raise()
-	return r.spreadToMajority(ctx, ranges.Range{Low: first, High: last})
+	return r.spreadToMajority(ctx, r.outOfScope.id, ranges.Range{Low: first, High: last})
 }
 
 // KeepersChanged says that the acceptors may have changed. It does not block.
@@ -190,6 +195,7 @@ func (r *Recorder) Run(ctx context.Context) {
 	tasks.Go(func() { r.keepTakingOver(ctx) })
 	tasks.Go(func() { r.keepTelling(ctx) })
 	tasks.Go(func() { r.keepArchiving(ctx) })
+	tasks.Go(func() { r.keepReopening(ctx) })
 	r.keepSealing(ctx)
 	tasks.Wait()
 
@@ -236,7 +242,7 @@ func (r *Recorder) sealBoth() (*api.FlushRecordsResponse, error) {
 
 // seal signs and saves a chain's pending events, and returns the chain's length. Concurrent callers share a sync.
 // A routine chain begins and ends with a batch even if it has no events, so that a run that is cut short shows.
-func (r *Recorder) seal(c *chain, final bool) (number, error) {
+func (r *Recorder) seal(c *chain, stops bool) (number, error) {
 	if err := r.Begin(); err != nil {
 		return 0, err
 	} else if err := r.open(); err != nil {
@@ -255,14 +261,16 @@ func (r *Recorder) seal(c *chain, final bool) (number, error) {
 	if c == &r.routine && c.signed == 0 && r.start.afterLostRun {
 		lost++
 	}
-	for due := final || lost > 0 || c == &r.routine && c.signed == 0; due || len(events) > 0; due = false {
+	c.stopped = c.stopped || stops
+	final := c.stopped || c == &r.routine && r.expectsRevocation()
+	for due := final != c.final || lost > 0 || c == &r.routine && c.signed == 0; due || len(events) > 0; due = false {
 		count := fitting(events)
 		c.signed++
 		b := &batch{
 			Node: *r.config.Credentials.Enrolment, OutOfScope: c.id.outOfScope, Run: r.run.Load(), Number: c.signed,
 			Previous: c.previous, Time: now(), Final: final && count == len(events), Lost: lost, Events: r.withPreamble(c, events[:count]),
 		}
-		c.previous = b.hash()
+		c.previous, c.final = b.hash(), b.Final
 		b.Signature = ledger.SignAccess(r.config.Lineage.ID(), c.previous, r.config.Credentials.PrivateKey)
 		c.unsaved = append(c.unsaved, b)
 		events, lost = events[count:], 0

@@ -6,19 +6,14 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/knownbug"
 )
 
-// The cut link stands for the keepers' refusal of a revoked key.
-func TestKnownBugWhatANodeGivesAsItIsRevokedIsNeverListed(t *testing.T) {
+func TestKnownBugWhatACutOffNodeGivesAsItIsRevokedIsNeverListed(t *testing.T) {
 	inWorld(t, func(w *world) {
-		n, member := w.node("n6"), w.log.State.Membership.Named("n6")
-		w.node("n1").FlushAt(w.Context(), MemberOf(member), flushTimeout)
-		n.cutOff.Store(true)
-		member.Standing = state.Released
-		n.Note(lookup("ann", "dr-a"))
-		n.stop()
+		w.revoke("n6")
+		w.must(w.give("n6", "dr-a"))
+		w.node("n6").stop()
 		var broken error
 		if !slices.ContainsFunc(w.report("n1"), func(line *api.Disclosure) bool { return line.User == "dr-a" }) {
 			w.want("n1", "n6 "+cut)

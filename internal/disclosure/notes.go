@@ -82,8 +82,15 @@ func (n *notes) add(e Event) (news bool) {
 
 // Sync returns once all that has been noted is on this node's disk. It also returns nil if the disk refuses the notes,
 // so that a full disk stops no reader. The events then wait in memory, and their loss would show as a gap.
+// A node that is being revoked waits for the keepers too.
 func (r *Recorder) Sync(ctx context.Context) error {
-	n := &r.notes
+	if err := r.notes.sync(ctx); err != nil {
+		return err
+	}
+	return r.handOverIfClosed(ctx)
+}
+
+func (n *notes) sync(ctx context.Context) error {
 	n.mu.Lock()
 	group := n.latest
 	n.mu.Unlock()

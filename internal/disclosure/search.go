@@ -50,7 +50,7 @@ func (r *Recorder) Gather(ctx context.Context, membership *state.Membership) (*G
 			continue
 		}
 		asking.Go(func() error {
-			g.answers[i] = r.FlushAt(ctx, m, flushTimeout)
+			g.answers[i] = r.FlushAt(ctx, m, flushTimeout, nil)
 			return context.Cause(ctx)
 		})
 	}
@@ -58,12 +58,13 @@ func (r *Recorder) Gather(ctx context.Context, membership *state.Membership) (*G
 }
 
 // FlushAt has a member hand over all that it has noted so far. It returns nil if the member does not say in time that it has.
-func (r *Recorder) FlushAt(ctx context.Context, m Member, within time.Duration) *api.FlushRecordsResponse {
+// A revocation is the admin request that is about to revoke the member, or nil.
+func (r *Recorder) FlushAt(ctx context.Context, m Member, within time.Duration, revocation []byte) *api.FlushRecordsResponse {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	client, hangUp := r.config.Dial(m)
 	defer hangUp()
-	answer, err := client.FlushRecords(ctx, &api.FlushRecordsRequest{Run: r.run.Load()})
+	answer, err := client.FlushRecords(ctx, &api.FlushRecordsRequest{Run: r.run.Load(), Revocation: revocation})
 	if err != nil {
 		return nil
 	}

@@ -107,10 +107,10 @@ func (r *Recorder) spread(ctx context.Context, hedge time.Duration) error {
 
 func (r *Recorder) isForeign(k *keeper) bool { return k.Hospital != r.config.Credentials.Hospital }
 
-// spreadToMajority returns once a majority of the certified acceptors has some of this run's lookups out of scope, which this node has saved.
-func (r *Recorder) spreadToMajority(ctx context.Context, numbers ranges.Range) error {
+// spreadToMajority returns once a majority of the certified acceptors has some of this run's batches, which this node has saved.
+func (r *Recorder) spreadToMajority(ctx context.Context, of seriesID, numbers ranges.Range) error {
 	for {
-		err := r.spreadInGroup(ctx, r.config.Group(), numbers)
+		err := r.spreadInGroup(ctx, r.config.Group(), of, numbers)
 		if !errors.Is(err, errRegrouping) || !await.Sleep(ctx, pace.FirstRetry) {
 			return err
 		}
@@ -118,7 +118,7 @@ func (r *Recorder) spreadToMajority(ctx context.Context, numbers ranges.Range) e
 }
 
 // spreadInGroup includes another hospital's acceptor in the majority, if the group has any.
-func (r *Recorder) spreadInGroup(ctx context.Context, group Group, numbers ranges.Range) error {
+func (r *Recorder) spreadInGroup(ctx context.Context, group Group, of seriesID, numbers ranges.Range) error {
 	keepers := slices.DeleteFunc(r.setKeepers(r.config.Keepers()), func(k *keeper) bool { return !slices.Contains(group, k.Key) })
 	want := group.majority()
 	if slices.Contains(group, r.config.Credentials.Key) {
@@ -130,7 +130,7 @@ func (r *Recorder) spreadInGroup(ctx context.Context, group Group, numbers range
 		}
 		return want - len(done)
 	}
-	theirFiles := func(id seriesID, has held) bool { return id == r.outOfScope.id && has[r.run.Load()].Overlaps(numbers) }
+	theirFiles := func(id seriesID, has held) bool { return id == of && has[r.run.Load()].Overlaps(numbers) }
 	done, err := pushHedged(ctx, keepers, hedgeAfter, lacking, func(ctx context.Context, k *keeper) error {
 		last, err := r.push(ctx, k, theirFiles)
 		if err == nil && last == nil { // another push has brought them

@@ -18,7 +18,10 @@ const (
 	batchCalls = 2
 )
 
-var errKeepsNone = errors.New("this node is no acceptor, so it does not keep other nodes' records of access")
+var (
+	errKeepsNone   = errors.New("this node is no acceptor, so it does not keep other nodes' records of access")
+	errMayNotFlush = errors.New("a node with no right to a seat may ask for another's records only with that node's revocation")
+)
 
 // A keeper serves the calls of access.proto.
 type keeper struct {
@@ -57,7 +60,13 @@ func (k keeper) KeepRecords(ctx context.Context, req *api.KeepRecordsRequest) (*
 }
 
 func (k keeper) FlushRecords(ctx context.Context, req *api.FlushRecordsRequest) (*api.FlushRecordsResponse, error) {
-	res, err := k.records.Flush(ctx, caller(ctx).Key, req)
+	flush := k.records.Flush
+	if len(req.Group) == 0 && k.isOwnRevocation(ctx, req.Revocation) {
+		flush = k.records.Close
+	} else if !caller(ctx).Seat {
+		return nil, connect.NewError(connect.CodePermissionDenied, errMayNotFlush)
+	}
+	res, err := flush(ctx, caller(ctx).Key, req)
 	if err != nil {
 		return nil, wire(errors.New(err.Error())) // it may have another node's code
 	}

@@ -2,8 +2,11 @@ package server_test
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
+
+	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/disclosure"
@@ -23,4 +26,23 @@ func TestANodeIsAskedForItsRecordsBeforeItsRevocationIsHandedIn(t *testing.T) {
 	if !stream.Receive() || !inTime.Load() {
 		t.Errorf("n3 was not asked first: %v", stream.Err())
 	}
+}
+
+func TestANodeWithNoSeatGetsRecordsClosedOnlyWithTheirNodesRevocation(t *testing.T) {
+	w := startRecorder(t, vfs.NewMem())
+	operator := w.grpc()
+	own := operator.adminRequest(ledger.Revoking(w.leader.Seat(0).Node))
+	forged := slices.Clone(own)
+	forged[len(forged)-1] ^= 1
+	replica := w.keyAt(w.url, "south", "node")
+	flush := func(revocation []byte) error {
+		_, err := api.NewAccessClient(replica.http, w.url).FlushRecords(t.Context(), &api.FlushRecordsRequest{Revocation: revocation})
+		return err
+	}
+	for i, revocation := range [][]byte{nil, forged, operator.adminRequest(ledger.Revoking(w.leader.Seat(2).Node))} {
+		if err := flush(revocation); connect.CodeOf(err) != connect.CodePermissionDenied {
+			t.Errorf("bad request %d got %v", i, err)
+		}
+	}
+	w.must(flush(own))
 }

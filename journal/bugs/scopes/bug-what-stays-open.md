@@ -4,7 +4,7 @@ A review of the documents and the journal listed each of these. Each has a `Test
 
 | What happens | Why it stays | Test |
 |---|---|---|
-| What a node gives between its last flush and its revocation, or after it, leaves only a `missing` line (K7) | To take records from a revoked key would let a thief write lines in the node's name. To have the node stop serving at the flush would let one operator's unseconded ask stop any node | `WhatANodeGivesAsItIsRevokedIsNeverListed` |
+| What a node gives while it is cut off leaves only a `missing` line, if it is then revoked (the rest of K7) | To take records from a revoked key would let a thief write lines in the node's name, and close its chain. [A node in reach loses none](bug-revocation-lost-last-records.md) | `WhatACutOffNodeGivesAsItIsRevokedIsNeverListed` |
 | The plain record loses its last second at a crash, and one key can roll it over (K26) | It is promised to delay no call and to keep to `max_bytes`. A sync before each answer breaks the first, and keeping unshipped lines the second. The signed records have neither fault | `ThePlainRecordLosesLinesToACrashOrAFlood` |
 | A key that may only write learns from a refused condition where a patient has an entry (K61) | Marks that rise until one passes find the position, whatever the refusal hides. To refuse conditions to such keys would take the safety check from systems that are handed their marks | `AKeyThatMayOnlyWriteLearnsWhereAPatientHasAnEntry` |
 | Each source counts gained patients alone (K72) | One count needs the gains in the replicated state | `EachSourceCountsGainsAlone` |
