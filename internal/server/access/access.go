@@ -1,11 +1,13 @@
 // Package access keeps a node's record of who read, wrote, gave orders or was denied, as JSON lines.
 //
-// No call waits for the record. Events gather in memory, where like ones are added up, and are written and
-// synced once a second. The record holds keys, which name patients, and never a payload. docs/operate/monitoring.md has the fields.
+// No call waits for a sync of the record. Events gather in memory, where like ones are added up, and are written and
+// synced once a second. Meanwhile a draft keeps them through a crash of the process (draft.go). rotate.go bounds the files.
+// The record holds keys, which name patients, and never a payload. docs/operate/monitoring.md has the fields.
 package access
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -16,7 +18,7 @@ import (
 )
 
 const (
-	// writeEvery bounds both what a crash loses and the lines that one steady caller makes.
+	// writeEvery bounds both what a power cut loses and the lines that one steady caller makes.
 	writeEvery = time.Second
 	// maxDetailed is how many different events of one caller may await writing with their particulars. It is
 	// over three seconds of a key's calls at the default limit, so it is reached only if the disk stalls or fails.
@@ -60,19 +62,30 @@ type line struct {
 type Record struct {
 	node, path string
 	maxBytes   int64
+	patience   time.Duration // for the draft
 
 	mu       sync.Mutex
 	lines    []line
 	index    map[Event]int
 	detailed map[Caller]int
-	failure  error // of the last write
+	draft    *draft // of lines
+	turn     int    // which file that is
+	failure  error  // of the last write
 }
 
-// New returns a record that takes about maxBytes: half in the file at path, and half in the one before it, at path.1.
+// New returns a record that takes about maxBytes, in the file at path and two older ones. It first writes what a crash has left.
 // A file that cannot be written is among its Problems, and does not keep the node from starting.
 func New(node, path string, maxBytes int64) *Record {
 	r := &Record{node: node, path: path, maxBytes: maxBytes, index: map[Event]int{}, detailed: map[Caller]int{}}
+	r.patience = draftPatience
+	r.draft = &draft{path: draftPath(path, 0)}
+	for _, l := range draftedLines(path) {
+		r.add(l)
+	}
+	r.draft.writer.Wait()
+	_ = os.Remove(draftPath(path, 1)) // as a rule there is none
 	r.failure = r.append(nil)
+	r.write()
 	return r
 }
 
@@ -82,20 +95,25 @@ func (r *Record) Note(e Event, next uint64, count int) {
 		return
 	}
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.add(line{Event: e, Next: next, Count: count})
+	draft, written := r.draft, r.add(line{Event: e, Next: next, Count: count})
+	r.mu.Unlock()
+	draft.await(written, r.patience)
 }
 
-func (r *Record) add(l line) {
+// add returns what [draft.add] does, or nil if only a count has changed.
+func (r *Record) add(l line) <-chan struct{} {
 	i, known := r.index[l.Event]
 	if !known && r.detailed[l.Caller] >= maxDetailed {
 		l.Event = Event{Caller: l.Caller, Action: l.Action, Summed: true}
 		i, known = r.index[l.Event]
 	}
 	if known {
-		r.lines[i].Next = max(r.lines[i].Next, l.Next)
 		r.lines[i].Count += l.Count
-		return
+		if l.Next <= r.lines[i].Next {
+			return nil
+		}
+		r.lines[i].Next = l.Next
+		return r.draft.add(&r.lines[i], false)
 	}
 	if l.Time.IsZero() {
 		l.Time = time.Now().UTC()
@@ -104,6 +122,7 @@ func (r *Record) add(l line) {
 	r.index[l.Event] = len(r.lines)
 	r.detailed[l.Caller]++
 	r.lines = append(r.lines, l)
+	return r.draft.add(&l, true)
 }
 
 // Run writes the record until ctx ends, and once more then.
@@ -125,15 +144,18 @@ func (r *Record) Run(ctx context.Context) {
 // write keeps the lines for next time if it fails.
 func (r *Record) write() {
 	r.mu.Lock()
-	lines := r.lines
+	if len(r.lines) == 0 && r.failure == nil {
+		r.mu.Unlock()
+		return
+	}
+	lines, old := r.lines, r.draft
 	r.lines = nil
 	clear(r.index)
 	clear(r.detailed)
-	failed := r.failure != nil
+	r.turn = 1 - r.turn
+	r.draft = &draft{path: draftPath(r.path, r.turn)}
 	r.mu.Unlock()
-	if len(lines) == 0 && !failed {
-		return
-	}
+
 	var text bytes.Buffer
 	encoder := json.NewEncoder(&text)
 	for i := range lines {
@@ -142,24 +164,29 @@ func (r *Record) write() {
 	err := r.append(text.Bytes())
 
 	r.mu.Lock()
-	defer r.mu.Unlock()
 	r.failure = err
+	var redrafted <-chan struct{}
 	if err != nil {
 		for _, l := range lines {
-			r.add(l)
+			redrafted = cmp.Or(r.add(l), redrafted)
 		}
 	}
+	r.mu.Unlock()
+	if redrafted != nil {
+		<-redrafted
+	}
+	old.remove()
 }
 
 // append opens the file each time, so that another program may move it away. It leaves no part of a line behind.
 func (r *Record) append(text []byte) error {
 	info, err := os.Stat(r.path)
-	if err == nil && info.Size() > 0 && info.Size()+int64(len(text)) > r.maxBytes/2 {
-		if err := os.Rename(r.path, r.path+".1"); err != nil {
+	if err == nil && info.Size() > 0 && info.Size()+int64(len(text)) > r.fileBytes() {
+		if err := r.rotate(); err != nil {
 			return err
 		}
 	}
-	file, err := os.OpenFile(r.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := openToAppend(r.path)
 	if err != nil {
 		return err
 	}
@@ -171,6 +198,10 @@ func (r *Record) append(text []byte) error {
 		return errors.Join(err, file.Truncate(info.Size()), file.Close())
 	}
 	return errors.Join(file.Sync(), file.Close())
+}
+
+func openToAppend(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 }
 
 // Problems says if the record cannot be written.

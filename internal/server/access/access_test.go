@@ -1,15 +1,20 @@
 package access
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func open(t *testing.T, maxBytes int64) *Record {
-	return New("n1", filepath.Join(t.TempDir(), "access.jsonl"), maxBytes)
+	r := New("n1", filepath.Join(t.TempDir(), "access.jsonl"), maxBytes)
+	r.patience = time.Hour // the machine may be busy
+	return r
 }
 
 func lookup(name, key string) Event {
@@ -28,9 +33,9 @@ func TestTheFilesAreBounded(t *testing.T) {
 		r.Note(lookup("ward", strconv.Itoa(i)), 0, 1)
 		r.write()
 	}
-	both := contents(r.path+".1") + contents(r.path)
-	if len(both) > maxBytes || len(both) < maxBytes/2 || !strings.Contains(both, `"key":"99"`) {
-		t.Errorf("the files hold %d bytes:\n%s", len(both), both)
+	all := allFiles(r)
+	if len(all) > maxBytes || len(all) < maxBytes/2 || !strings.Contains(all, `"key":"99"`) {
+		t.Errorf("the files hold %d bytes:\n%s", len(all), all)
 	}
 }
 
@@ -55,4 +60,66 @@ func TestAFailedDiskLosesNoCountAndAFloodHidesNoOtherCaller(t *testing.T) {
 			t.Errorf("the record lacks %s, and the problems are %q", want, r.Problems())
 		}
 	}
+}
+
+func allFiles(r *Record) string {
+	return contents(r.path+".2") + contents(r.path+".1") + contents(r.path)
+}
+
+func findAnn(r *Record) error {
+	if !strings.Contains(allFiles(r), `"key":"ann"`) {
+		return errors.New("no file has the lookup")
+	}
+	return nil
+}
+
+func flood(r *Record) {
+	for i := range 100 {
+		r.Note(lookup("flood", strconv.Itoa(i)), 0, 1)
+		r.write()
+	}
+}
+
+func TestAFloodPushesOutNoQuietCallersLines(t *testing.T) {
+	r := open(t, 4<<10)
+	r.Note(lookup("ward", "ann"), 0, 1)
+	flood(r)
+	if count := strings.Count(allFiles(r), `"key":"ann"`); count != 1 {
+		t.Errorf("the files have the lookup %d times", count)
+	}
+}
+
+func TestTheLastSecondOutlastsTheProcess(t *testing.T) {
+	for writes := range 2 {
+		r := open(t, 1<<20)
+		for range writes {
+			r.Note(lookup("ward", "bob"), 0, 1)
+			r.write()
+		}
+		r.Note(lookup("ward", "ann"), 5, 1)
+		r.Note(lookup("ward", "ann"), 9, 1)
+		for range 2 {
+			r = New(r.node, r.path, r.maxBytes)
+		}
+		r.write()
+		got := allFiles(r)
+		if !strings.Contains(got, `"key":"ann","from":0,"next":9,"count":2}`) || strings.Count(got, "\n") != writes+1 {
+			t.Errorf("after a crash the record is:\n%s", got)
+		}
+	}
+}
+
+func TestADraftThatHangsStopsNoCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := open(t, 1<<20)
+		r.patience = draftPatience
+		r.draft.writing = true
+		began := time.Now()
+		for i := range 100 {
+			r.Note(lookup("ward", strconv.Itoa(i)), 0, 1)
+		}
+		if took := time.Since(began); took != draftPatience {
+			t.Errorf("the calls waited for %v", took)
+		}
+	})
 }

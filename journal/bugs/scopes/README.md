@@ -39,6 +39,7 @@ Scoped keys, and records of access. These causes recur:
 - [Replacements lost a hospital's set of patients, and so its orders](bug-replacements-lost-the-sets.md)
 - [The console showed payloads to whoever had its address](bug-console-showed-payloads.md)
 - [The last copy of the sets of patients was never copied](bug-last-copy-of-the-sets.md)
+- [The plain record lost lines to a crash or a flood](bug-plain-record-lost-lines.md)
 - [The plain record took a read of one patient for a read of all](bug-plain-record-lost-the-key.md)
 - [The report forgot nodes that had held every order](bug-report-forgot-holders.md)
 - [The report left out reads, and denied patients, whose gain was older than the index](bug-report-forgot-old-gains.md)

@@ -5,7 +5,7 @@ A review of the documents and the journal listed each of these. Each has a `Test
 | What happens | Why it stays | Test |
 |---|---|---|
 | What a node gives while it is cut off leaves only a `missing` line, if it is then revoked (the rest of K7) | To take records from a revoked key would let a thief write lines in the node's name, and close its chain. [A node in reach loses none](bug-revocation-lost-last-records.md) | `WhatACutOffNodeGivesAsItIsRevokedIsNeverListed` |
-| The plain record loses its last second at a crash, and one key can roll it over (K26) | It is promised to delay no call and to keep to `max_bytes`. A sync before each answer breaks the first, and keeping unshipped lines the second. The signed records have neither fault | `ThePlainRecordLosesLinesToACrashOrAFlood` |
+| The plain record loses its last second at a power cut, and a key can push out its own lines ([the rest of K26](bug-plain-record-lost-lines.md)) | It is promised to delay no call and to keep to `max_bytes`. A sync before each answer breaks the first, and keeping every line the second | `AKeyCanPushItsOwnLinesOutOfThePlainRecord` |
 | A key that may only write learns from a refused condition where a patient has an entry (K61) | Marks that rise until one passes find the position, whatever the refusal hides. To refuse conditions to such keys would take the safety check from systems that are handed their marks | `AKeyThatMayOnlyWriteLearnsWhereAPatientHasAnEntry` |
 | Each source counts gained patients alone (K72) | One count needs the gains in the replicated state | `EachSourceCountsGainsAlone` |
 | Visits are kept beyond the period and the retention (K93) | Operators may lengthen the period, and an old visit then grants entries again. A node that had dropped it would withhold orders, or refuse reads for the new period | `VisitsOutlastTheScopeAndTheRetention` |
