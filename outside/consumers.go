@@ -39,7 +39,7 @@ func deliveryOf(e *entry) delivery {
 	return delivery{Position: e.Position, Key: e.Key, Digest: given.digest()}
 }
 
-// isConsumerRecord goes by docs/use/consumers.md. Such entries are the only ones that the harness has not sent.
+// isConsumerRecord goes by docs/use/consumers.md. Such entries and the notes of keys are the only ones that the harness has not sent.
 func (e *entry) isConsumerRecord() bool {
 	return bytes.HasPrefix(e.Payload, []byte("kestrel-consumer/1 {")) &&
 		e.Origin == hospitalName(consumerHospital) && e.Key == "kestrel-consumer "+e.Origin+" "+consumerName
@@ -95,7 +95,7 @@ func (d *driver) consume() {
 func (d *driver) readDue() (due []delivery) {
 	end := d.end.Load()
 	w := d.visitWhole(consumerHospital, "", end, func(e *entry) {
-		if !e.isConsumerRecord() {
+		if !e.isConsumerRecord() && !d.Scenario.isKeyNote(e) {
 			due = append(due, deliveryOf(e))
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -42,6 +43,12 @@ type resource struct {
 }
 
 func isFHIR(payload []byte) bool { return bytes.HasPrefix(payload, []byte("{")) }
+
+// isKeyNote reports whether an entry is the note by which one of the scenario's FHIR bridges claims an Idempotency-Key.
+func (s *scenario) isKeyNote(e *entry) bool {
+	return bytes.HasPrefix(e.Payload, []byte(`kestrel-consumer/note {"kind":"claim"`)) && strings.HasPrefix(e.Key, "kestrel-consumer note ") &&
+		slices.ContainsFunc(s.FHIR, func(hospital int) bool { return hospitalName(hospital) == e.Origin })
+}
 
 // chosenInFHIR is what tells one write's resource from another's. The bridge adds to the rest, and may respell it.
 func chosenInFHIR(payload []byte) []byte {

@@ -170,7 +170,7 @@ func (j *judgement) judgePositions() {
 		}
 	}
 	for p, d := range j.Log {
-		if d != 0 && j.owner[p] == 0 && !j.Records[int64(p)] {
+		if d != 0 && j.owner[p] == 0 && !j.Records[int64(p)] && j.KeyNotes[int64(p)] == "" {
 			j.breach(5, "position %d holds an entry that no writer sent, or that was acknowledged elsewhere", p)
 		}
 	}

@@ -127,6 +127,8 @@ func (j *judgement) owed(hospital int) []bool {
 			it := &j.items[o-1]
 			own[it.Patient] = own[it.Patient] || int(it.Hospital) == hospital
 			owed[p] = own[it.Patient]
+		} else {
+			owed[p] = j.KeyNotes[int64(p)] == hospitalName(hospital)
 		}
 	}
 	return owed

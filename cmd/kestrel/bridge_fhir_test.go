@@ -23,6 +23,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/tools/cli"
 )
 
@@ -146,7 +147,16 @@ func TestFHIRWritesLandOnceWhileBridgesDie(t *testing.T) {
 			t.Fatalf("the two hospitals got %+v, and the order is now %+v", r, now)
 		}
 	}
-	c.wantMessages(2 * orders)
+	written := 0
+	for e, err := range c.dialAs("south").Read(ctx, client.Query{Fresh: true}) {
+		check(t, err)
+		if !strings.HasPrefix(string(e.Payload), `kestrel-consumer/note {"kind":"claim"`) {
+			written++
+		}
+	}
+	if written != 2*orders {
+		t.Errorf("the log has %d entries besides the claims of keys, want %d", written, 2*orders)
+	}
 }
 
 func TestFHIRNeedsAClientCertificateBeyondLoopback(t *testing.T) {

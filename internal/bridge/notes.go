@@ -71,6 +71,24 @@ func (n Notes) Add(ctx context.Context, request string, end ledger.Position, not
 	if err != nil || slices.ContainsFunc(notes, same) {
 		return notes, err
 	}
+	return n.append(ctx, request, end, note)
+}
+
+// First returns a request's first note. If there is none, it appends the given one, though another bridge's may still come first.
+func (n Notes) First(ctx context.Context, request string, end ledger.Position, note Note) (Note, error) {
+	notes, err := n.Of(ctx, request, end, false)
+	if err == nil && len(notes) == 0 {
+		notes, err = n.append(ctx, request, end, note)
+	}
+	if err != nil {
+		return Note{}, err
+	} else if len(notes) == 0 {
+		return Note{}, fmt.Errorf("%w: the index lacks a note that has just been appended", client.ErrUnavailable)
+	}
+	return notes[0], nil
+}
+
+func (n Notes) append(ctx context.Context, request string, end ledger.Position, note Note) ([]Note, error) {
 	text, _ := json.Marshal(note) // strings and bytes cannot fail
 	if _, err := n.Log.Append(ctx, n.key(request), append([]byte(notePayloadPrefix), text...)); err != nil {
 		return nil, err

@@ -31,6 +31,8 @@ type fakeLog struct {
 	failFrom     ledger.Position // if set, a lookup from there on runs out of time
 	// If intercept is set, it is given the next append, whose outcome is then unknown.
 	intercept func(land func())
+	// If beforeNote is set, it is called just before the next note lands.
+	beforeNote func()
 }
 
 type fakeClient struct {
@@ -109,14 +111,25 @@ func (c fakeClient) AppendIf(ctx context.Context, key string, since ledger.Mark,
 	return &ledger.Receipt{Position: position, Commit: ledger.Commit{Proposals: make([]ledger.Proposal, 1)}}, nil
 }
 
-// notesOfRequest is the context's key for a count.
+// notesOfRequest is the context's key for a noteCount.
 type notesOfRequest struct{}
 
+type noteCount struct{ claims, refusals int }
+
 func (c fakeClient) Append(ctx context.Context, key string, payload []byte) (*ledger.Receipt, error) {
+	if before := c.beforeNote; before != nil {
+		c.beforeNote = nil
+		before()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.notes++
-	*ctx.Value(notesOfRequest{}).(*int)++
+	count := ctx.Value(notesOfRequest{}).(*noteCount)
+	if strings.Contains(string(payload), `"claim"`) {
+		count.claims++
+	} else {
+		count.refusals++
+	}
 	return &ledger.Receipt{Position: c.add(c.hospital, key, string(payload))}, nil
 }
 
@@ -157,11 +170,11 @@ func (b testBridge) do(method, path, body string, headers ...string) reply {
 		r.Header.Set(name, value)
 	}
 	w := httptest.NewRecorder()
-	notes := 0
+	var notes noteCount
 	b.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), notesOfRequest{}, &notes)))
 	mayNote := w.Code == http.StatusConflict || strings.Contains(w.Body.String(), "beyond the end") || strings.Contains(w.Body.String(), codeMultipleMatches)
-	if notes > 1 || notes > 0 && !mayNote {
-		b.t.Errorf("%d notes were appended for the answer %d %.200s", notes, w.Code, w.Body)
+	if notes.refusals > 1 || notes.refusals > 0 && !mayNote || notes.claims > len(r.Header["Idempotency-Key"]) {
+		b.t.Errorf("%+v notes were appended for the answer %d %.200s", notes, w.Code, w.Body)
 	}
 	return reply{w, b.t}
 }

@@ -9,6 +9,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/bridge"
+	"example.com/kestrel/ledger"
 )
 
 // Some refusals rest on no entry of the patient, or on one that may soon leave the index.
@@ -20,7 +21,6 @@ var (
 	// errJudgeAgain has a change judged afresh, as a lost race does.
 	errJudgeAgain = fmt.Errorf("%w: the log has moved on", client.ErrConditionFailed)
 	errMarkBeyond = conditionFailed("If-Match is beyond the end of the log, or was so when this request was first sent")
-	errKeyReused  = unsettled("a request for another patient had the same Idempotency-Key: give this one its own")
 	errWasRefused = problemf(http.StatusConflict, "duplicate", "the same request has been refused, for its Idempotency-Key or for an earlier resource")
 )
 
@@ -41,7 +41,7 @@ func (s *server) makeFinal(ctx context.Context, ch *change, c *chart, refusal er
 		} else if !bridge.RefusesMark(notes, ch.ifChart.Position) {
 			return errJudgeAgain
 		}
-	case (p.status == http.StatusConflict || p.code == codeMultipleMatches) && c.hasOlderThan(s.ResendWindow/2):
+	case (p.status == http.StatusConflict || p.code == codeMultipleMatches) && ch.mayRestOnOlderThan(c, s.ResendWindow/2):
 		recent := bridge.Notes{Log: s.log, Window: s.ResendWindow / 2} // an older note may be about to leave the index too
 		if _, err := recent.Add(ctx, ch.noteName(), c.asOf.Position, bridge.Note{Kind: refusedNote}); err != nil {
 			return err
@@ -54,8 +54,8 @@ func (s *server) makeFinal(ctx context.Context, ch *change, c *chart, refusal er
 // A cached chart may lack the change's first copy, so it leads to no such answer.
 func (s *server) admit(ctx context.Context, ch *change, c *chart, cached bool) error {
 	err := s.heedNotes(ctx, ch, c, cached)
-	if err == nil && ch.idempotencyKey != "" && !s.usedKeys.claim(ch.idempotencyKey, ch.key) {
-		err = errKeyReused // which is no refusal, since another bridge may take a copy
+	if err == nil {
+		err = s.claimKey(ctx, ch, c)
 	}
 	if cached && errors.As(err, new(*problem)) {
 		return errJudgeAgain
@@ -64,7 +64,8 @@ func (s *server) admit(ctx context.Context, ch *change, c *chart, cached bool) e
 }
 
 func (s *server) heedNotes(ctx context.Context, ch *change, c *chart, cached bool) error {
-	if c.completeFrom == 0 && (ch.ifChart == nil || ch.ifChart.Position == 0) {
+	claimMayBeGone := ch.idempotencyKey != "" && uint64(c.asOf.Position) > s.ResendWindow
+	if c.completeFrom == 0 && !claimMayBeGone && (ch.ifChart == nil || ch.ifChart.Position == 0) {
 		return nil
 	}
 	notes, err := s.notes().Of(ctx, ch.noteName(), c.asOf.Position, cached)
@@ -81,6 +82,8 @@ func (s *server) heedNotes(ctx context.Context, ch *change, c *chart, cached boo
 
 func (s *server) notes() bridge.Notes { return bridge.Notes{Log: s.log, Window: s.ResendWindow} }
 
-func (c *chart) hasOlderThan(entries uint64) bool {
-	return len(c.entries) > 0 && uint64(c.asOf.Position-c.entries[0].position) >= entries
+// mayRestOnOlderThan reports whether the chart's first entry, or the claim of the change's key, is so many entries old.
+func (ch *change) mayRestOnOlderThan(c *chart, entries uint64) bool {
+	isOld := func(p ledger.Position) bool { return p < c.asOf.Position && uint64(c.asOf.Position-p) >= entries }
+	return len(c.entries) > 0 && isOld(c.entries[0].position) || ch.claim != nil && isOld(ch.claim.Position)
 }

@@ -1,11 +1,7 @@
 package fhir
 
 import (
-	"errors"
-	"net/http"
 	"testing"
-
-	"example.com/kestrel/internal/lab/knownbug"
 )
 
 const bob = `{"reference":"Patient/bob"}`
@@ -15,19 +11,52 @@ func TestAKeyServesOnePatient(t *testing.T) {
 	b := l.bridge(t, "north")
 	b.create(orderFor(bob), keyB).is(201) // so that his chart is cached
 	b.create(orderFor(ann), keyA).is(201)
-	b.create(orderFor(bob), keyA).is(503, "another patient")
+	b.create(orderFor(bob), keyA).is(409, "another patient")
 	b.create(orderFor(ann), keyA).is(200)
 	l.has(t, 2)
 }
 
-func TestKnownBugAnIdempotencyKeyServesAnotherPatientAtAnotherBridge(t *testing.T) {
+func TestAKeyServesOnePatientAtAllOfAHospitalsBridges(t *testing.T) {
 	l := new(fakeLog)
 	l.bridge(t, "north").create(orderFor(ann), keyA).is(201)
-	var broken error
-	if l.bridge(t, "north").create(orderFor(bob), keyA).Code == http.StatusCreated {
-		broken = errors.New("both patients have the order")
+	l.bridge(t, "north").create(orderFor(bob), keyA).is(409, "another patient")
+	l.has(t, 1)
+	l.bridge(t, "south").create(orderFor(bob), keyA).is(201) // no hospital can use up another's keys
+}
+
+func TestOfTwoPatientsThatRaceForAKeyOneGetsIt(t *testing.T) {
+	l := new(fakeLog)
+	slow := l.bridge(t, "north")
+	slow.ResendWindow = 100
+	l.beforeNote = func() { l.bridge(t, "north").create(orderFor(ann), keyA).is(201) }
+	slow.create(orderFor(bob), keyA).is(409, "another patient")
+	slow.create(orderFor(bob), keyA).is(409, "another patient")
+	slow.create(orderFor(ann), keyA).is(200)
+	l.has(t, 1)
+}
+
+func TestAKeyIsKeptForAWriteThatIsStillOnItsWay(t *testing.T) {
+	l := new(fakeLog)
+	var land func()
+	l.intercept = func(f func()) { land = f }
+	l.bridge(t, "north").create(orderFor(ann), keyA).is(503)
+	l.bridge(t, "north").create(orderFor(bob), keyA).is(409, "another patient")
+	l.bridge(t, "north").create(orderFor(ann), keyA).is(201)
+	land()
+	l.has(t, 1)
+}
+
+func TestARefusalOutlastsTheOtherPatientsClaim(t *testing.T) {
+	l := new(fakeLog)
+	b := l.bridge(t, "north")
+	b.ResendWindow = 10
+	b.create(orderFor(ann), keyA).is(201)
+	for range 3 {
+		for range 4 {
+			l.add("south", "filler", "x")
+		}
+		b.create(orderFor(bob), keyA).is(409)
 	}
-	knownbug.Expect(t, broken, "both patients")
 }
 
 // The copy lies in a paused bridge while the entry that stood in its way leaves the index.
@@ -36,7 +65,7 @@ func TestARefusalOutlastsItsRival(t *testing.T) {
 	l.bridge(t, "north").create(order("1"), keyA).is(201)
 	l.age(0)
 	l.bridge(t, "north").create(order("1"), keyB).is(409)
-	l.completeFrom = 1
+	l.completeFrom = 2 // after the claim of its key, and the rival
 	l.bridge(t, "north").create(order("1"), keyB).is(409, "has been refused")
 	l.has(t, 4)
 }
@@ -58,7 +87,7 @@ func TestARefusalForARecentRivalNeedsNoNote(t *testing.T) {
 	b.ResendWindow = 100
 	b.create(order("1"), keyA).is(201)
 	b.create(order("1"), keyB).is(409)
-	if len(l.entries) != 1 {
+	if len(l.entries) != 2 { // the first request, and the claim of its key
 		t.Errorf("the log has %d entries", len(l.entries))
 	}
 }

@@ -69,7 +69,6 @@ type server struct {
 	warnings rate.Sometimes
 
 	charts                  chartCache
-	usedKeys                usedKeys
 	longReads, reachingBack *semaphore.Weighted
 	seed                    maphash.Seed
 	turns                   [patientTurns]chan struct{} // by the key's hash; they only keep one patient's writes from failing each other's appends

@@ -2,7 +2,7 @@
 
 A bridge's refusal must stop every copy of its request, at any bridge. That held only where the refusal rested on an entry of the patient.
 Checks showed three cases where it did not: [a mark beyond the log](../bugs/hl7/bug-mark-beyond-the-log.md), [a batch's replacement](../bugs/hl7/bug-replacement-landed-alone.md),
-and [a rival that leaves the index](../bugs/fhir/bug-refusal-outlived-its-rival.md). Notes were tried and undone for [an expired number](../bugs/hl7/bug-expired-number-was-a-second-patient.md) and [a reused key](../bugs/fhir/bug-key-with-other-content.md).
+and [a rival that leaves the index](../bugs/fhir/bug-refusal-outlived-its-rival.md). A note also [claims each FHIR key](../bugs/fhir/bug-key-with-other-content.md). Notes were tried and undone for [an expired number](../bugs/hl7/bug-expired-number-was-a-second-patient.md).
 
 | Where the decision is kept | Why not, or why |
 |---|---|

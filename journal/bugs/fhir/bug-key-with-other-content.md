@@ -6,12 +6,13 @@
 
 **Cause.** A match answered before the key was looked at, and a key is sought only in one patient's chart.
 
-**Fix.** The key is checked first, against all of the patient's versions. A bridge also remembers the patient of each of its last 500,000 keys. It answers another patient's write with 503, which names the cause.
+**Fix.** The key is checked first, against all of the patient's versions. Before a write is appended, a note claims its key for its patient. The hospital's first claim counts, and another patient's write gets 409.
+No copy is appended before it has seen that its claim is the first, so none lands after that 409.
 
-**Left.** A second bridge, or one that has restarted, does not know the key. A note for every key would close that, but would double the entries and the commits of all FHIR writes, and give every plain reader an entry that is not FHIR for each order. An index of keys at the hospital's node needs a new stored format and call.
+**Undone.** A bridge first remembered its last 500,000 keys, which bound no other bridge. It answered 409 with a note, and a check had a copy that was already on its way land after that (BA03). It then answered 503.
 
-**Undone.** That was first a 409, with a note for other bridges. A check had a copy that was already on its way land after it (BA03).
+**Not chosen.** An index of keys at the hospital's node needs a new stored format and call, and would not settle a race between two bridges.
 
-**Cost.** A hash for each version of the patient, and up to 80 MB.
+**Cost.** A write with a key takes two entries, two commits and two more lookups. Plain readers are given the notes. Each has a key of its own, so it takes a row of the index and, on a log with scoped members, a visit of 40 bytes. The rate was not measured.
 
-**Test.** `TestAKeyServesOneOfAPatientsRequests`, `TestAKeyServesOnePatient`, `TestKnownBugAnIdempotencyKeyServesAnotherPatientAtAnotherBridge`.
+**Test.** `TestAKeyServesOneOfAPatientsRequests`, `TestAKeyServesOnePatientAtAllOfAHospitalsBridges`, `TestOfTwoPatientsThatRaceForAKeyOneGetsIt`, `TestAKeyIsKeptForAWriteThatIsStillOnItsWay`, `TestARefusalOutlastsTheOtherPatientsClaim`.
