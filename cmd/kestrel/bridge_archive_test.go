@@ -105,7 +105,6 @@ func TestOrdersFlowWhileTheArchiveIsAway(t *testing.T) {
 	c.takeArchiveAway(archive)
 
 	b = c.inbound(c.ProfilePath())
-	b.answers(strings.Replace(first, "120000", "120500", 1), "\rMSA|AA|m1|already", "\rZKR|0|")
 	b.answers(hl7Message("RDE^O11", "m1", "ann", "NTE|other"), "\rMSA|AE|m1|", "ERR|||205^")
 	b.answers(hl7Message("RDE^O11", "m3", "ann", "ORC|NW|2"), "\rMSA|AE|m3|", "\rZKW|1|")
 	b.answers(hl7Message("RDE^O11", "m3", "ann", "ZKC|2"), "\rMSA|AE|m3|", "\rZKW|2|3|hospital-02")
@@ -124,9 +123,10 @@ func TestOrdersFlowWhileTheArchiveIsAway(t *testing.T) {
 	check(t, c.Start(deadline(t), "n4"))
 	c.awaitDigests("n4", "SECRET-ann", 5)
 	check(t, c.Stop("n1"))
-	wantAck(t, b.insist(first), "|already", "\rZKR|0|")
 	wantAck(t, b.insist(hl7Message("RDE^O11", "m3", "ann", "ORC|NW|2")), "\rMSA|AE|m3|", "\rZKW|1|")
 	wantAck(t, b.insist(hl7Message("RDE^O11", "m3", "bob", "ZKC|4")), "\rMSA|AA|m3|")
+	check(t, os.Rename(archive+"-away", archive))
+	wantAck(t, b.insist(strings.Replace(first, "120000", "120500", 1)), "\rMSA|AA|m1|already", "\rZKR|0|")
 }
 
 func TestAScopedHospitalsOrdersFlowWhileTheArchiveIsAway(t *testing.T) {
@@ -143,7 +143,8 @@ func TestAScopedHospitalsOrdersFlowWhileTheArchiveIsAway(t *testing.T) {
 	c.takeArchiveAway(archive)
 
 	b := c.inbound(scoped.Profile)
-	b.answers(first, "|already", "\rZKR|1|")
 	b.answers(hl7Message("RDE^O11", "m2", "ann", "ORC|NW|1"), "\rMSA|AE|m2|", "\rZKW|1|")
 	b.answers(hl7Message("RDE^O11", "m2", "ann", "ORC|NW|2"), "|appended")
+	check(t, os.Rename(archive+"-away", archive))
+	wantAck(t, b.insist(first), "|already", "\rZKR|1|")
 }

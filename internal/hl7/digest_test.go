@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/ledger"
 )
 
@@ -38,23 +39,20 @@ func digestedStay(origin string, messages int) *server {
 }
 
 // Each message goes once to a bridge that has just started.
-func TestNoOrderWaitsForTheArchive(t *testing.T) {
+func TestNoNewOrderWaitsForTheArchive(t *testing.T) {
 	for _, c := range []struct {
 		origin, frame, want string
-		within              time.Duration
 	}{
-		{"north", withID(5000), "|appended at position 600", 0},
-		{"north", withID(5000) + "ZKC|H600", "|appended at position 600", 0},
-		{"south", withID(5000) + "ZKC|H600", "|appended at position 600", 0},
-		{"south", withID(5000) + "ZKC|599", "ZKW|599|600|south", 0},
-		{"north", withID(3) + "NTE|other", "for a different message, at position 3", 0},
-		{"north", withID(3), "already appended at position 3", confirmWithin},
-		{"north", batchOf(withID(1), withID(2), withID(3)), "already appended at position 3", confirmWithin},
+		{"north", withID(5000), "|appended at position 600"},
+		{"north", withID(5000) + "ZKC|H600", "|appended at position 600"},
+		{"south", withID(5000) + "ZKC|H600", "|appended at position 600"},
+		{"south", withID(5000) + "ZKC|599", "ZKW|599|600|south"},
+		{"north", withID(3) + "NTE|other", "for a different message, at position 3"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := digestedStay(c.origin, 600)
 			began := time.Now()
-			if got := resend(t, s, c.frame, 1); !strings.Contains(got, c.want) || time.Since(began) > c.within {
+			if got := resend(t, s, c.frame, 1); !strings.Contains(got, c.want) || time.Since(began) > 0 {
 				t.Errorf("after %v the answer is %q, want %q", time.Since(began), got, c.want)
 			}
 		})
@@ -71,4 +69,26 @@ func TestAFalseDigestDoesNotPassForAReceipt(t *testing.T) {
 			t.Errorf("the answer is %q, want %q", got, want)
 		}
 	}
+}
+
+func TestNoResendIsAcknowledgedUntilItsFirstCopyIsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := digestedStay("north", 5)
+		wants := func(frame, status, why string) {
+			t.Helper()
+			got := resend(t, s, frame, 1)
+			if strings.Count(got, "MSA|"+status) != strings.Count(frame, "MSH|") || !strings.Contains(got, why) {
+				t.Errorf("the answer is %q, want %s and %q", got, status, why)
+			}
+		}
+		wants(withID(3), "AR", "could not be read")
+		wants(batchOf(withID(1), withID(2), withID(3)), "AR", "could not be read")
+		s.entryAt = func(context.Context, ledger.Position) (*ledger.Entry, error) { return nil, &client.GoneError{First: 5} }
+		wants(withID(3), "AR", "position 3, which the log has discarded")
+		s.entryAt = func(ctx context.Context, _ ledger.Position) (*ledger.Entry, error) {
+			time.Sleep(s.Timeout / 2)
+			return &ledger.Entry{Origin: "north", Key: "ann", Payload: []byte(withID(3))}, ctx.Err()
+		}
+		wants(withID(3), "AA", "already appended at position 3")
+	})
 }

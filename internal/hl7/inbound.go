@@ -58,7 +58,6 @@ type server struct {
 	seed     maphash.Seed
 	slots    [patientSlots]slot
 	kept     keptLookups
-	unreadAt atomic.Pointer[time.Time] // when a first copy could last not be read
 }
 
 // Serve takes messages until ctx ends, or the client meets an error that no resend can cure. It closes the listener.
@@ -247,6 +246,8 @@ func (s *server) answerError(err error) answer {
 		why = "the bridge has stopped"
 	case errors.Is(err, errPartlyRead):
 		why = errPartlyRead.Error()
+	case errors.Is(err, errUnconfirmed):
+		why = errUnconfirmed.Error()
 	case errors.Is(err, errUnread):
 		why = errUnread.Error()
 	}

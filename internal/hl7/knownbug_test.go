@@ -2,7 +2,6 @@ package hl7
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -11,9 +10,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/knownbug"
-	"example.com/kestrel/ledger"
 )
 
 func expectKnown(t *testing.T, shows bool, symptom string) {
@@ -23,15 +20,6 @@ func expectKnown(t *testing.T, shows bool, symptom string) {
 		broken = errors.New(symptom)
 	}
 	knownbug.Expect(t, broken, symptom)
-}
-
-func TestKnownBugAFalseDigestIsBelievedIfItsEntryCannotBeRead(t *testing.T) {
-	l := &lateLog{fakeIndex: fakeIndex{digestedTo: 1}}
-	l.add("north", anOrder) // as the node claims
-	s := l.bridge()
-	s.Logger = slog.New(slog.DiscardHandler)
-	s.entryAt = func(context.Context, ledger.Position) (*ledger.Entry, error) { return nil, client.ErrUnavailable }
-	expectKnown(t, s.statuses(t, anOrder) == "AA", "the order is acknowledged with no proof")
 }
 
 func TestKnownBugADeliveredMarkNeedsTheArchiveForAnUndigestedEntry(t *testing.T) {

@@ -23,9 +23,8 @@ It fetches no other hospital's body for this, or each new replica would read the
 ## What it gives up
 
 A digest has no proof, and an `AA` used to mean a verified receipt. To keep a receipt is to keep the entry, at over a kilobyte each.
-So the bridge reads the one entry that a resend matches, and waits a second for it. If the log contradicts the digest, the answer is `AR`.
-If no node can show the entry, the own node's word stands. The other choice was `AR`, which stops the sender's connection until the archive is back.
-That node could already write a message twice, pass a condition or forge an order.
+So the bridge reads the one entry that a resend matches. If the log contradicts the digest, the answer is `AR`.
+If no node could show the entry within a second, the own node's word at first stood. [That is now `AR` too](../bugs/hl7/bug-unread-resend-was-acknowledged.md).
 
 We meant to delete the bridge's memory of slow lookups. But a hospital with no node of its own gets no digests, and without that memory its long histories would never be read to the end.
 It stays, and now holds digests, so large messages no longer fill it.
@@ -33,7 +32,7 @@ It stays, and now holds digests, so large messages no longer fill it.
 ## Measured
 
 With one message in each pack, which is the worst case, 3,100 messages took 103 bytes each.
-On a virtual clock, a new bridge settles an order behind 600 archived messages with no wait, and a resend in 1 s, with the archive away.
+On a virtual clock, a new bridge settles an order behind 600 archived messages with no wait, with the archive away.
 A node of `0161e2d` was upgraded, taken back and upgraded again under one new bridge. Each resend got its first position, and no index was rebuilt.
 The processor time at the peak was not measured.
 
