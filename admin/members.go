@@ -33,7 +33,7 @@ type Action struct {
 }
 
 // A VouchesError comes with a list of actions that is whole but for old vouches.
-// The node lacks those charters, as one does that began at an anchor, or they are too far back.
+// The node lacks those charters, as one does that began at an anchor.
 type VouchesError struct {
 	After uint64 // the height above which every vouch is listed
 }

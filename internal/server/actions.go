@@ -11,9 +11,6 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// maxVouchSearchBytes is how much of the lineage is searched for vouches: about the last 1,500 charters.
-const maxVouchSearchBytes = 8 << 20
-
 // vouchTimesTimeout keeps an archive that is away from holding up the list.
 const vouchTimesTimeout = time.Second
 
@@ -52,26 +49,26 @@ func (s *server) Actions(ctx context.Context, req *api.ActionsRequest) (*api.Act
 		}
 		// A vouch counts only if a round was opened with it, and is then in that round's charter.
 		// It took effect with the block after that charter's base, which may be a long outage later than the base.
+		search, err := s.vouches.search(ctx, s.lineage, status.Committed)
+		if err != nil {
+			return err
+		}
 		ctx, cancel := context.WithTimeout(ctx, vouchTimesTimeout)
 		defer cancel()
 		latest := status.Committed.Time // stands in for a block that cannot be read, so that no vouch is dated too early
-		unsearched := &status.Committed // the last block of the rounds whose charters have not been read
-		for _, charter := range s.lineage.Ancestors(status.Committed.Charter, maxVouchSearchBytes) {
-			unsearched = &charter.Base.Header
-			if len(charter.Vouches) > 0 {
-				if first, err := s.blocks.Header(ctx, charter.Base.Height+1); err == nil {
-					latest = first.Time
-				}
+		for _, round := range search.found {
+			if first, err := s.blocks.Header(ctx, round.base+1); err == nil {
+				latest = first.Time
 			}
-			for _, v := range charter.Vouches {
-				add(charter.Base.Height, &api.Action{
+			for _, v := range round.vouches {
+				add(round.base, &api.Action{
 					UnixMs: latest, Operator: v.Operator.Name,
 					Command: fmt.Sprintf("vouch for the disk of %s, in round %v", membership.NameOf(v.Seat.Node), v.Round),
 				})
 			}
 		}
-		if unsearched.Charter != s.lineage.ID() {
-			res.VouchesAfter = uint64(unsearched.Height)
+		if search.unsearched.Charter != s.lineage.ID() {
+			res.VouchesAfter = uint64(search.unsearched.Height)
 		}
 		slices.SortStableFunc(res.Actions, func(a, b *api.Action) int { return cmp.Compare(heights[a], heights[b]) })
 		return nil

@@ -8,7 +8,6 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
-	"example.com/kestrel/internal/holder/holdertest"
 	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/ledger"
@@ -31,22 +30,4 @@ func TestKnownBugANodeThatIsCutOffServesARevokedKey(t *testing.T) {
 		broken = errors.New("a revoked key was served")
 	}
 	knownbug.Expect(t, broken, "was served")
-}
-
-func TestKnownBugTheActionsLeaveOutAnOldVouch(t *testing.T) {
-	n := start(t)
-	n.lead(func(l *holdertest.Leader) {
-		c := l.ByPromises(l.Seat(1), l.Group(0, 1, 2))
-		c.Vouches = []ledger.Vouch{l.Vouch(l.Seat(0), c.Round)}
-		l.Open(l.Complete(c))
-		for bytes := 0; bytes < 9<<20; bytes += ledger.Size(l.Charter()) {
-			l.Open(l.ByPromises(l.Seat(1), l.Group(0, 1, 2)))
-		}
-	})
-	res, err := n.grpc().admin.Actions(t.Context(), &api.ActionsRequest{})
-	n.must(err)
-	if len(res.GetActions()) == 0 && res.GetVouchesAfter() > 0 {
-		err = errors.New("the vouch is left out, though the node has its charter")
-	}
-	knownbug.Expect(t, err, "is left out")
 }

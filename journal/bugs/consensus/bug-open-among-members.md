@@ -10,4 +10,3 @@ All were found by reading the documents and the journal. No fix was built. Each 
 | K83 | A leader repeats an old heartbeat to one member, and sends it no blocks, until self-healing replaces it | The witnesses cannot tell a starved member from a slow one. The other harms of that row were not tried | `TestKnownBugALeaderCanStarveAMemberUntilItIsReplaced` |
 | K107 | Two liars that win every election make a sound replacement lapse. The test drops the other candidates' messages | Without the lapse after 45 s, one newcomer that only seems ready would hold up every change. Name the liars in the request too | `TestKnownBugTwoLiarsCanMakeAReplacementLapse` |
 | K113 | A leader that feigns progress keeps a member command waiting, unless it has `--timeout` | Asking the newcomer would cover only its copy. The leader alone knows how a release is getting on | `TestKnownBugALeaderThatFeignsProgressKeepsACommandWaiting` |
-| K139 | `kestrel actions` leaves out vouches behind 8 MiB of charters, and says so | It needs pages in the API, or an index of vouches. The published lineage has them | `TestKnownBugTheActionsLeaveOutAnOldVouch` |
