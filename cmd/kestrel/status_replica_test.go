@@ -1,18 +1,19 @@
 package main
 
 import (
-	"fmt"
+	"context"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/kestrel/internal/dev"
-	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
 )
 
-func TestKnownBugTheStatusIsHealthyWhileAReplicaHasProblems(t *testing.T) {
+func TestTheStatusIsNotHealthyWhileAReplicaHasALastingFault(t *testing.T) {
+	slowtest.Mark(t)
 	options := dev.Options{Dir: t.TempDir(), Acceptors: 3, Replicas: 1, Archive: "file://" + t.TempDir(), DieWithParent: true}
 	options.Configure = func(name string, f *config.File) error {
 		if name == "n4" {
@@ -26,9 +27,17 @@ func TestKnownBugTheStatusIsHealthyWhileAReplicaHasProblems(t *testing.T) {
 	for ctx := deadline(t); !strings.Contains(c.run("", "status --node n4").stdout, problem); time.Sleep(200 * time.Millisecond) {
 		check(t, ctx.Err())
 	}
-	var broken error
-	if status := c.run("", "status --wait"); status.code == cli.ExitDone {
-		broken = fmt.Errorf("n4 says to %s, and the cluster is called healthy:\n%s", problem, status.stdout)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	for ; ; time.Sleep(200 * time.Millisecond) {
+		status := c.run("", "status")
+		if strings.Contains(status.stdout, "kestrel status --node n4 says why") {
+			if status.code == cli.ExitDone {
+				t.Errorf("the cluster is called healthy:\n%s", status.stdout)
+			}
+			return
+		} else if ctx.Err() != nil {
+			t.Fatalf("n4 says to %s, and the status does not name it:\n%s", problem, status.stdout)
+		}
 	}
-	knownbug.Expect(t, broken, "is called healthy")
 }

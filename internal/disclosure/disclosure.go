@@ -68,7 +68,7 @@ type Config struct {
 	Succession   func() Succession
 	Spare        func(bytes int) time.Duration                              // claims what appends leave of the link, and says how long to wait for it
 	Scopes       func(context.Context, pack.KeyHash) ([]scope.Scope, error) // as [scope.Patients.Scopes]
-	LacksEntries func() bool                                                // of a scoped node; it may be nil
+	LacksEntries func() bool                                                // of a scoped node or a replica; it may be nil
 	// KeepsAll reports whether this node may drop only what is archived, whatever MaxBytes says. It may be nil.
 	KeepsAll func() bool
 	Archive  Archive // or nil

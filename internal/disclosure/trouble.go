@@ -63,6 +63,9 @@ func (r *Recorder) tell(ctx context.Context, trouble api.Trouble) {
 	calls.Wait()
 }
 
+// LacksEntries is what TroubleOf says of a node for which [Config.LacksEntries] holds.
+const LacksEntries = "cannot get all of its hospital's entries"
+
 // TroubleOf returns what a node has lately told this keeper, in words that read on from the node's name. It is empty if all is well.
 func (r *Recorder) TroubleOf(node ledger.Key) string {
 	if r == nil {
@@ -72,7 +75,7 @@ func (r *Recorder) TroubleOf(node ledger.Key) string {
 	switch told, _ := value.(toldTrouble); {
 	case time.Since(told.at) > troubleLife:
 	case told.trouble == api.Trouble_TROUBLE_ENTRIES:
-		return "cannot get all of its hospital's entries"
+		return LacksEntries
 	case told.trouble == api.Trouble_TROUBLE_RECORDS:
 		return "cannot save its records of access"
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/disclosure"
 	"example.com/kestrel/internal/scope"
@@ -18,7 +19,7 @@ func (n *node) newDisclosures() *disclosure.Recorder {
 	config := disclosure.Config{
 		Credentials: n.config.Credentials, Lineage: n.lineage, Folder: n.dataFolder(), MaxBytes: n.config.AccessBytes,
 		Keepers: n.keepers, Group: n.group, Succession: n.succession,
-		LacksEntries: func() bool { return n.scoped() && n.entries.Mendable() },
+		LacksEntries: n.lacksEntries,
 		Spare:        n.link.Out.ReserveLink, Scopes: n.patients.Scopes, Dial: calls.DialAccess, KeepsAll: n.keepsAllRecords,
 	}
 	if n.keeper != nil {
@@ -27,6 +28,18 @@ func (n *node) newDisclosures() *disclosure.Recorder {
 		config.ArchiveSafe = func() bool { return n.keeper.Standing().Marker != ledger.Hash{} }
 	}
 	return disclosure.New(config)
+}
+
+// lacksEntries reports whether a scoped node cannot get its entries, or a replica has a fault for which the leader would call an acceptor unhealthy.
+func (n *node) lacksEntries() bool {
+	if n.scoped() {
+		return n.entries.Mendable()
+	}
+	self := n.Status().Membership.Member(n.config.Credentials.Key)
+	if n.config.GatewayOnly || self == nil || !self.Relayed() {
+		return false
+	}
+	return len(n.archiveProblems()) > 0 || len(n.fetchProblems()) > 0 || n.syncTime() > paxos.HungAfter
 }
 
 // keepsAllRecords is true of a spare too, which may be handed the records before it hears of its seat.

@@ -1,9 +1,14 @@
-# The status is healthy while a replica has problems
+# The status was healthy while a replica had problems
 
-**Open.** Found by a review of the known issues (K47). A stopped scoped node, and records of access that cannot be saved, do count against health.
+**Found by** a review of the known issues (K47).
 
-**How it shows.** In `TestKnownBugTheStatusIsHealthyWhileAReplicaHasProblems` a replica says that it has no address for the archive, and `kestrel status --wait` succeeds.
+**How it showed.** A replica said that it had no address for the archive, and `kestrel status --wait` succeeded.
 
-**Cause.** Of a node's own problems, the leader's verdict counts only an acceptor's with the archive.
+**Cause.** The leader judges by heartbeats, and hears none from a replica. Only scoped nodes [told the acceptors of their troubles](../scopes/bug-healthy-with-a-stuck-scoped-node.md).
 
-**A fix, not yet tried.** Carry a replica's problems to the verdict. One hospital's replica could then hold up every other's rolling upgrade, so it needs a choice of which problems count.
+**Fix.** A replica tells them in the same way, of the faults that count against an acceptor: a problem with the archive, entries that it cannot copy, or a hung disk.
+A warning, such as of a certificate that will expire, counts for neither. To count those would have kept a log unhealthy for weeks.
+
+**Cost.** The status says so only after half a minute. Until one hospital mends or stops its replica, `status --wait` holds up every hospital's rolling upgrade.
+
+**Test.** `TestTheStatusIsNotHealthyWhileAReplicaHasALastingFault`.
