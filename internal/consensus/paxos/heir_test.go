@@ -59,7 +59,7 @@ func TestALeaverIsKeptUntilItHasReadBackWhatOnlyItHolds(t *testing.T) {
 			v.view.membership().Archive = ledger.Hash{1}
 			v.Observe(Holding{Oldest: 500}, 0)
 			for i, h := range map[int]Holding{0: {Oldest: 500}, 2: Holding{Oldest: 100}.WithReadBelow(readBelow), 3: {Oldest: 700}} {
-				v.view.peers[l.Seat(i).Node] = &peer{Heartbeat: &Heartbeat{Holding: h}, aliveUntil: time.Hour}
+				v.view.peers[l.Seat(i).Node] = &peer{Heartbeat: &Heartbeat{Committed: v.chain.Height(), Holding: h}, aliveUntil: time.Hour}
 			}
 			v.view.led = v.chain.Charter()
 			v.reconciler.beganAt = -drainFor

@@ -28,6 +28,7 @@ func (r *reconciler) release() {
 	leavers := slices.DeleteFunc(membership.Keys((*state.Member).IsLeaver), func(node ledger.Key) bool {
 		return slices.Contains(certified.Acceptors.Nodes(), node) || slices.Contains(certified.Matchmakers().Nodes(), node)
 	})
+	r.view.noteDepartures(leavers)
 	sending := slices.ContainsFunc(leavers, func(node ledger.Key) bool { return r.mempool.Idle(node) < drainedAfter })
 	if sending && r.now < r.beganAt+drainFor || r.leader.queued(state.Release) {
 		return
@@ -66,22 +67,6 @@ func (v *view) awaitsHeir(leaver *state.Member) bool {
 		copying = copying || p != nil && p.Holding.Lacking > 0 && p.Facts != nil && p.Facts.Restocking > 0
 	}
 	return copying && !v.membership().Waived(leaver)
-}
-
-// awaitsReading reports whether a living leaver has entries that the acceptors may lack, and that it has yet to read back from the archive.
-func (v *view) awaitsReading(leaver *state.Member) bool {
-	own := v.peer(leaver.Key())
-	if own == nil || !v.membership().HasArchive() || v.membership().Waived(leaver) || v.membership().IsRevoked(leaver.Key()) {
-		return false
-	}
-	from := own.Holding.unreadFrom()
-	group, sharers := v.chain.Charter().Acceptors, 0
-	for _, seat := range group {
-		if p := v.peer(seat.Node); p != nil && p.Holding.Oldest <= from {
-			sharers++
-		}
-	}
-	return sharers < group.Majority()
 }
 
 // trim seeks witnesses for raising KeepFrom to what a majority of the acceptors say that they can do without.
