@@ -27,6 +27,8 @@ const (
 	maxBackedOff = 2
 	// Those two may have lagged only for a moment. So a source that lags farBehind times as long as it may takes the place of the earlier.
 	farBehind = 2
+	// A backlog drains through only the links' spare room, so at the peak each second of it takes about this many.
+	drainSlowness = 3
 
 	// A lying leader may name no holders, and names count only within their round. But a hospital's packs keep the same
 	// holders for a while. So of the sources that are not named, one that lacked a signer's pack is asked last for the next.
@@ -300,7 +302,7 @@ func (f *scheduler) lags() map[*source]lag {
 }
 
 // noteTypical finds the median lag of the mates, and of the sources above the group.
-// Queues drain unevenly after a general slowdown, so each falls no faster than time passes.
+// Queues drain unevenly after a general slowdown, so each falls no faster than time passes, and the mates' no faster than a backlog drains.
 func (f *scheduler) noteTypical(lags map[*source]lag) {
 	var mates, above []time.Duration
 	for s, lag := range lags {
@@ -313,7 +315,7 @@ func (f *scheduler) noteTypical(lags map[*source]lag) {
 	if len(above) == 1 { // it has no like, so the mates stand in
 		above = mates
 	}
-	f.matesLag = max(f.matesLag-tickEvery, median(mates))
+	f.matesLag = max(f.matesLag-tickEvery/drainSlowness, median(mates))
 	f.aboveLag = max(f.aboveLag-tickEvery, median(above))
 }
 
