@@ -24,7 +24,7 @@ func (a fakeAdmin) Actions(context.Context, *api.ActionsRequest) (*api.ActionsRe
 	if a.node.heights++; a.node.noHeight {
 		return nil, errors.New("so the test says")
 	}
-	return new(api.ActionsResponse), nil
+	return &api.ActionsResponse{Actions: a.node.actions}, nil
 }
 
 func (a fakeAdmin) Submit(ctx context.Context, _ *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {

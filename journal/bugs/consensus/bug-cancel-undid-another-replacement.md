@@ -13,3 +13,14 @@ Moving `Successor` itself was rejected, since a command that watches its replace
 **Cost.** 34 bytes of state for each leaver.
 
 **Tests.** `TestCancelUndoesItsOwnChangeAndNoOther`, `TestBeforeTheSwitchAWrongCancellationIsVoidAndItsAdviceWorks`.
+
+## Under a leader of an earlier release
+
+Such a leader still committed the request. That was found by reading the code, and then shown with nodes of `0a5b7b2`.
+
+**Fix.** While an acceptor runs an earlier release, the client reads the actions first. If the leaver's successor has since been replaced or removed, it refuses, and names the `member replace` to use.
+To refuse every cancellation during an upgrade was not chosen, since the status advises one for a dead newcomer.
+
+**Cost.** Each cancellation asks for a status first. During an upgrade a few harmless ones are refused too. The command of an earlier release still has the bug.
+
+**Test.** `TestACancellationThatAnEarlierReleaseWouldMisapplyIsNotHandedIn`.
