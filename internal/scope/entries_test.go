@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,27 +19,45 @@ import (
 )
 
 func (n *node) startEntries() *Entries {
+	e, _ := n.runEntries()
+	return e
+}
+
+func (n *node) runEntries() (_ *Entries, stop func()) {
+	var stores []*packstore.Store
 	open := func(dir string) *packstore.Store {
 		store, err := packstore.Open(dir, packstore.Options{FS: n.files, SegmentBytes: 1 << 20})
 		n.must(err)
-		n.t.Cleanup(func() { n.must(store.Close()) })
+		stores = append(stores, store)
 		return store
 	}
 	e := NewEntries(n.start().patients.Load(), open("/"), open("/scope"), func() disk.Ranges {
 		return disk.Ranges{}.With(disk.Range{Low: 1, High: ledger.Height(len(n.all()) - 1)})
 	})
-	n.run(e.Run)
-	return e
+	stopEntries := n.run(e.Run)
+	stop = sync.OnceFunc(func() {
+		stopEntries()
+		for _, store := range stores {
+			n.must(store.Close())
+		}
+	})
+	n.t.Cleanup(stop)
+	return e, stop
 }
 
 // readAll reads all that the node's hospital is owed. It requires that whatever comes is the first of that.
 func (n *node) readAll(e *Entries) (lacking []ledger.Position) {
 	n.t.Helper()
+	return n.readFrom(e, 0)
+}
+
+func (n *node) readFrom(e *Entries, from ledger.Height) (lacking []ledger.Position) {
+	n.t.Helper()
 	ctx, cancel := context.WithTimeout(n.t.Context(), 10*time.Second)
 	defer cancel()
 	var want []pack.Proved
-	for height, positions := range n.owed(n.self.Hospital) {
-		proved, err := pack.Prove(n.all()[height], positions)
+	for i, positions := range n.owed(n.self.Hospital)[from:] {
+		proved, err := pack.Prove(n.all()[from:][i], positions)
 		n.must(err)
 		want = append(want, proved...)
 	}
