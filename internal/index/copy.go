@@ -21,7 +21,7 @@ import (
 )
 
 // A new node copies what is below its coverage from another node of its hospital, a stretch at a time. That is far less to read
-// than the blocks, and needs no archive. The hospital takes that node's word on conditions and resends already.
+// than the blocks, and needs no archive. It takes that node's word until it has compared the copy with the log (check.go).
 //
 // A stretch's records come in the order of their keys, and not of their positions. So they are staged in files, which
 // the database takes in at once with the new coverage. A copy that is cut short leaves no row behind.
@@ -119,7 +119,7 @@ func (f *feeder) copyDown(ctx context.Context, p *progress) error {
 	if from < max(p.lowest, startOf(stretchOf(p.From-1))) || from >= p.From {
 		return errMalformed
 	}
-	stage := &staging{table: f.table, dir: f.config.Dir + stagingSuffix, prefix: appendStretch(nil, stretchOf(from))}
+	stage := &staging{table: f.table, dir: f.config.Dir + stagingSuffix, intake: newIntake(from, p.From, req.Digests)}
 	defer stage.discard()
 	for {
 		if err := stage.add(page); err != nil {
@@ -138,7 +138,7 @@ func (f *feeder) copyDown(ctx context.Context, p *progress) error {
 			return errors.New("the source no longer covers the positions that it began with")
 		}
 	}
-	if err := stage.endFile(); err != nil {
+	if err := cmp.Or(stage.endFile(), stage.addClaims()); err != nil {
 		return err
 	}
 	return f.ingest(stage, from, p.From)
@@ -221,7 +221,7 @@ func (f *feeder) ingest(stage *staging, from, until ledger.Position) error {
 type staging struct {
 	table  *table
 	dir    string
-	prefix []byte // of the stretch's keys
+	intake *intake
 	paths  []string
 	file   *sstable.Writer // the last, while it is open
 }
@@ -231,8 +231,8 @@ func (s *staging) add(page *api.CopyIndexResponse) error {
 		return errMalformed
 	}
 	for i, key := range page.GetKeys() {
-		if !bytes.HasPrefix(key, s.prefix) {
-			return errMalformed
+		if err := s.intake.add(key, page.GetValues()[i]); err != nil {
+			return err
 		} else if err := s.set(key, page.GetValues()[i]); err != nil {
 			return err
 		}
@@ -241,6 +241,16 @@ func (s *staging) add(page *api.CopyIndexResponse) error {
 		return s.endFile()
 	}
 	return nil
+}
+
+func (s *staging) addClaims() error {
+	for i := range s.intake.claims {
+		c := &s.intake.claims[i]
+		if err := s.set(claimKey(c.Until), ledger.Marshal(c)); err != nil {
+			return err
+		}
+	}
+	return s.endFile()
 }
 
 func (s *staging) set(key, value []byte) error {

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/pack"
@@ -58,6 +60,22 @@ func (r *digestRecord) Code(c *ledger.Codec) {
 	}
 }
 
+func (r *digestRecord) brief(p ledger.Position) Brief {
+	b := Brief{Position: p, Origin: r.Origin, Digested: len(r.Digests) > 0}
+	if b.Digested {
+		b.Digest = r.Digests[min(int(p-r.First), len(r.Digests)-1)]
+	}
+	return b
+}
+
+func addDigests(batch *pebble.Batch, records []digestRecord) (err error) {
+	for i := range records {
+		r := &records[i]
+		err = cmp.Or(err, batch.Set(digestKey(r.First+r.Count-1), ledger.Marshal(r), nil))
+	}
+	return err
+}
+
 func digestKey(p ledger.Position) []byte {
 	return binary.BigEndian.AppendUint32(appendStretch(nil, stretchOf(p)), uint32(p-startOf(stretchOf(p))))
 }
@@ -87,7 +105,7 @@ func (x *Index) Briefs(era uint64, hits []Hit) []Brief {
 func (t *table) briefs(hits []Hit) (briefs []Brief, c coverage, err error) {
 	t.mu.RLock()
 	c = t.coverage
-	records, err := t.db.NewIter(nil)
+	records, err := t.db.NewIter(&pebble.IterOptions{UpperBound: claimKey(0)})
 	t.mu.RUnlock()
 	if err != nil {
 		return nil, c, err
@@ -107,11 +125,7 @@ func (t *table) briefs(hits []Hit) (briefs []Brief, c coverage, err error) {
 		if hit.Position < r.First || hit.Position >= c.End { // the caller checks only the blocks up to the tip
 			continue
 		}
-		b := Brief{Position: hit.Position, Origin: r.Origin, Digested: len(r.Digests) > 0}
-		if b.Digested {
-			b.Digest = r.Digests[min(int(hit.Position-r.First), len(r.Digests)-1)]
-		}
-		briefs = append(briefs, b)
+		briefs = append(briefs, r.brief(hit.Position))
 	}
 	return briefs, c, nil
 }

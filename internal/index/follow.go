@@ -100,8 +100,9 @@ func (x *Index) needed() bool {
 
 // additions are what some blocks add to a table.
 type additions struct {
-	rows    []row
-	records []digestRecord
+	rows       []row
+	milestones []row // those among the rows
+	records    []digestRecord
 }
 
 // A reader reads one or more blocks from a height, and appends what its table keeps of them.
@@ -119,7 +120,8 @@ func (x *Index) rest(ctx context.Context, d time.Duration) {
 // A feeder extends one open table, upward as blocks are committed and downward to the retention's start.
 type feeder struct {
 	*Index
-	table *table
+	table  *table
+	copied await.Signal // there are new claims
 
 	writing  sync.Mutex
 	coverage coverage
@@ -133,7 +135,7 @@ func (x *Index) keep(ctx context.Context) error {
 		return err
 	}
 	defer t.close()
-	f := &feeder{Index: x, table: t}
+	f := &feeder{Index: x, table: t, copied: await.NewSignal()}
 	if err := f.begin(); err != nil {
 		return err
 	}
@@ -148,6 +150,7 @@ func (x *Index) keep(ctx context.Context) error {
 	defer time.AfterFunc(buildPatience, func() { x.overdue.Store(true) }).Stop()
 	var backfill sync.WaitGroup
 	backfill.Go(func() { f.backfill(ctx) })
+	backfill.Go(func() { f.keepChecking(ctx) })
 	f.follow(ctx)
 	cancel()
 	backfill.Wait()
@@ -288,10 +291,11 @@ func (f *feeder) backfill(ctx context.Context) {
 	step := ledger.Position(firstStep)
 	var copyFailed time.Time
 	for p := f.progress.Load(); ctx.Err() == nil && p.From > p.lowest; p = f.progress.Load() {
-		if time.Since(copyFailed) > copyAgainAfter {
+		if time.Since(copyFailed) > copyAgainAfter && !f.wasMisled() {
 			err := f.copyDown(ctx, p)
 			if err == nil {
 				f.config.Logger.Info("copied part of the index", "folder", f.config.Dir, "from", f.progress.Load().From, "until", p.From)
+				f.copied.Raise()
 				continue
 			} else if !errors.Is(err, errNoSource) && ctx.Err() == nil {
 				f.config.Logger.Warn("cannot copy the index", "why", err)
@@ -333,26 +337,35 @@ func (f *feeder) extendToGap(ctx context.Context, from, until ledger.Position) e
 
 // extendDown adds the positions from one up to the start of the coverage.
 func (f *feeder) extendDown(ctx context.Context, from, until ledger.Position) error {
-	ctx, cancel := context.WithTimeout(ctx, 10*archive.ReadTimeout)
-	defer cancel()
-	height, err := f.config.Log.Locate(ctx, from)
+	more, err := f.readRange(ctx, from, until)
 	if err != nil {
 		return err
 	}
+	return f.write(more, func(c *coverage) {
+		if c.From == until { // or else retention has passed these meanwhile
+			c.From = from
+		}
+	})
+}
+
+// readRange returns the rows of some positions, and the digests of their whole blocks.
+func (x *Index) readRange(ctx context.Context, from, until ledger.Position) (additions, error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*archive.ReadTimeout)
+	defer cancel()
+	height, err := x.config.Log.Locate(ctx, from)
+	if err != nil {
+		return additions{}, err
+	}
 	var more additions
 	for end := from; end < until; {
-		blocks, err := f.read(ctx, height, &more)
+		blocks, err := x.read(ctx, height, &more)
 		if err != nil {
-			return err
+			return additions{}, err
 		}
 		last := blocks[len(blocks)-1]
 		end = last.End()
 		height = last.Height + 1
 	}
 	more.rows = slices.DeleteFunc(more.rows, func(r row) bool { return r.Position < from || r.Position >= until })
-	return f.write(more, func(c *coverage) {
-		if c.From == until { // or else retention has passed these meanwhile
-			c.From = from
-		}
-	})
+	return more, nil
 }

@@ -36,7 +36,9 @@ func (x *Index) readKeys(ctx context.Context, from ledger.Height, into *addition
 		if err != nil {
 			return nil, fmt.Errorf("block %d: %w", b.Height, err)
 		}
-		into.rows = appendMilestones(appendKeys(into.rows, b), b)
+		earlier := len(into.milestones)
+		into.milestones = appendMilestones(into.milestones, b)
+		into.rows = append(appendKeys(into.rows, b), into.milestones[earlier:]...)
 		x.offerSample(b)
 	}
 	return span.Blocks, nil

@@ -122,9 +122,24 @@ func (l layout) step(value []byte, at *Hit) ([]byte, error) {
 
 // clipRecord returns a record of the stretch of from with only its rows in a range, or nil if it has none.
 func clipRecord(key, value []byte, from, until ledger.Position) (_, _ []byte, err error) {
+	l, rows, err := rowsOf(key, value, from, until)
+	if len(rows) == 0 {
+		return nil, nil, err
+	}
+	key, value = l.record(rows)
+	return key, value, nil
+}
+
+func (l layout) record(rows []row) (key, value []byte) {
+	last := &rows[len(rows)-1]
+	return l.appendKey(nil, &last.key, last.Position), l.appendValue(nil, rows)
+}
+
+// rowsOf returns the rows in a range, of a record of the stretch of from.
+func rowsOf(key, value []byte, from, until ledger.Position) (_ layout, _ []row, err error) {
 	const layoutAt = stretchBytes + bucketBytes
-	if len(key) <= layoutAt+offsetBytes {
-		return nil, nil, errMalformed
+	if len(key) <= layoutAt+offsetBytes || layout(key[layoutAt]) > byKey {
+		return 0, nil, errMalformed
 	}
 	l := layout(key[layoutAt])
 	r := row{Hit: Hit{Position: startOf(stretchOf(from))}}
@@ -136,16 +151,12 @@ func clipRecord(key, value []byte, from, until ledger.Position) (_, _ []byte, er
 			copy(r.key[bucketBytes:], value)
 		}
 		if value, err = l.step(value, &r.Hit); err != nil {
-			return nil, nil, err
+			return 0, nil, err
 		} else if from <= r.Position && r.Position < until {
 			rows = append(rows, r)
 		}
 	}
-	if len(rows) == 0 {
-		return nil, nil, nil
-	}
-	last := &rows[len(rows)-1]
-	return l.appendKey(nil, &last.key, last.Position), l.appendValue(nil, rows), nil
+	return l, rows, nil
 }
 
 // A recordWriter adds records to a batch, and keeps the first error.

@@ -172,7 +172,7 @@ func (t *table) write(rows []row, old, c coverage, records ...digestRecord) erro
 		return context.Cause(t.failed)
 	}
 	if c.From < old.From || len(records) > 0 {
-		return t.save(additions{rows, records}, c)
+		return t.save(additions{rows: rows, records: records}, c)
 	}
 	t.mu.Lock()
 	t.buffer.add(rows)
@@ -194,11 +194,7 @@ func (t *table) save(more additions, c coverage) error {
 	w := recordWriter{batch: batch, err: batch.Set(coverageKey, ledger.Marshal(&c), nil)}
 	w.addRun(more.rows)
 	w.addRun(t.buffer.rows)
-	err := w.err
-	for i := range more.records {
-		r := &more.records[i]
-		err = cmp.Or(err, batch.Set(digestKey(r.First+r.Count-1), ledger.Marshal(r), nil))
-	}
+	err := cmp.Or(w.err, addDigests(batch, more.records))
 	if stretchOf(c.From) > stretchOf(t.saved.From) {
 		err = cmp.Or(err, batch.DeleteRange(appendStretch(nil, 0), appendStretch(nil, stretchOf(c.From)), nil))
 	}

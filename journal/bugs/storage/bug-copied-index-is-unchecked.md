@@ -1,9 +1,17 @@
-# A new node keeps a false index that it has copied
+# A new node kept a false index that it had copied
 
-**Open.** Found by a review of the known issues (K39).
+**How it showed.** A review of the known issues listed it (K39). In a test the source left out every row. The new node called 0 entries of 200 the whole history, for good.
 
-**How it shows.** In `TestKnownBugANewNodeKeepsAFalseIndexThatItHasCopied` the source leaves out every row. The new node calls 0 entries of 200 the whole history.
+**The cause.** The copy was never compared with the log.
 
-**Cause.** The copy is never compared with the log.
+**The fix.** As it copies, a node adds up salted hashes of the rows of each 16,384 positions, and stores the sums with the copy. It refuses rows that are out of range or out of order.
+In the background it works out each sum from the outlines. If one differs, it builds both tables again, and copies no more. Digests are compared one by one, and mended in place.
 
-**A fix, not yet tried.** Build each copied stretch again from the outlines, in the background. Digests would need the bodies too.
+**Not chosen.** To read the copied rows back would seek in all 65,536 buckets at each step. An exact sum would accuse honest nodes: a table that `0161e2d` began has no milestones, so one run of those may be lacking.
+
+**The tests.** `TestAFalseCopyIsBuiltAgainFromTheLogEvenAfterARestart`, `TestAFalseDigestIsMended`, `TestATrueCopyIsKept`, `TestACopyMayLackMilestonesButNoEntry` and `TestACopyWhoseRowsAreOutOfPlaceIsRefused`.
+
+**The cost.** A new node reads the outlines of all that it copied, and for digests its hospital's bodies. A source that rolled back to `0161e2d` and forward again within one sum's positions costs a needless rebuild.
+
+**What is left.** Promise 130 has the copy serve with no archive, so it is used before it is checked: `TestKnownBugANewNodeUsesACopiedIndexBeforeItHasCheckedIt`.
+Nothing can check rows whose outlines are discarded. What `0a5b7b2` copied has no sums.
