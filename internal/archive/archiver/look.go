@@ -84,7 +84,11 @@ func (k *Keeper) find(ctx context.Context, reader *archive.Reader, status *paxos
 	depth := k.depth(status, h)
 	p, err := reader.Find(ctx, h, depth)
 	if err == nil && depth < archive.WithBodies && !k.expired(status, &p.Proposal(p.Name.High).Header) {
-		return reader.Find(ctx, h, archive.WithBodies)
+		depth = archive.WithBodies
+		p, err = reader.Find(ctx, h, depth)
+	}
+	if err == nil && reader == k.unlinked {
+		err = reader.CheckRivals(ctx, p, depth)
 	}
 	return p, err
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
@@ -19,40 +18,6 @@ func TestKnownBugDropsGoOnForAMinuteOnceOnlyBatchesMayDelete(t *testing.T) {
 		broken = errors.New("it drops on the strength of an earlier probe")
 	}
 	knownbug.Expect(t, broken, "an earlier probe")
-}
-
-func TestKnownBugAnotherBranchsSegmentHidesRotBelowAGap(t *testing.T) {
-	simulate(t, 3, 0, func(c *cluster) {
-		const rotten = 3
-		c.settings = "?lost=4-6"
-		ghost := c.log.Fork()
-		for ghost.Head().Height < rotten {
-			ghost.Append("left out")
-		}
-		c.grow(3)
-		c.archiveWithGap()
-		c.declareLost()
-		c.flipBit(c.bodiesOf(rotten)[0])
-		_, err := c.open().Put(c.Context(), c.marker(), ghost.Lineage, archive.Spans{*ghost.Span(1, rotten)})
-		c.must(err)
-
-		k := c.keeper(0)
-		k.config.Proposal = func(h ledger.Height) (*ledger.Proposal, error) {
-			if h < 7 {
-				return nil, errMissing
-			}
-			return c.proposal(h)
-		}
-		c.must(k.checkMarker(c.Context(), c.marker(), false))
-		k.scrub.readBegan = time.Now() // so that it begins at the first block
-		for range c.top() {
-			time.Sleep(k.readAll(c.Context()))
-		}
-		if !k.damage.gaps.Has(rotten) {
-			err = errors.New("the scrub finds no rot")
-		}
-		knownbug.Expect(c.T, err, "finds no rot")
-	})
 }
 
 // The log gains 4 MiB a second, which is a thirtieth of the peak.

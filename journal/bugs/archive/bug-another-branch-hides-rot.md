@@ -1,9 +1,14 @@
-# Below a gap, another branch's segment hides rot from the scrub
+# Below a gap, another branch's segment hid rot from the scrub
 
-**Open.** Found by a review of [an earlier fix](bug-scrub-missed-cut-off-blocks.md) (K55).
+**Found by** a review of [an earlier fix](bug-scrub-missed-cut-off-blocks.md) (K55).
 
-**How it shows.** `TestKnownBugAnotherBranchsSegmentHidesRotBelowAGap`: the true segment's bodies have rotted, a certified one of another branch is sound, and nothing is reported.
+**How it showed.** The true segment had rotted, a certified one of another branch was sound, and nothing was reported.
 
-**Cause.** No hash leads to those blocks, so the scrub takes the first sound segment.
+**Cause.** No hash leads to those blocks, so the scrub took the first sound segment.
 
-**A fix, not yet tried.** Require that every certified branch there is whole. It belongs in `lookAt`, or the look that follows damage would end the report again.
+**Fix.** Where a node cannot link a segment, it requires a sound copy of every certified branch among those heights. The evidence or the outlines show a branch, so rot in either is seen too.
+The look that ends damage has the same rule.
+
+**Cost.** Two more listings for each such segment. Rot in the abandoned branch is reported as well, since nothing tells the two apart.
+
+**Test.** `TestAnotherBranchsSegmentHidesNoRotBelowAGap`.
