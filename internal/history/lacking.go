@@ -86,7 +86,7 @@ func (h *History) lacking(status *paxos.Status, archiveFailing bool) disk.Ranges
 // LacksOnlyCopies reports whether the log has no archive, and this node lacks blocks that a write-off has passed. It is cheap.
 func (h *History) LacksOnlyCopies() bool {
 	status := h.config.Status()
-	return !status.Membership.HasArchive() && h.Lacks(disk.Ranges{}.With(h.retained(status)))
+	return !status.Membership.HasArchive() && (h.Lacks(disk.Ranges{}.With(h.retained(status))) || h.seeksLostOutlines())
 }
 
 // Rotten counts the blocks that the node is [History.Lacking] after damage to its disk. It is cheap.

@@ -15,6 +15,7 @@ const (
 	packScrub
 	holes
 	unstocked
+	unoutlined
 	unreachable
 	unlinked
 	topics
