@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/dev"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/tools/cli"
@@ -43,17 +42,33 @@ func TestEntriesBeforeADeclaredLossAreArchived(t *testing.T) {
 	archiveAroundTwoLosses(t, func(d disaster) { d.declareAndReplace(1) })
 }
 
-func TestKnownBugARestoreFromTheArchiveStopsAtARecentDeclaredLoss(t *testing.T) {
+func TestARestoreFromTheArchiveGoesPastARecentDeclaredLoss(t *testing.T) {
 	slowtest.Mark(t)
-	d := archiveAroundTwoLosses(t, func(d disaster) { d.declare() }) // a replacement would bring a checkpoint
+	d := archiveAroundTwoLosses(t, func(d disaster) { d.declare() }) // a replacement would bring a checkpoint of its own
+	d.run("sixth\n", "append").exits(cli.ExitDone)
+	await(t, "the archive has the last entry, and a snapshot", func() bool {
+		snapshots, err := filepath.Glob(filepath.Join(strings.TrimPrefix(d.options.Archive, "file://"), "*/snapshots/*/*/*/*-*-1-*"))
+		check(t, err)
+		return len(snapshots) > 0 && d.archived(6, "sixth")()
+	})
 	d.strike()
 	var r restored
-	kestrel(t, "", "dev", "restore", "--json", "--declare-lost", "--give-up", "1h", "--dir", d.options.Dir).decode(&r)
-	var broken error
-	if r.Next < 4 {
-		broken = fmt.Errorf("the archive has position 3, and the restore goes on from position %d", r.Next)
+	kestrel(t, "", "dev", "restore", "--json", "--give-up", "1h", "--dir", d.options.Dir).decode(&r)
+	if r.Next != 7 {
+		t.Fatalf("the archive has position 6, and the restore goes on from position %d", r.Next)
 	}
-	knownbug.Expect(t, broken, "from position 2")
+	d.up()
+	for at, want := range map[int]string{5: "fifth", 6: "sixth"} {
+		d.run("", fmt.Sprint("read --raw --limit 1 --from ", at)).exits(cli.ExitDone).prints(want + "\n")
+	}
+}
+
+// archived returns a condition: that the archive has an entry at a position.
+func (d disaster) archived(at int, want string) func() bool {
+	return func() bool {
+		read := kestrel(d.t, "", "archive", "read", "--genesis", d.GenesisPath(), "--raw", "--from", fmt.Sprint(at), d.options.Archive)
+		return strings.HasPrefix(read.stdout, want)
+	}
 }
 
 // archiveAroundTwoLosses declares two entries lost that the archive never had, and requires that it gets those before each.
@@ -62,12 +77,7 @@ func archiveAroundTwoLosses(t *testing.T, declare func(disaster)) disaster {
 	o := dev.Options{Dir: t.TempDir(), Acceptors: 3, Spares: 1, DieWithParent: true, Archive: "file://" + t.TempDir()}
 	d := disaster{startClusterWith(t, o), o}
 	d.run("archived\n", "append").exits(cli.ExitDone)
-	archived := func(from int, want string) func() bool {
-		return func() bool {
-			return strings.HasPrefix(kestrel(t, "", "archive", "read", "--genesis", d.GenesisPath(), "--raw", "--from", fmt.Sprint(from), o.Archive).stdout, want)
-		}
-	}
-	await(t, "the entry is archived", archived(0, "archived"))
+	await(t, "the entry is archived", d.archived(0, "archived"))
 	await(t, "the log has recorded its archive", func() bool { s := d.status(); return s.Archive != nil && s.Archive.KeepFrom > 1 })
 	folder, away := strings.TrimPrefix(o.Archive, "file://"), filepath.Join(t.TempDir(), "away")
 	check(t, os.Rename(folder, away))
@@ -78,8 +88,8 @@ func archiveAroundTwoLosses(t *testing.T, declare func(disaster)) disaster {
 	check(t, os.Rename(away, folder))
 	d.rotPacks(key)
 	declare(d)
-	await(t, "the first sound entry is archived", archived(1, "first"))
-	await(t, "the second sound entry is archived", archived(3, "third"))
+	await(t, "the first sound entry is archived", d.archived(1, "first"))
+	await(t, "the second sound entry is archived", d.archived(3, "third"))
 	return d
 }
 
@@ -104,6 +114,21 @@ func TestALaterRecoveryNeedsTheBlocksBeforeADeclaredLoss(t *testing.T) {
 	d.up()
 	d.run("", "read --raw --limit 1").exits(cli.ExitDone).prints("first\n")
 	d.run("", "read --from 2").exits(cli.ExitFailed, "position 4")
+}
+
+func TestTheOutlineOfADeclaredLossOutlivesTheNodeThatHadIt(t *testing.T) {
+	slowtest.Mark(t)
+	d := newDisaster(t, 1, false)
+	d.run("before\n", "append --key anna").exits(cli.ExitDone)
+	key := d.appendAroundTwoLosses()
+	d.run("after\n", "append --key anna").exits(cli.ExitDone)
+	check(t, d.Down())
+	d.rotPacks(key)
+	newcomer := d.declare()
+	d.run("", "member replace --timeout 2m n1="+newcomer).exits(cli.ExitDone)
+	check(t, d.Stop("n1"))
+	d.run("", "read --timeout 1m --key anna --raw").exits(cli.ExitDone).prints("before\nafter\n")
+	d.run("", "lookup --timeout 1m anna --node "+newcomer).exits(cli.ExitDone) // it fails unless the history is complete
 }
 
 // appendAroundTwoLosses appends five entries, and returns the key of the second and the fourth.

@@ -29,11 +29,7 @@ A page is now cut before any block that is written off. The first two tests abov
 
 ## What is left
 
-The archive never gets the outline of a hole that it did not have. So until the next checkpoint is archived, a restore from the archive alone goes back to the hole, and saves the rest (I02):
-`TestKnownBugARestoreFromTheArchiveStopsAtARecentDeclaredLoss`. No fix was tried. A checkpoint at the start of such an era should do.
+Two more finds of that check have pages of their own: [I02](bug-restore-stopped-at-a-declared-loss.md) and [I05](bug-lost-blocks-outline-not-copied.md).
 
 Protocol version 6 can record no gap, so there the log is still trimmed. If a lost block's header is gone too, [nodes cannot link what is below it](../archive/bug-lost-segment-hid-earlier-entries.md#what-is-left).
 In both cases the command names all the blocks that it writes off. A store that is only a backup is not given the blocks that it lacks below the hole.
-
-With no archive, after a second recovery with `--history` and three replacements, a read of one patient stops at the hole and is told to try again, and her lookup is incomplete (I05).
-Cutting the page did not end that. The cause is not traced: perhaps no newcomer copies the hole's outline.
