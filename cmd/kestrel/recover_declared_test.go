@@ -122,6 +122,7 @@ func TestTheOutlineOfADeclaredLossOutlivesTheNodeThatHadIt(t *testing.T) {
 	d.run("before\n", "append --key anna").exits(cli.ExitDone)
 	key := d.appendAroundTwoLosses()
 	d.run("after\n", "append --key anna").exits(cli.ExitDone)
+	d.passACheckpoint() // or the newcomer might replay the lost blocks
 	check(t, d.Down())
 	d.rotPacks(key)
 	newcomer := d.declare()
