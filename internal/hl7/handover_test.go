@@ -56,11 +56,15 @@ func TestACursorThatPassedOverFHIRSaysSo(t *testing.T) {
 }
 
 func TestWithoutFHIRFreesAFeedFromAWaitingNotice(t *testing.T) {
-	d := &delivery{Outbound: Outbound{WithoutFHIR: true}}
+	d := &delivery{Outbound: Outbound{WithoutFHIR: true}, cursor: cursor{Next: 5}, cursorFile: new(volatileFile)}
+	check(t, d.cursor.chooseFHIR(true))
 	check(t, d.undelivered.open(t.TempDir()+"/cursor"))
 	check(t, d.undelivered.add("1-ann.hl7", noticeOf(Outbound{}, aCancellation)))
 	check(t, d.retryWaiting(t.Context()))
 	if !d.noneUndelivered() {
 		t.Error("the notice still waits")
+	}
+	if err := d.cursor.chooseFHIR(false); err == nil || !strings.Contains(err.Error(), `"next_position" to 1 `) || d.savedAt.IsZero() {
+		t.Errorf("no saved cursor leads back to the notice: %v", err)
 	}
 }

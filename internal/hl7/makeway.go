@@ -30,6 +30,5 @@ func (d *delivery) resendOrMakeWay(ctx context.Context, text string, pause time.
 	if err == nil || retrying.Err() == nil || ctx.Err() != nil || errors.Is(err, errNoConnection) {
 		return err
 	}
-	d.madeWay = true
 	return fmt.Errorf("%w: %w", errNoAnswer, os.ErrDeadlineExceeded)
 }

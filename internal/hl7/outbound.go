@@ -105,7 +105,7 @@ type delivery struct {
 	undelivered undelivered
 	failures    map[string]failure // of waiting messages, by name
 	hungUp      bool               // on the last retry of this round
-	madeWay     bool               // a retry of this round was cut short
+	madeWay     bool               // a new message waits behind a retry of this round that got no answer
 	newWaits    atomic.Bool        // a new message is waiting for mu
 }
 
@@ -124,6 +124,7 @@ type failure struct {
 	strikes   int
 	delivered uint64 // at the last try
 	silent    bool   // the last try got no answer
+	hurried   int    // how many tries in a row had to make way for any new message
 }
 
 // Run delivers messages until ctx ends or the log cannot be read on. It moves the cursor past a message
@@ -394,8 +395,7 @@ func (d *delivery) retryOne(ctx context.Context, name string) (taken bool, _ err
 		return false, err
 	}
 	if d.WithoutFHIR && isNotice(split(text)) {
-		d.notHL7.Add(1)
-		return true, d.undelivered.remove(name)
+		return true, d.dropNotice(name)
 	}
 	f, known := d.failures[name]
 	if f.silent && d.madeWay { // its turn comes once that message is taken or given up
@@ -406,11 +406,16 @@ func (d *delivery) retryOne(ctx context.Context, name string) (taken bool, _ err
 		pause *= redials
 	}
 	resend := d.listeners[0].resend
-	if f.silent && d.ByPatient {
+	wasSilent := f.silent && d.ByPatient
+	if wasSilent && max(f.hurried, f.strikes) < maxTries-1 {
 		resend = d.resendOrMakeWay
+		f.hurried++
+	} else { // the message may only be slow, so it has all its time now and then, and before it is given up
+		f.hurried = 0
 	}
 	err = resend(ctx, d.withTrueMark(name, text), pause)
 	f.silent = errors.Is(err, os.ErrDeadlineExceeded)
+	d.madeWay = d.madeWay || wasSilent && f.silent && d.newWaits.Load()
 	shaken := d.hungUp
 	d.hungUp = errors.Is(err, errNoAnswer) && !errors.Is(err, os.ErrDeadlineExceeded)
 	switch {
@@ -434,6 +439,20 @@ func (d *delivery) retryOne(ctx context.Context, name string) (taken bool, _ err
 	d.Logger.Error("a message is given up, because the listener takes others and not this one: its patient's later ones wait until a person settles it",
 		"position", positionOf(name), "error", err, "folder", d.undelivered.givenUpDir)
 	return false, d.undelivered.giveUp(name)
+}
+
+// dropNotice first has the cursor say where to go back to for a waiting notice.
+func (d *delivery) dropNotice(name string) error {
+	d.cursorMu.Lock()
+	defer d.cursorMu.Unlock()
+	if at := leadingPosition(name); d.cursor.NoFHIRFrom == nil || at < *d.cursor.NoFHIRFrom {
+		d.cursor.NoFHIRFrom = &at
+		if err := d.saveCursor(); err != nil {
+			return err
+		}
+	}
+	d.notHL7.Add(1)
+	return d.undelivered.remove(name)
 }
 
 func (d *delivery) lag() Lag {

@@ -10,6 +10,6 @@
 
 **Not chosen.** A second connection for the retry would let a crash repeat two messages.
 
-**Cost.** On a busy feed, a message that is much slower than the rest is given up sooner, for a person to settle.
+**Cost.** On a busy feed, a message that is much slower than the rest [was given up](bug-slow-message-was-given-up.md), so some retries now have their whole time.
 
 **Test.** `TestRetriesOfUnansweredMessagesMakeWayForANewOne`.
