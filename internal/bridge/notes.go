@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -33,6 +34,9 @@ func RefusesMark(notes []Note, mark ledger.Position) bool {
 	return slices.ContainsFunc(notes, func(n Note) bool { return n.Kind == MarkBeyond && n.Position < mark })
 }
 
+// ErrNoteDiscarded reports that a request has had a note, which may have kept it out.
+var ErrNoteDiscarded = errors.New("the log has discarded a note on this request")
+
 // A NoteLog is what [Notes] needs of the cluster.
 type NoteLog interface {
 	Hospital() string
@@ -51,7 +55,10 @@ type Notes struct {
 // Unless fresh is set, the result is only as recent as the client's last lookup.
 func (n Notes) Of(ctx context.Context, request string, end ledger.Position, fresh bool) (notes []Note, _ error) {
 	from := end - min(end, ledger.Position(n.Window))
-	found, err := n.Log.Lookup(ctx, n.key(request), client.LookupOptions{Fresh: fresh, From: from, Origin: n.Log.Hospital(), OwnWord: true})
+	found, err := n.lookUp(ctx, request, from, fresh)
+	if err == nil && found.CompleteFrom > from {
+		err = n.checkIndexBeginsAt(ctx, found.CompleteFrom, from)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +69,20 @@ func (n Notes) Of(ctx context.Context, request string, end ledger.Position, fres
 		}
 	}
 	return notes, nil
+}
+
+func (n Notes) lookUp(ctx context.Context, request string, from ledger.Position, fresh bool) (*client.History, error) {
+	return n.Log.Lookup(ctx, n.key(request), client.LookupOptions{Fresh: fresh, From: from, Origin: n.Log.Hospital(), OwnWord: true})
+}
+
+// checkIndexBeginsAt tells why a lookup began late, by one of a key that has no notes. A short index is left to the caller,
+// who sees it in the patient's history too.
+func (n Notes) checkIndexBeginsAt(ctx context.Context, began, asked ledger.Position) error {
+	empty, err := n.lookUp(ctx, "", asked, false)
+	if err == nil && empty.CompleteFrom < began {
+		return ErrNoteDiscarded
+	}
+	return err
 }
 
 // Add appends a note, unless the request has the same one already, and returns the request's notes.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/consumer"
 	"example.com/kestrel/internal/fhir/r4"
 	"example.com/kestrel/ledger"
 )
@@ -25,6 +26,7 @@ type fakeLog struct {
 	completeFrom ledger.Position
 	archived     bool            // the entries before completeFrom are not discarded
 	scopedTo     string          // if set, a lookup with no user is given only this hospital's entries
+	notesGoneTo  ledger.Position // earlier notes are discarded, though the index has them
 	notes        int             // among the entries
 	given        int             // entries, by all lookups
 	lookupErr    error           // if set, of every lookup
@@ -61,6 +63,10 @@ func (l *fakeLog) Lookup(_ context.Context, key string, options client.LookupOpt
 	h := &client.History{AsOf: ledger.Mark{Era: l.era, Position: ledger.Position(len(l.entries))}, CompleteFrom: max(l.completeFrom, options.From)}
 	for _, e := range l.entries[h.CompleteFrom:] {
 		if e.Key != key {
+			continue
+		}
+		if e.Position < l.notesGoneTo && consumer.IsRecord(&e) {
+			h.CompleteFrom = e.Position + 1
 			continue
 		}
 		if l.Scoped() && options.User == "" && e.Origin != l.scopedTo {

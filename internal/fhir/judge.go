@@ -2,6 +2,7 @@ package fhir
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -116,7 +117,9 @@ func (ch *change) judge(c *chart, resendWindow uint64) (verdict, error) {
 		return ch.judgeNew(c, resendWindow)
 	}
 	versions, err := c.versionsOf(ch.kind, id)
-	switch {
+	switch p, _ := errors.AsType[*problem](err); {
+	case p != nil && p.status == http.StatusNotFound && c.asOf.Era > 0: // the resend of a lost resource gets the same id
+		return verdict{}, unsettled("no " + ch.kind + " has that id so far: if a restore has lost it, send its POST again first")
 	case err != nil:
 		return verdict{}, err
 	case ch.isUpdate:

@@ -43,7 +43,7 @@ func (s *server) makeFinal(ctx context.Context, ch *change, c *chart, refusal er
 		}
 	case (p.status == http.StatusConflict || p.code == codeMultipleMatches) && ch.mayRestOnOlderThan(c, s.ResendWindow/2):
 		recent := bridge.Notes{Log: s.log, Window: s.ResendWindow / 2} // an older note may be about to leave the index too
-		if _, err := recent.Add(ctx, ch.noteName(), c.asOf.Position, bridge.Note{Kind: refusedNote}); err != nil {
+		if _, err := recent.Add(ctx, ch.noteName(), c.asOf.Position, bridge.Note{Kind: refusedNote}); err != nil && !errors.Is(err, bridge.ErrNoteDiscarded) {
 			return err
 		}
 	}
@@ -57,7 +57,7 @@ func (s *server) admit(ctx context.Context, ch *change, c *chart, cached bool) e
 	if err == nil {
 		err = s.claimKey(ctx, ch, c)
 	}
-	if cached && errors.As(err, new(*problem)) {
+	if cached && (errors.As(err, new(*problem)) || errors.Is(err, bridge.ErrNoteDiscarded)) {
 		return errJudgeAgain
 	}
 	return err

@@ -91,3 +91,40 @@ func TestARefusalForARecentRivalNeedsNoNote(t *testing.T) {
 		t.Errorf("the log has %d entries", len(l.entries))
 	}
 }
+
+func TestADiscardedNoteLetsNoWriteIn(t *testing.T) {
+	l := new(fakeLog)
+	b := l.bridge(t, "north")
+	b.ResendWindow = 100
+	const beyond = `If-Match: W/"chart-2"`
+	b.create(order("1"), beyond).is(412)
+	b.create(orderFor(bob), keyA).is(201)
+	b.create(order("2"), keyA).is(409)
+	l.notesGoneTo = 3
+	b.create(order("1"), beyond).is(503, "discarded")
+	b.create(order("2"), keyA).is(503, "discarded")
+	b.create(orderFor(bob), keyA).is(200)
+	b.create(order("2"), keyB).is(201)
+}
+
+func TestAShortIndexKeepsNoConditionalCancellationOut(t *testing.T) {
+	l := new(fakeLog)
+	l.add("south", "filler", "x")
+	id := l.bridge(t, "north").create(order("1")).id()
+	l.completeFrom = 1
+	b := l.bridge(t, "north")
+	b.ResendWindow = 100
+	b.update(id, "cancelled", `If-Match: W/"1"`, keyA).is(200)
+}
+
+// The order's resend gives it the same id again, so a copy of the update may still land.
+func TestAnUpdateOfAnOrderThatARestoreLostIsNotRefused(t *testing.T) {
+	l := new(fakeLog)
+	id := l.bridge(t, "north").create(order("1")).id()
+	l.entries, l.era = nil, 1
+	b := l.bridge(t, "north")
+	b.get(medicationRequest + "/" + id).is(404)
+	b.update(id, "cancelled").is(503, "restore")
+	b.create(order("1")).is(201, id)
+	b.update(id, "cancelled").is(200)
+}

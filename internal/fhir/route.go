@@ -175,6 +175,9 @@ func (s *server) explain(r *http.Request, err error) *problem {
 		code, why = "transient", "the bridge has stopped"
 	case errors.Is(err, client.ErrDenied):
 		code, why = "forbidden", fmt.Sprintf("%v (a user and a purpose go in the headers %s and %s)", err, userHeader, purposeHeader)
+	case errors.Is(err, bridge.ErrNoteDiscarded):
+		return problemf(http.StatusServiceUnavailable, codeIncomplete,
+			"%v, which may have refused it: search, and if it is still wanted send it with a new Idempotency-Key", err)
 	case errors.Is(err, client.ErrConditionFailed):
 		why = "other entries of the patient kept coming first"
 	}

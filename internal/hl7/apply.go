@@ -318,7 +318,9 @@ func (o order) judge(history *history, window ledger.Position) (_ answer, decide
 			continue
 		}
 		why := "came first"
-		if e.position < o.since.Position {
+		if e.position < o.since.Position && e.origin != "" && !e.isHL7 {
+			why = "is no HL7 message, and no delivered mark covers that, even if it came as a document: take a mark from kestrel lookup"
+		} else if e.position < o.since.Position {
 			why = "was never delivered with that mark: look the patient up"
 		}
 		a := refuse(codeLocked, "the condition failed: the entry at position %d, from %s, %s", e.position, cmp.Or(e.origin, "another hospital"), why)

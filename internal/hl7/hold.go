@@ -2,7 +2,9 @@ package hl7
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync"
 
 	"example.com/kestrel/internal/bridge"
 	"example.com/kestrel/ledger"
@@ -36,30 +38,62 @@ func (s *server) holdReplacements(ctx context.Context, orders []order, answers [
 	if !slices.ContainsFunc(answers, func(a answer) bool { return a.status == "AE" || a.code == codeLocked }) {
 		return nil
 	}
-	awaited := map[string]hold{} // by patient
+	var missing []missingCancellation
 	for i, o := range orders {
 		if answers[i].status == "AA" {
 			continue
 		}
-		if h := awaited[o.key]; len(h) > 0 && answers[i].unsettled() && o.digest != nil && o.digest.places() {
-			if err := s.noteHold(ctx, o, h); err != nil {
+		if len(missing) > 0 && answers[i].unsettled() && o.digest != nil && o.digest.places() {
+			if err := s.noteHold(ctx, o, missing); err != nil {
 				return err
 			}
 		}
-		d := digestOf(o.message) // an unfit message has none yet, and may have no key
-		for _, key := range o.possibleKeys() {
-			if d.cancels() && (o.key == "" || o.key == key) && len(awaited[key]) < maxAwaited {
-				awaited[key] = append(awaited[key], *d)
-			}
+		if d := digestOf(o.message); d.cancels() { // an unfit message has no digest or key yet
+			key, _ := o.patient(s.Authority, s.IdentifierType)
+			missing = append(missing, missingCancellation{d, key, likenessOf(o.message)})
 		}
 	}
 	return nil
 }
 
-func (s *server) noteHold(ctx context.Context, o order, h hold) error {
+// A missingCancellation is one of a batch that is not known to be in the log.
+type missingCancellation struct {
+	digest  *digest
+	key     string // empty if its PID-3 is at fault
+	patient likeness
+}
+
+// holdOf returns those cancellations that are of an order's patient. One with no key is hers if it looks so, or if it cancels an order of hers.
+func (s *server) holdOf(ctx context.Context, o order, missing []missingCancellation) (h hold, _ error) {
+	patient := likenessOf(o.message)
+	lookUp := sync.OnceValues(func() (*history, error) { return s.lookup(ctx, s.index, order{key: o.key}) })
+	for _, c := range missing {
+		isHers := c.key == o.key || c.key == "" && c.patient.matches(patient)
+		if c.key == "" && !isHers {
+			history, err := lookUp()
+			if err != nil {
+				return nil, err
+			}
+			isHers = history.placesAnyOf(c.digest)
+		}
+		if isHers && len(h) < maxAwaited {
+			h = append(h, *c.digest)
+		}
+	}
+	return h, nil
+}
+
+func (s *server) noteHold(ctx context.Context, o order, missing []missingCancellation) error {
 	ctx, cancel := s.timed(ctx)
 	defer cancel()
-	_, err := s.notes.Add(ctx, o.noteName(), ledger.Position(s.end.Load()), bridge.Note{Kind: holdNote, Detail: ledger.Marshal(&h)})
+	h, err := s.holdOf(ctx, o, missing)
+	if err != nil || len(h) == 0 {
+		return err
+	}
+	_, err = s.notes.Add(ctx, o.noteName(), ledger.Position(s.end.Load()), bridge.Note{Kind: holdNote, Detail: ledger.Marshal(&h)})
+	if errors.Is(err, bridge.ErrNoteDiscarded) { // which holds the order too
+		return nil
+	}
 	return err
 }
 

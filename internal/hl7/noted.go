@@ -2,6 +2,7 @@ package hl7
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"example.com/kestrel/client"
@@ -15,13 +16,20 @@ var errJudgeAgain = fmt.Errorf("%w: the log has moved on", client.ErrConditionFa
 
 var markBeyond = refuse(codeLocked, "the condition failed: ZKC-1 is beyond the end of the log, or was so when this message was first sent")
 
+var noteDiscarded = answer{
+	status: "AR", code: codeLocked,
+	text: "it was once refused or held for a cancellation, and the log has discarded the note of that: if it still stands, give it a new control id",
+}
+
 // noteName is the same for every resend.
 func (o order) noteName() string { return "HL7 " + string(o.digest.text[:]) }
 
 // refuseMark makes the refusal of a mark beyond the log's end hold once the log has passed that mark.
 func (s *server) refuseMark(ctx context.Context, o order, history *history) (answer, error) {
 	notes, err := s.notes.Add(ctx, o.noteName(), history.asOf.Position, bridge.Note{Kind: bridge.MarkBeyond})
-	if err != nil {
+	if errors.Is(err, bridge.ErrNoteDiscarded) {
+		return noteDiscarded, nil
+	} else if err != nil {
 		return answer{}, err
 	} else if !bridge.RefusesMark(notes, o.since.Position) {
 		return answer{}, errJudgeAgain
@@ -37,6 +45,10 @@ func (s *server) heedNotes(ctx context.Context, o order, known *chart, history *
 	}
 	notes, err := s.notes.Of(ctx, o.noteName(), known.mark.Position, history == nil)
 	switch {
+	case errors.Is(err, bridge.ErrNoteDiscarded) && history == nil:
+		return nil, errJudgeAgain
+	case errors.Is(err, bridge.ErrNoteDiscarded):
+		return &noteDiscarded, nil
 	case err != nil || len(notes) == 0:
 		return nil, err
 	case history == nil:

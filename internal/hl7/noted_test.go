@@ -16,6 +16,7 @@ type noteBook struct {
 	mu      sync.Mutex
 	entries []client.Entry
 	take    func() ledger.Position // the next position
+	goneTo  ledger.Position        // earlier notes are discarded
 }
 
 func (b *noteBook) notes() bridge.Notes { return bridge.Notes{Log: b, Window: DefaultResendWindow} }
@@ -27,7 +28,9 @@ func (b *noteBook) Lookup(_ context.Context, key string, _ client.LookupOptions)
 	defer b.mu.Unlock()
 	h := new(client.History)
 	for _, e := range b.entries {
-		if e.Key == key {
+		if e.Key == key && e.Position < b.goneTo {
+			h.CompleteFrom = e.Position + 1
+		} else if e.Key == key {
 			h.Entries = append(h.Entries, e)
 		}
 	}
@@ -115,4 +118,47 @@ func TestAHoldStaysLiftedIfTheNumberIsPlacedAgain(t *testing.T) {
 	l.bridge().wants(t, numbered("1")+"ORC|NW|7\r", "AA")
 	l.bridge().wants(t, batchOf(cancellation+"ZKC|0\r", again, other), "AE AR AR")
 	l.bridge().wants(t, batchOf(cancellation, again, other), "AA AA AA")
+}
+
+func TestAReplacementWaitsForACancellationWhosePatientIsMisspelt(t *testing.T) {
+	const hers = "PID|||ann^^^NHS~77^^^WARD||Smith^Ann"
+	const inHistory, elsewhere = "ORC|CA|6", "ORC|CA|7"
+	for _, c := range []struct{ pid, orc, want string }{
+		{"PID|||ann ^^^NHS", elsewhere, "AR"},
+		{`PID|||A\X4E\ n&1^^^NHS`, elsewhere, "AR"},
+		{"PID|||77^^^WARD", elsewhere, "AR"},
+		{"PID|||? ?^^^NHS||SMITH^ANN", elsewhere, "AR"},
+		{"PID|||78^^^WARD", inHistory, "AR"},
+		{"NTE|no patient", inHistory, "AR"},
+		{"PID|||bob ^^^NHS", elsewhere, "AA"},
+		{"PID|||", elsewhere, "AA"},
+	} {
+		s := new(lateLog).bridge()
+		s.Authority = "NHS"
+		of := func(id, pid, orc string) string {
+			return strings.Replace(numbered(id), "PID|||ann", pid, 1) + orc + "\r"
+		}
+		s.wants(t, of("0", hers, "ORC|NW|6"), "AA")
+		replacement := of("2", hers, "ORC|NW|8")
+		s.wants(t, batchOf(of("1", c.pid, c.orc), replacement), "AE AR")
+		if got := s.statuses(t, replacement); got != c.want {
+			t.Errorf("behind a cancellation with %q, the new order gets %s", c.pid, got)
+		}
+		s.wants(t, batchOf(of("1", hers, c.orc), replacement), "AA AA")
+	}
+}
+
+func TestADiscardedNoteLetsNoMessageIn(t *testing.T) {
+	l := new(lateLog)
+	s := l.bridge()
+	beyond, replacement := numbered("1")+"ZKC|3\r", numbered("2")+"ORC|NW|8\r"
+	batch := batchOf(numbered("3")+"ORC|CA|7\rZKC|misspelt\r", replacement)
+	s.wants(t, beyond, "AE")
+	s.wants(t, batch, "AE AR")
+	l.others += 3
+	l.book.goneTo = 3
+	s.wants(t, beyond, "AR")
+	s.wants(t, numbered("4")+"ORC|NW|9\r", "AA")
+	s.wants(t, replacement, "AR")
+	s.wants(t, batch, "AE AR")
 }

@@ -38,3 +38,12 @@ func TestFiltersChooseNoticesAsOtherMessages(t *testing.T) {
 		t.Error("a resource is left out, or other JSON is delivered")
 	}
 }
+
+func TestAMarkThatFailsOnAResourceDoesNotCallItUndelivered(t *testing.T) {
+	l := new(lateLog)
+	l.add("south", aCancellation)
+	got := resend(t, l.bridge(), anOrder+"ZKC|H1\r", 1)
+	if !strings.Contains(got, "MSA|AE") || !strings.Contains(got, "is no HL7 message") || strings.Contains(got, "never delivered") {
+		t.Errorf("the answer is %q", got)
+	}
+}

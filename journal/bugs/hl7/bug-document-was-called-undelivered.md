@@ -1,0 +1,13 @@
+# An `AE` called a delivered document undelivered
+
+**Found by** an independent check of the connectors (D56).
+
+**How it showed.** A listener had a FHIR order as a document. An order on a later mark got `AE`, which said that the entry was never delivered.
+
+**Cause.** The text was older than the documents.
+
+**Fix.** The `AE` says that no delivered mark covers such an entry, and that one from `kestrel lookup` does.
+
+**Not chosen.** Letting the mark cover it, as the check expected. A pharmacy's system checks no document for conflicts, so an order could then land beside a drug that it knew nothing of.
+
+**Test.** `TestAMarkThatFailsOnAResourceDoesNotCallItUndelivered`.
