@@ -54,10 +54,11 @@ func decides(membership *state.Membership, operator *ledger.Enrolment, node ledg
 
 // isOwnRevocation reports whether the caller has shown a request that will revoke this node.
 // This node may be behind, so it takes the word of a node with the right to a seat that another hospital has gone first.
+// A gateway-only node does not, since it cannot tell when such a request is spent.
 func (s *server) isOwnRevocation(ctx context.Context, encoded []byte) bool {
 	key, operator := s.liveRevocation(encoded)
 	if operator == nil || key != s.credentials.Key {
 		return false
 	}
-	return caller(ctx).Seat || decides(s.node.Status().Membership, operator, key, s.credentials.Hospital)
+	return caller(ctx).Seat && !s.gatewayOnly || decides(s.node.Status().Membership, operator, key, s.credentials.Hospital)
 }

@@ -18,5 +18,6 @@ and `TestANodeIsAskedForItsRecordsBeforeItsRevocationIsHandedIn`.
 
 **The cost.** The revocation of a silent node takes a second more. After a request that fails, the node's reads need most acceptors for a minute, and then one, once.
 The minute is a timer, since a node that hears nothing cannot tell a lost request from its revocation.
+A corrupt node with the right to a seat, and its operator, can keep another node in that state.
 
-**What is left.** A node that is dead, cut off or of `0a5b7b2` is not told. Its `missing` line is true, and is shown for later patients too.
+**What is left.** A node that is dead, cut off or of `0a5b7b2` is not told, and a gateway-only node heeds only its own hospital's request. Its `missing` line is true, and is shown for later patients too.
