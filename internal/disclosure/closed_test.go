@@ -1,6 +1,7 @@
 package disclosure
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -48,5 +49,18 @@ func TestANodeWhoseRevocationFailsNeedsNoKeeperLater(t *testing.T) {
 		w.revoke("n6")
 		w.must(w.give("n6", "dr-a"))
 		w.want("n1", "n6 "+cut)
+	})
+}
+
+func TestARevokedMemberThatAwaitsItsReplacementLeavesAGapOnlyIfItsRecordsAreOpen(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.warnOfRevocation("n6")
+		membership := w.log.State.Membership
+		for _, name := range []string{"n5", "n6"} {
+			w.node(name).cutOff.Store(true)
+			membership.Revoked = append(membership.Revoked, state.Revocation{Key: membership.Named(name).Key()})
+		}
+		slices.SortFunc(membership.Revoked, func(a, b state.Revocation) int { return a.Key.Compare(b.Key) })
+		w.want("n1", "n5 "+cut)
 	})
 }
