@@ -44,11 +44,11 @@ func TestAllThatANodeGivesAsItIsRevokedIsListed(t *testing.T) {
 
 func TestANodeWhoseRevocationFailsNeedsNoKeeperLater(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.warnOfRevocation("n6")
+		w.warnOfRevocation("n5")
 		w.rest()
-		w.revoke("n6")
-		w.must(w.give("n6", "dr-a"))
-		w.want("n1", "n6 "+cut)
+		w.revoke("n5")
+		w.must(w.give("n5", "dr-a"))
+		w.want("n1", "n5 "+cut)
 	})
 }
 
