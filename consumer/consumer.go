@@ -41,6 +41,10 @@ type Config struct {
 	// Set it for the first start only, or a consumer whose record is out of reach begins again at From.
 	New bool
 
+	// PresumeScoped is for a sink that relies on [Lease.From]. A record of release 0a5b7b2 does not say whether a scoped key
+	// passed over entries, and is then taken to say so.
+	PresumeScoped bool
+
 	// Variant, if set, names a choice of entries that may change between runs, and not between instances that run together.
 	Variant string
 

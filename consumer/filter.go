@@ -27,14 +27,28 @@ type Filter struct {
 	Label string
 
 	// Skip lists entries to leave out, by [ID]: those that a sink will never take, and a person has settled. It alone may change.
-	// POSITION-discarded leaves out a waiting entry that the log has discarded, and what waited behind it, or a shard's discarded entries from there on.
+	// POSITION-discarded leaves out a waiting entry that the log has discarded, and what waited behind it.
+	// before-POSITION-discarded lets a shard go on whose next entries are discarded, if they are all before that position.
 	Skip []string
 }
 
 // discarded stands for the hash in the id of a waiting entry that cannot be read any more.
 const discarded = "discarded"
 
-var validID = regexp.MustCompile(`^[0-9]+-([0-9a-f]{16}|` + discarded + `)$`)
+// settledID is the format of an id that stands for all discarded entries before a position.
+const settledID = "before-%d-" + discarded
+
+var validID = regexp.MustCompile(`^([0-9]+-[0-9a-f]{16}|(before-)?[0-9]+-` + discarded + `)$`)
+
+func (f Filter) settledBefore() (settled ledger.Position) {
+	for _, id := range f.Skip {
+		var before ledger.Position
+		if _, err := fmt.Sscanf(id, settledID, &before); err == nil {
+			settled = max(settled, before)
+		}
+	}
+	return settled
+}
 
 func (f Filter) check() error {
 	for _, name := range slices.Concat(f.Origins, f.Keys) {

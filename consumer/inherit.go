@@ -54,7 +54,9 @@ func (w *worker) passDiscarded(position ledger.Position) error {
 			"and then give --skip %s", position, w.inherited.Next, id)
 	}
 	w.feed.logger.Warn("discarded entries are skipped, as asked", "id", id)
-	w.feed.noteSkipped(w.inherited.Next)
+	w.feed.mu.Lock()
+	defer w.feed.mu.Unlock()
+	w.noteGap(w.inherited.Next)
 	return nil
 }
 

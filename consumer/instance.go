@@ -252,7 +252,7 @@ func (in *instance) notePeers() {
 // plan returns the record to write now, or nil.
 func (in *instance) plan() *record {
 	next := in.current.successor(in.asOf)
-	next.readWith(in.log.Scoped())
+	next.readWith(in.log.Scoped(), in.PresumeScoped && in.current.Revision > 0)
 	needed := in.judgePeers(next)
 	if next.member(in.id) == nil {
 		needed = true

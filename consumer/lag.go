@@ -69,6 +69,10 @@ func (f *feed) lag() Lag {
 				lag.Waiting++
 				lag.Seconds = max(lag.Seconds, uint64(f.knownFor(w.addedTo).Seconds()))
 			}
+			if w.blind {
+				lag.Waiting += uint64(len(w.inherited.Waiting))
+				lag.Seconds = max(lag.Seconds, uint64(f.knownFor(w.inherited.first()).Seconds()))
+			}
 			if w.failing || w.blind {
 				lag.Waiting += uint64(len(w.queue))
 			}

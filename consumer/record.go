@@ -114,12 +114,12 @@ func (r *record) successor(asOf ledger.Mark) *record {
 }
 
 // readWith notes the kind of key that the record's writer has. What a scoped key has passed over stays undelivered, so From moves beyond it.
-func (r *record) readWith(scoped bool) {
+func (r *record) readWith(scoped, presumeScoped bool) {
 	if scoped {
 		r.Reads = readsScope
 		return
 	}
-	if r.Reads == readsScope {
+	if r.Reads == readsScope || r.Reads == "" && presumeScoped {
 		for _, s := range r.Shards {
 			r.From = max(r.From, s.Next)
 		}

@@ -3,40 +3,58 @@ package consumer
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/ledger"
 )
 
 // passGone moves the reader over entries that the log has discarded. Each shard that may have been owed some waits there for a person.
 // It fails if no shard of the consumer could go on.
 func (f *feed) passGone(gone *client.GoneError) error {
 	anyGoesOn := slices.ContainsFunc(f.record.Shards, func(s Shard) bool { return s.Next >= gone.First })
-	var skips []string
+	anyWaits := false
 	for _, w := range f.workers {
 		if w == nil || w.stranded {
 			continue
 		}
 		w.addedTo = max(w.addedTo, f.readTo)
-		switch id := fmt.Sprintf("%d-%s", w.addedTo, discarded); {
+		switch {
 		case w.addedTo >= gone.First:
 			anyGoesOn = true
-		case slices.Contains(f.filter.Skip, id):
-			f.logger.Warn("discarded entries are skipped, as asked", "shard", w.lease.Shard, "id", id)
-			f.skippedTo, anyGoesOn = max(f.skippedTo, gone.First), true
+		case gone.First <= f.filter.settledBefore():
+			f.logger.Warn("discarded entries are skipped, as asked", "shard", w.lease.Shard, "from", uint64(w.addedTo), "before", uint64(gone.First))
+			w.noteGap(gone.First)
+			anyGoesOn = true
 		default:
-			w.stranded = true
-			skips = append(skips, "--skip "+id)
+			w.stranded, anyWaits = true, true
 		}
 	}
 	f.readTo = gone.First
-	advice := fmt.Sprintf("settle the entries before position %d, and then give %s", gone.First, strings.Join(slices.Compact(slices.Sorted(slices.Values(skips))), " "))
+	advice := fmt.Sprintf("settle the entries before position %d, and then give --skip "+settledID+
+		". If the log discards more meanwhile, settle up to a later position, and name that", gone.First, gone.First)
 	switch {
-	case len(skips) == 0:
+	case !anyWaits:
 	case !anyGoesOn:
 		return fmt.Errorf("%w. To go on, %s", gone, advice)
 	default:
 		f.logger.Error("shards wait, because their next entries have been discarded: " + advice)
 	}
 	return nil
+}
+
+// noteGap records that the shard has skipped discarded entries, which no one can list. It needs the feed's lock.
+func (w *worker) noteGap(before ledger.Position) {
+	w.afterGap = max(w.afterGap, before)
+	w.feed.skippedTo = max(w.feed.skippedTo, before)
+}
+
+// leaveGap has the sink opened again if its lease's From has become untrue.
+func (w *worker) leaveGap() {
+	w.feed.mu.Lock()
+	from := w.afterGap
+	w.feed.mu.Unlock()
+	if from > w.lease.From {
+		w.closeSink()
+		w.lease.From = from
+	}
 }

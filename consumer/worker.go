@@ -10,6 +10,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/ledger"
 )
 
 // A worker delivers one shard, under one lease.
@@ -29,6 +30,7 @@ type worker struct {
 	sick    bool // it stops so that another instance can try
 	// reportedStopped says that it had stopped when its place was last reported, which is therefore final.
 	reportedStopped bool
+	afterGap        ledger.Position // no discarded entry from here on has been skipped
 }
 
 func (f *feed) startWorker(ctx context.Context, lease Lease, place Shard) *worker {
@@ -130,6 +132,7 @@ func (w *worker) deliver(ctx, term context.Context, entries []client.Entry) (int
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(term, func() { cancel(errLapsed) })()
+	w.leaveGap()
 	if w.sink == nil {
 		sink, err := w.feed.open(ctx, w.lease)
 		if err == nil {

@@ -45,6 +45,7 @@ func (out Outbound) Consume(ctx context.Context, config consumer.Config) error {
 		config.Shards = 1
 	}
 	config.Logger = out.Logger
+	config.PresumeScoped = !out.NeverScoped
 	config.Variant = "with FHIR documents"
 	if out.WithoutFHIR {
 		config.Variant = "with --without-fhir"

@@ -57,6 +57,7 @@ type Outbound struct {
 	Types                     []string                                // if set, only these, each as [ValidType] requires
 	Addressees                []string                                // if set, only messages to these facilities (MSH-6)
 	AllowTraining             bool                                    // deliver training and test messages too
+	NeverScoped               bool                                    // a consumer of release 0a5b7b2 has only had keys for the whole log
 	WithoutFHIR               bool                                    // deliver no notices of FHIR resources
 	Authority, IdentifierType string                                  // of the patient in such a notice, as for [Inbound]
 	Annotate                  bool                                    // end each message with a ZKR segment

@@ -314,8 +314,8 @@ class Instance:
                 held.added_to = held.reached(self._read_to)
                 if held.added_to < first:
                     held.stranded = True
-                    log.error("shard %d waits, because its next entries have been discarded: settle them, "
-                              "and have `kestrel consume --skip %d-discarded` hold it", i, held.added_to)
+                    log.error("shard %d waits, because its next entries have been discarded: settle those before position %d, "
+                              "and have `kestrel consume --skip before-%d-discarded` hold it", i, first, first)
             return first
 
     def _watch_retention(self) -> None:
