@@ -50,7 +50,9 @@ func TestASkipPassesOnlyWhatWasSettled(t *testing.T) {
 		w.do(func() { w.discarded, w.refuse = 1, nil })
 		wantAdvice := func(advice string) {
 			t.Helper()
-			if err := w.start(config).stop(); err == nil || !strings.Contains(err.Error(), advice) {
+			instance := w.start(config)
+			time.Sleep(time.Minute)
+			if err := instance.stop(); err == nil || !strings.Contains(err.Error(), advice) {
 				t.Fatalf("the instance ended in %v, want the advice %q", err, advice)
 			}
 		}
