@@ -112,13 +112,27 @@ func openTable(fs vfs.FS, dir string) (_ *table, err error) {
 	if t.db, err = pebble.Open(dir, options); err != nil {
 		return nil, cmp.Or(context.Cause(t.failed), err)
 	}
-	if err := t.load(); err != nil || t.failed.Err() != nil {
+	if err := cmp.Or(t.checkVisible(), t.load()); err != nil || t.failed.Err() != nil {
 		_ = t.db.Close()
 		return nil, cmp.Or(context.Cause(t.failed), err)
 	}
 	options.EnsureDefaults()
 	t.fileOptions = options.MakeWriterOptions(0, t.db.TableFormat())
 	return t, nil
+}
+
+// checkVisible refuses files that hold later writes than the manifest knows of. Pebble takes a rotten record for the manifest's end.
+// It would then hide those rows, until they had been written a second time.
+func (t *table) checkVisible() error {
+	snapshot := t.db.NewSnapshot()
+	next := t.db.Metrics().Snapshots.EarliestSeqNum
+	levels, err := t.db.SSTables()
+	for _, file := range slices.Concat(levels...) {
+		if file.LargestSeqNum >= next {
+			err = errors.New("its manifest is damaged")
+		}
+	}
+	return cmp.Or(err, snapshot.Close())
 }
 
 // load reads the coverage. That of a new table is zero.
