@@ -105,8 +105,8 @@ func (n *node) copyProblems() []string {
 	if n.reached.copies == nil || acceptors.Has(n.seat) || !slices.Contains(acceptors.Nodes(), n.seat.Node) {
 		return nil
 	}
-	return []string{fmt.Sprintf("%s runs on a copy of its files, which may be from before a change of members, so it waits for another node to lead. "+
-		"If every acceptor has only been moved, and none has run since it was copied, delete %q and restart it", n.config.Name, n.reached.copies)}
+	return []string{fmt.Sprintf("%s: its files are copies, which may be old, so it leaves elections to the others. "+
+		"If it has only been moved, and has not run elsewhere since, delete %q and restart it", n.config.Name, n.reached.copies)}
 }
 
 // keepReached saves each change of the groups. It first waits until data_dir has the change, or a power cut would make a true disk look old.

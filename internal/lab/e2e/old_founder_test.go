@@ -9,15 +9,20 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/consensus/safety"
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/node/birthmark"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/ledger"
 )
 
 // restoreFounder grows a log from one acceptor to three, and ends them all. Once the founder has noted that in the file reached,
@@ -129,6 +134,22 @@ func TestKnownBugAnEarlierGroupOfDiskImagesForksTheLog(t *testing.T) {
 	s := beginWith(t, dev.Options{Acceptors: 1, Spares: 2}, 100)
 	s.restoreFounder(s.home(""), s.home("reached"))
 	s.must(birthmark.Make(s.home("birthmark")))
+	knownbug.Expect(t, s.founderGoesOnAlone(), "certified a round alone")
+}
+
+// Before its first start, a founder's folder has no birthmark, and its data only the seat that genesis names.
+func TestKnownBugCopiesFromBeforeTheFirstStartForkTheLog(t *testing.T) {
+	s := beginWith(t, dev.Options{Acceptors: 1, Spares: 2}, 100)
+	s.restoreFounder(s.home(""), s.home("reached"))
+	genesis, err := config.ReadGenesis(s.cluster.GenesisPath())
+	s.must(errors.Join(err, os.Remove(s.home("birthmark")), os.RemoveAll(s.dataDir("n1"))))
+	founder := slices.IndexFunc(genesis.Founders, func(f ledger.Founder) bool { return f.Acceptor })
+	s.must(blockstore.Create(s.dataDir("n1"), safety.NewHardState(genesis.Founders[founder].Incarnation)))
+	knownbug.Expect(t, s.founderGoesOnAlone(), "certified a round alone")
+}
+
+// founderGoesOnAlone starts the founder, and returns an error once it has certified a round.
+func (s *story) founderGoesOnAlone() error {
 	rounds := func() int {
 		log, err := os.ReadFile(s.node("n1").LogFile)
 		s.must(err)
@@ -142,5 +163,5 @@ func TestKnownBugAnEarlierGroupOfDiskImagesForksTheLog(t *testing.T) {
 			broken = errors.New("the founder certified a round alone")
 		}
 	}
-	knownbug.Expect(t, broken, "certified a round alone")
+	return broken
 }

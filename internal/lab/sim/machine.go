@@ -26,6 +26,7 @@ type Machine struct {
 	key      ed25519.PrivateKey
 	nodeInfo state.NodeInfo
 	disk     *disk
+	copied   bool                // it knows that its files are copies
 	packs    map[ledger.Hash]int // durable, each since that many writes were
 
 	core         *paxos.Core // nil while it is off
@@ -90,7 +91,7 @@ func (m *Machine) Start() {
 	m.lineage = ledger.NewLineage(w.genesis)
 	core := paxos.New(paxos.Config{
 		Lineage: m.lineage, Key: m.key, NodeInfo: m.nodeInfo, Incarnation: m.incarnations[len(m.incarnations)-1],
-		CheckpointBytes: checkpointBytes, InlineBytes: w.InlineBytes, ReplaceAfter: w.ReplaceAfter,
+		CheckpointBytes: checkpointBytes, InlineBytes: w.InlineBytes, ReplaceAfter: w.ReplaceAfter, Copied: m.copied,
 	}, found, m.clock())
 	for _, other := range w.machines {
 		core.Introduce(other.Key())

@@ -45,11 +45,29 @@ If any is a copy, and none beside a note is an original, the node stands for no 
 An independent check got round the first version (BM02), which kept no birthmark inside `data_dir`. A founder was set up anew from its key, with only its data restored, and so had none to judge.
 `TestAFounderThatIsSetUpAnewOnRestoredDataOpensNoRound` shows that. For the same reason a node with an empty folder makes none until it has followed the log.
 
+## A true disk that leads the copies
+
+A founder was off while all three were replaced. It then started beside copies of the other two, was elected, and acknowledged an append. That was first reasoned, and then shown on real processes.
+
+**Fix.** A copy backs no election either. Most acceptors took part in the change, so any majority of true disks knows of it. A copy still matches and promises, so a power cut with a minority of copies needs no person.
+In a group of two each took part, so there a copy still backs the other.
+
+**Cost.** If half the acceptors or more are moved at once by copying, the operator must delete birthmarks until most have none that is a copy. One used to be enough.
+So too if a moved node has no seat yet, and the others that are up are no majority. After a general restart beside a copy, the election may wait 2 s.
+
+**Tests.** `TestATrueDiskThatMissedAChangeDoesNotLeadTheCopiesOfItsGroup`, `TestNodesThatWereMovedDuringAPowerCutNeedNoPerson`.
+
 ## What is left
 
 An image of the disk: `TestKnownBugAnEarlierGroupOfDiskImagesForksTheLog`. Take a log of three founders that all lose power, and start again. Promise 31 says that it goes on with no person.
 Take another, whose founders' disks were imaged at that moment, and are put back after the log has grown, while they hear no newer node.
 Every bit that the founders can read is the same in both, and the clock can be too. So whatever goes on in the first forks the second.
+That assumes nothing of messages or formats, so no protocol version can close it. It would take a witness outside the group at every general restart, or a counter in hardware.
 
-The same holds where there is no birthmark to judge: a founder's folder from before its first start, which may rightly be copied into place once, a backup made before the node ran this release, or a file system that keeps no time of birth.
-And a true disk of the earlier group, which has been off since before the change, can still lead the copies.
+The same holds where there is no birthmark to judge: a backup made before the node ran this release, or a file system that keeps no time of birth.
+
+It holds too for copies of the founders' folders from before their first start (BM02), as real processes showed: `TestKnownBugCopiesFromBeforeTheFirstStartForkTheLog`.
+Such a folder may rightly be copied into place once, and its second copy is the same as its first. So a rule that stops the second makes the first wait for a person.
+`node init` could do that, by making a birthmark. It was not built: every log whose folders are made in one place and installed in another would fail to begin.
+
+By reading, a leader of the earlier group whose process has been paused since before the change can still seat the copies, since it needs no election.
