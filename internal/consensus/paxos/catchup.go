@@ -25,6 +25,7 @@ const (
 type catchUp struct {
 	source   ledger.Key // of the fetch in flight, or zero
 	askedAt  time.Duration
+	unneeded bool                        // by the leader's word; a watcher that lies must not hold up a fetch that is needed
 	leader   ledger.Key                  // who led when that fetch was sent
 	failed   ledger.Key                  // the source of the last fetch, if that failed
 	timeout  pace.Backoff[time.Duration] // grows, so that a thin link is not filled with copies of one reply
@@ -60,6 +61,8 @@ func (f *follower) hasBetterSource(base need) bool {
 	switch {
 	case base != need{}:
 		return base.holder != f.source
+	case f.now >= f.askedAt+fetchTimeout && (f.unneeded || len(f.inPlaceOfLeader(f.source, base)) > 0):
+		return true
 	case f.view.suspects(f.source):
 		return f.view.trustedLeaderAlive() || slices.ContainsFunc(f.view.ahead(), f.view.trusts)
 	default:
@@ -70,6 +73,9 @@ func (f *follower) hasBetterSource(base need) bool {
 func (f *follower) fetchFailed() ledger.Key {
 	if f.source == f.leader {
 		f.silent = 0
+	}
+	if p := f.view.peers[f.source]; p != nil {
+		p.headStart.failedAt = p.Committed
 	}
 	f.failed = f.source
 	f.source = ledger.Key{}
@@ -87,7 +93,12 @@ func (f *follower) fetch(base need) {
 	if tip := new(f.signed.Tip()).Hash(); f.chain.Holds(tip) {
 		m.Have = tip
 	}
-	if source := f.chooseSource(m, base); source != (ledger.Key{}) {
+	source := f.chooseSource(m, base)
+	f.unneeded = source == ledger.Key{}
+	if watcher := f.inTurn(f.inPlaceOfLeader(source, base)); watcher != (ledger.Key{}) {
+		source, m.Want, m.Poll = watcher, ledger.Hash{}, false
+	}
+	if source != (ledger.Key{}) {
 		f.source = source
 		f.askedAt = f.now
 		m.Chunks = f.chain.Collecting().Have

@@ -11,29 +11,6 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-func TestKnownBugALeaderCanStarveAMemberUntilItIsReplaced(t *testing.T) {
-	s := tell(t, Options{Acceptors: 5, ReplaceAfter: 5 * time.Second})
-	liar, victim := s.Leader(), s.followers()[0]
-	s.readySpare()
-	var first *paxos.Heartbeat
-	s.Intercept = func(from, to *Machine, m paxos.Message) bool {
-		if heartbeat, ok := m.(*paxos.Heartbeat); ok && from == liar && to == victim && first == nil {
-			first = heartbeat
-		}
-		return from != liar || to != victim
-	}
-	s.await("the liar has a heartbeat to repeat", func() bool { return first != nil })
-	s.every(50*time.Millisecond, func() { victim.step(liar, new(*first)) }) // so the log seems idle
-	var broken error
-	for range 30 {
-		s.Run(time.Second)
-		if s.append(); !s.membership.Member(victim.Key()).HasRole() {
-			broken = errors.New("a sound member was replaced")
-		}
-	}
-	knownbug.Expect(t, broken, "was replaced")
-}
-
 func TestKnownBugTwoLiarsCanMakeAReplacementLapse(t *testing.T) {
 	slowtest.Mark(t)
 	s := tell(t, Options{Acceptors: 7})
