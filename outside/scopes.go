@@ -156,7 +156,9 @@ func (j *judgement) judgeScopes() {
 }
 
 func (j *judgement) judgeScopedRead(r *scopedRead, owed []bool) {
-	matches := func(p int64) bool { return r.Key == "" || r.Key == keyOf(j.items[j.owner[p]-1].Patient) }
+	matches := func(p int64) bool {
+		return r.Key == "" || j.owner[p] != 0 && r.Key == keyOf(j.items[j.owner[p]-1].Patient)
+	}
 	next := r.From
 	for _, p := range r.Positions {
 		if j.tried[74]++; p >= int64(len(owed)) || !owed[p] {
