@@ -26,6 +26,7 @@ type fakeLog struct {
 	completeFrom ledger.Position
 	archived     bool            // the entries before completeFrom are not discarded
 	scopedTo     string          // if set, a lookup with no user is given only this hospital's entries
+	hiddenFrom   ledger.Position // if set, the own node leaves out the entries from there on
 	notesGoneTo  ledger.Position // earlier notes are discarded, though the index has them
 	notes        int             // among the entries
 	given        int             // entries, by all lookups
@@ -62,7 +63,7 @@ func (l *fakeLog) Lookup(_ context.Context, key string, options client.LookupOpt
 	}
 	h := &client.History{AsOf: ledger.Mark{Era: l.era, Position: ledger.Position(len(l.entries))}, CompleteFrom: max(l.completeFrom, options.From)}
 	for _, e := range l.entries[h.CompleteFrom:] {
-		if e.Key != key {
+		if e.Key != key || options.OwnWord && l.hiddenFrom > 0 && e.Position >= l.hiddenFrom {
 			continue
 		}
 		if e.Position < l.notesGoneTo && consumer.IsRecord(&e) {

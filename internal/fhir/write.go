@@ -106,6 +106,9 @@ func (s *server) decide(ctx context.Context, ch *change, cached *chart, by reade
 	}
 	v, err := ch.judge(c, s.ResendWindow)
 	if v.existing != nil {
+		if err := s.checkIsCurrent(ctx, ch, by, c, v.existing); err != nil {
+			return c, verdict{}, err
+		}
 		v.existing, err = s.show(ctx, ch, by, v.existing)
 	} else if err == nil && len(ch.flaws) > 0 {
 		err = s.checkFlawsAreOld(ctx, ch, by, v.replaced)

@@ -241,3 +241,17 @@ func TestAResourceKeepsItsPatient(t *testing.T) {
 	b.do(http.MethodPost, medicationDispense, fmt.Sprintf(dispense, "RX-20270104001")).is(201) // another server's id
 	l.has(t, 2)
 }
+
+func TestOneNodeCannotHaveAWriteAnsweredWithAReplacedVersion(t *testing.T) {
+	l := new(fakeLog)
+	id := l.bridge(t, "north").create(order("1")).id()
+	l.bridge(t, "north").update(id, "on-hold").is(200)
+	l.bridge(t, "south").update(id, "cancelled").is(200)
+	l.hiddenFrom = 2
+	b := l.bridge(t, "north")
+	b.create(order("1")).is(503, "left out position 2")
+	b.create(withID("other", order("1")), "If-None-Exist: identifier=1").is(503, "left out position 2")
+	b.update(id, "on-hold").is(503, "left out position 2")
+	l.hiddenFrom = 0
+	b.create(order("1")).is(200, "cancelled")
+}

@@ -24,6 +24,7 @@ The FHIR bridge. These causes recur:
 - [A search that left out HL7 orders passed for the whole chart](bug-search-left-out-hl7-orders.md)
 - [A second fill of a prescription got 200 and was not stored](bug-second-fill-was-lost.md)
 - [A second, identical dispense with no identifier got 200 and was not stored](bug-identical-dispense-was-lost.md)
+- [A write was answered with a replaced version, on one node's word](bug-write-was-answered-with-a-replaced-version.md)
 - [An ETag from before a restore matched another HL7 message](bug-etag-outlived-a-restore.md)
 - [An `Idempotency-Key` with other content got 2xx](bug-key-with-other-content.md)
 - [An order that had left the index could not be cancelled](bug-old-order-could-not-be-cancelled.md)
