@@ -77,7 +77,7 @@ func (r *reader) checkScope(ctx context.Context, f *feed, p *page) (leftOut bool
 	if err == nil && !believed {
 		leftOut, err = r.addSeconded(ctx, f.node.info.Enrolment.Hospital, p)
 	}
-	if err := cmp.Or(err, c.checkLackedInPage(p)); err != nil {
+	if err := cmp.Or(err, c.checkLackedInPage(p), r.checkWhole(p)); err != nil {
 		return false, err
 	}
 	if r.scope.patients == nil || len(r.scope.patients) > maxPatients {
@@ -85,6 +85,19 @@ func (r *reader) checkScope(ctx context.Context, f *feed, p *page) (leftOut bool
 	}
 	maps.Copy(r.scope.patients, gained)
 	return leftOut, nil
+}
+
+// checkWhole names the page's last entry that is withheld from a read which needs them all.
+func (r *reader) checkWhole(p *page) error {
+	if !r.query.Whole {
+		return nil
+	}
+	for _, w := range slices.Backward(p.withheld) {
+		if w.Position < r.stop && !hasPosition(p.entries, w.Position) {
+			return &ScopeError{w.Position}
+		}
+	}
+	return nil
 }
 
 // judge fails if the outlines prove that a withheld entry is owed. It returns the page's additions to the patients.

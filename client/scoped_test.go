@@ -170,3 +170,23 @@ func TestAScopedReadersRangesAndLandmarks(t *testing.T) {
 		t.Errorf("after an entry that it was not given, the landmark %v gave position %d: %v", reached, survived, err)
 	}
 }
+
+func TestAWholeReadNamesAnEntryThatIsNotOwed(t *testing.T) {
+	t.Parallel()
+	f := withPatients(t)
+	f.scopeKey()
+	for _, n := range f.nodes {
+		n.gives("bdf")
+	}
+	c := f.dial(client.Options{})
+	for range 2 {
+		if got, err := read(t, c, client.Query{Key: "ann", From: 1, Whole: true}); got != "bdf" || err != nil {
+			t.Errorf("the owed entries are %q: %v", got, err)
+		}
+		_, err := read(t, c, client.Query{Key: "ann", Whole: true})
+		if outside, ok := errors.AsType[*client.ScopeError](err); !ok || outside.Position != 0 {
+			t.Errorf("a read from before the hospital's care ended with %v", err)
+		}
+		f.nodes[0].kill()
+	}
+}

@@ -25,7 +25,7 @@ type fakeLog struct {
 	entries      []client.Entry
 	completeFrom ledger.Position
 	archived     bool            // the entries before completeFrom are not discarded
-	scopedTo     string          // if set, a lookup with no user is given only this hospital's entries
+	scopedTo     string          // if set, a read, or a lookup with no user, is given only this hospital's entries
 	hiddenFrom   ledger.Position // if set, the own node leaves out the entries from there on
 	notesGoneTo  ledger.Position // earlier notes are discarded, though the index has them
 	notes        int             // among the entries
@@ -90,7 +90,12 @@ func (l *fakeLog) Read(_ context.Context, query client.Query) iter.Seq2[client.E
 			return
 		}
 		for _, e := range l.entries[query.From:query.Before] {
-			if e.Key == query.Key && !yield(e, nil) {
+			owed := !l.Scoped() || e.Origin == l.scopedTo
+			if e.Key == query.Key && !owed && query.Whole {
+				yield(client.Entry{}, &client.ScopeError{Position: e.Position})
+				return
+			}
+			if e.Key == query.Key && owed && !yield(e, nil) {
 				return
 			}
 		}

@@ -16,14 +16,14 @@ const (
 )
 
 // reachBack extends the cached chart to before the index, as far as the resource that a change updates. An old order could not be cancelled otherwise.
-// It keeps each step, so a request that runs out of time has not read in vain. A scoped key's read may lack the latest version, and so cannot serve.
+// It keeps each step, so a request that runs out of time has not read in vain. A scoped key goes no further than an entry that it is not owed.
 func (s *server) reachBack(ctx context.Context, ch *change, by reader) error {
 	name := ch.chartName()
 	enough := func(c *chart) bool {
 		_, err := c.versionsOf(ch.kind, ch.id)
 		return err == nil || c.completeFrom == 0
 	}
-	if cached := s.charts.get(name); ch.id == "" || s.log.Scoped() || cached != nil && enough(cached) {
+	if cached := s.charts.get(name); ch.id == "" || cached != nil && enough(cached) {
 		return nil
 	}
 	c, err := s.lookUp(ctx, name, by)
@@ -34,11 +34,14 @@ func (s *server) reachBack(ctx context.Context, ch *change, by reader) error {
 		return err
 	}
 	defer s.reachingBack.Release(1)
-	var floor ledger.Position // the log has discarded what is just before it
-	for step := ledger.Position(firstReach); !enough(c) && floor < c.completeFrom; step *= 2 {
+	var floor ledger.Position // what is just before it is discarded, or not owed
+	for step := ledger.Position(firstReach); !enough(c) && floor < c.completeFrom; step = min(2*step, c.completeFrom) {
 		earlier, err := s.readRange(ctx, ch.key, c.completeFrom-min(step, c.completeFrom-floor), ledger.Mark{Era: c.asOf.Era, Position: c.completeFrom})
 		if gone, ok := errors.AsType[*client.GoneError](err); ok && gone.First > floor {
 			floor = gone.First
+			continue
+		} else if outside, ok := errors.AsType[*client.ScopeError](err); ok && outside.Position >= floor {
+			floor = outside.Position + 1
 			continue
 		} else if err != nil {
 			return err
@@ -55,7 +58,7 @@ func (s *server) reachBack(ctx context.Context, ch *change, by reader) error {
 // readRange returns a chart to judge by, of some positions, from the log's outlines and not from its index.
 func (s *server) readRange(ctx context.Context, key string, from ledger.Position, end ledger.Mark) (*chart, error) {
 	c := &chart{completeFrom: from, asOf: end}
-	for found, err := range s.log.Read(ctx, client.Query{Key: key, From: from, Before: end.Position, Follow: true}) { // the node may be behind
+	for found, err := range s.log.Read(ctx, client.Query{Key: key, From: from, Before: end.Position, Whole: true, Follow: true}) { // the node may be behind
 		if err != nil {
 			return nil, err
 		}

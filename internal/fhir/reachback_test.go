@@ -31,17 +31,25 @@ func TestAnOrderBeyondTheIndexCanBeCancelled(t *testing.T) {
 	l.bridge(t, "north").update(newID("ann", hashOf()), "cancelled").is(404)
 }
 
-func TestKnownBugAnOrderBeyondTheIndexCannotBeReadOrCancelledWithAScopedKey(t *testing.T) {
+func TestAScopedKeyCancelsAnOrderBeyondTheIndexIfItIsOwedAllSince(t *testing.T) {
+	l := &fakeLog{archived: true}
+	l.add("south", "ann", hl7Order)
+	hidden := l.bridge(t, "north").create(order("2")).id()
+	l.bridge(t, "south").update(hidden, "cancelled").is(200)
+	id := l.bridge(t, "north").create(order("3")).id()
+	l.leaveIndex()
+	l.scopedTo = "north"
+	l.bridge(t, "north").update(hidden, "on-hold").is(503, "only from position 3")
+	l.bridge(t, "north").update(id, "cancelled").is(200, `"versionId":"2"`)
+}
+
+func TestKnownBugAnOrderBeyondTheIndexCannotBeRead(t *testing.T) {
 	l := &fakeLog{archived: true}
 	id := l.bridge(t, "north").create(order("1")).id()
 	l.age(1)
-	read := l.bridge(t, "north").get(medicationRequest + "/" + id)
-	l.scopedTo = "north"
-	for _, r := range []reply{read, l.bridge(t, "north").update(id, "cancelled")} {
-		var broken error
-		if r.Code != http.StatusOK {
-			broken = errors.New(r.Body.String())
-		}
-		knownbug.Expect(t, broken, "only from position 1")
+	var broken error
+	if r := l.bridge(t, "north").get(medicationRequest + "/" + id); r.Code != http.StatusOK {
+		broken = errors.New(r.Body.String())
 	}
+	knownbug.Expect(t, broken, "only from position 1")
 }

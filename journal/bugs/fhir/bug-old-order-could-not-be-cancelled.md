@@ -7,9 +7,10 @@
 **Cause.** The bridge read a chart only by lookups.
 
 **Fix.** Before an update by id, it reads the patient's entries backwards from where the index begins, by a filtered read, until it has a version. It caches each step.
+A scoped key's read could lack the latest version. The outlines show each entry that is withheld, so with `Query.Whole` the read now names it, and the chart begins after it.
 
-**Left.** A FHIR read does not go back, since a filtered read names no user for the record of access. Nor does a scoped key's update, since its read may lack the latest version.
+**Left.** A FHIR read does not go back, since a filtered read names no user for the record of access. For the same reason a scoped key cannot go past an entry that it is not owed.
 
 **Cost.** That reads the outlines of all the log between, from the archive.
 
-**Test.** `TestAnOrderBeyondTheIndexCanBeCancelled`, `TestKnownBugAnOrderBeyondTheIndexCannotBeReadOrCancelledWithAScopedKey`.
+**Test.** `TestAnOrderBeyondTheIndexCanBeCancelled`, `TestAScopedKeyCancelsAnOrderBeyondTheIndexIfItIsOwedAllSince`, `TestAWholeReadNamesAnEntryThatIsNotOwed`, `TestKnownBugAnOrderBeyondTheIndexCannotBeRead`.
