@@ -4,7 +4,7 @@ Independent checks found them all. Unless a row says otherwise, its options were
 
 | Bug | Why it is open | `TestKnownBug…` |
 |---|---|---|
-| K20: with `--require-final-cr=false`, a stall at a stray 0x1C stores half an order | Up to the stall the bytes are exactly a whole message of such a sender. No wait is long enough | `AStallAtAStrayEndByteStoresHalfAnOrder` |
+| K20: with `--require-final-cr=false`, a stall at a stray 0x1C stores half an order | Up to the stall the bytes are exactly a whole message of such a sender. [No wait is long enough](bug-stall-stored-half-an-order.md) | `AStallAtAStrayEndByteStoresHalfAnOrder` |
 | B21: a delivered mark gets `AR` while the archive is away, if another hospital's message on the patient is archived | The node must know that the entry is HL7, and for a scoped key that it is owed. That takes the body or the outline, or a new stored format | `ADeliveredMarkNeedsTheArchiveForAnUndigestedEntry` |
 | K73: on loopback any local caller writes as the hospital, under any user's name, and may cancel any hospital's order | MLLP has no login, and stock FHIR clients that follow the manual send none. Pharmacies must update other hospitals' orders. TLS with client certificates closes the first part | `ALocalCallerCancelsAnyOrderUnderAnyName` |
 | K136: plain readers are given consumers' records, and bridges' notes | A read is a prefix of the log with no gap, and readers check that | `PlainReadersAreGivenConsumersRecords` |
