@@ -22,6 +22,13 @@ func expectKnown(t *testing.T, shows bool, symptom string) {
 	knownbug.Expect(t, broken, symptom)
 }
 
+func TestKnownBugAnOldResendWaitsForTheArchive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		got := resend(t, digestedStay("north", 5), withID(3), 1)
+		expectKnown(t, strings.Contains(got, errUnconfirmed.Error()), "the resend gets AR while the archive is away")
+	})
+}
+
 func TestKnownBugADeliveredMarkNeedsTheArchiveForAnUndigestedEntry(t *testing.T) {
 	l := &lateLog{fakeIndex: fakeIndex{archivedTo: 1}}
 	l.add("south", anOrder)
