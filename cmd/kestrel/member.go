@@ -69,8 +69,7 @@ again to go on watching.`,
 		if err != nil {
 			return err
 		}
-		showCopying(cmd, c)
-		return printReleased(cmd, done, old)
+		return printReleased(cmd, c, done, old)
 	})
 }
 
@@ -111,7 +110,7 @@ when their machines may be switched off. Genesis says how few may be left.`,
 		if err != nil {
 			return err
 		}
-		return printReleased(cmd, done, names)
+		return printReleased(cmd, c, done, names)
 	})
 }
 
@@ -126,31 +125,6 @@ func showProgress(cmd *cobra.Command) func(admin.Progress) {
 		}
 		shown = p
 	}
-}
-
-// showCopying says who is still copying history, and for how long. It does not hold up the result.
-func showCopying(cmd *cobra.Command, c *client.Client) {
-	ctx, cancel := context.WithTimeout(cmd.Context(), time.Second)
-	defer cancel()
-	status, err := c.Status(ctx)
-	if err != nil {
-		return
-	}
-	for _, problem := range status.Problems {
-		if strings.Contains(problem, "is copying history") {
-			cli.Progress(cmd, "%s. Wait for a healthy status before the next change.", problem)
-		}
-	}
-}
-
-func printReleased(cmd *cobra.Command, done admin.Progress, old []string) error {
-	result := struct {
-		Switched float64  `json:"switched_ms"`
-		Released float64  `json:"released_ms"`
-		Nodes    []string `json:"released"`
-	}{inMilliseconds(done.Switched), inMilliseconds(done.Released), old}
-	return cli.Print(cmd, result, "Switched after %.1f ms, released after %.1f ms. You may switch off %s.",
-		result.Switched, result.Released, strings.Join(old, ", "))
 }
 
 func inMilliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

@@ -11,6 +11,10 @@
 **Cost.** Such a revocation needs `--force`.
 
 **What is left.** If the rot has not been noticed, a revocation still takes the node with the last sound copy (L12), since a revoked node reads nothing back. The entries stay on its disk.
-No fix was tried. `TestKnownBugARevokedLeaverNeverReadsBackWhatOnlyItHolds` shows it.
+`member replace` used to call that disk free. Now it, `member remove` and `revoke` say to keep the disk until the archive has been read through.
+No command puts its entries back in the archive, so the log still cannot serve them. `TestKnownBugARevokedLeaverNeverReadsBackWhatOnlyItHolds` shows that.
 
-**Test.** `TestNoFullReplicaIsRevocableWhileTheArchiveIsFailing`.
+**Rejected.** To refuse the revocation unless it is forced. The status does not say how far back a node's copies go, so it would refuse every node of a log that has dropped anything.
+Operators would then always force, which also lifts the guard on whole copies. To keep a revoked leaver would hold one of the minority's places for revoked acceptors, and mend nothing.
+
+**Tests.** `TestNoFullReplicaIsRevocableWhileTheArchiveIsFailing` and `TestARevokedLeaversDiskIsNotCalledFree`.
