@@ -27,7 +27,7 @@ type readsAlone struct {
 	heldUpSince   time.Time
 }
 
-// followDamage forgets what was read if damage has long held up its drop, and now lets some go. It reports whether it has.
+// followDamage forgets the old readings if damage has long held up its drop, and now lets some go. It reports whether it has.
 func (s *readsAlone) followDamage(g grounds) (forgot bool) {
 	var at ledger.Height
 	if kept := without(g.held, g.ifSound(g.held).going()); len(kept) > 0 {
@@ -36,7 +36,7 @@ func (s *readsAlone) followDamage(g grounds) (forgot bool) {
 	eased := s.heldUpAt > 0 && (at == 0 || at > s.heldUpAt)
 	forgot = eased && time.Since(s.heldUpSince) > freshFor
 	if forgot {
-		s.read = nil
+		s.forgetOld(s.read)
 	}
 	if forgot || s.heldUpAt == 0 {
 		s.heldUpSince = time.Now()
@@ -131,7 +131,7 @@ func (k *Keeper) readBack(ctx context.Context, status *paxos.Status, held disk.R
 		if len(rest) == 0 {
 			break
 		}
-		next, err := k.readSome(k.config.DropPace.Apply(ctx), status, rest[0])
+		next, err := k.readToDropFrom(k.config.DropPace.Apply(ctx), status, rest[0])
 		if err != nil {
 			return err
 		}
@@ -145,4 +145,14 @@ func (k *Keeper) readBack(ctx context.Context, status *paxos.Status, held disk.R
 		}
 	}
 	return nil
+}
+
+// readToDropFrom reads several segments at once, but only one just above damage. Rot comes in runs, and a rotten segment wastes those read with it.
+func (k *Keeper) readToDropFrom(ctx context.Context, status *paxos.Status, heights disk.Range) (next ledger.Height, err error) {
+	justBelow := disk.Range{Low: 1, High: heights.Low - 1}.Top(ledger.MaxSpanBlocks + 1) // the caller passes over so many after damage
+	if !k.Damaged().Overlaps(justBelow) {
+		return k.readSome(ctx, status, heights)
+	}
+	next, _, err = k.readAt(ctx, k.reader, status, heights.Low)
+	return next, err
 }

@@ -123,7 +123,7 @@ func TestAnObjectThatTheStoreKeepsFailingToGiveIsStoredAgain(t *testing.T) {
 				t.Fatalf("the scrub ends with %v, finds the gaps %v, and says %v", err, gaps, k.Problems())
 			}
 			for _, gap := range gaps {
-				c.must(k.mendDown(t.Context(), c.status(0), gap))
+				c.must(k.mendDown(t.Context(), gap))
 			}
 			if below := k.Release(t.Context(), disk.Range{Low: 1, High: c.top()}); below > c.top() != isDamage {
 				t.Errorf("it may drop the blocks below %d, and says %v", below, k.Problems())

@@ -38,9 +38,9 @@ func (k *Keeper) mend(ctx context.Context) time.Duration {
 	}
 	var refusal error
 	for _, gap := range slices.Backward(gaps) {
-		refusal = cmp.Or(k.mendDown(ctx, status, gap), refusal)
+		refusal = cmp.Or(k.mendDown(ctx, gap), refusal)
 	}
-	if refusal != nil {
+	if refusal != nil || len(k.gaps(status)) == 0 {
 		k.report(unmended, refusal)
 	} else if k.hasTurnToMend() && time.Now().After(s.sweepAt) {
 		began := time.Now()
@@ -53,8 +53,9 @@ func (k *Keeper) mend(ctx context.Context) time.Duration {
 
 // mendDown mends a gap from its top, whose blocks are the likeliest to be on nodes, until it meets one that is not.
 // It fails only if the nodes have blocks that the store will not take.
-func (k *Keeper) mendDown(ctx context.Context, status *paxos.Status, gap disk.Range) error {
+func (k *Keeper) mendDown(ctx context.Context, gap disk.Range) error {
 	for gap.Len() > 0 && ctx.Err() == nil {
+		status, _ := k.tending() // it dates the reading, which ends only damage that was recorded before
 		sound, err := k.mendAt(ctx, status, gap)
 		if errors.Is(err, errNotTaken) {
 			return err

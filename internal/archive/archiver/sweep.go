@@ -23,7 +23,7 @@ const (
 func (k *Keeper) sweep(ctx context.Context, status *paxos.Status) error {
 	for _, gap := range k.gaps(status) {
 		for h := gap.Low; gap.Has(h); {
-			h = k.lookAgain(ctx, status, h)
+			h = k.lookAgain(ctx, h)
 		}
 	}
 	for _, held := range k.config.Held() {
@@ -37,7 +37,8 @@ func (k *Keeper) sweep(ctx context.Context, status *paxos.Status) error {
 }
 
 // lookAgain closes the gap at a block if the archive has it. It returns where the next segment begins, or 0.
-func (k *Keeper) lookAgain(ctx context.Context, status *paxos.Status, h ledger.Height) ledger.Height {
+func (k *Keeper) lookAgain(ctx context.Context, h ledger.Height) ledger.Height {
+	status, _ := k.tending()
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
 	if p, err := k.findMended(ctx, status, h); err == nil && k.archive.CheckMarker(ctx, status.Membership.Archive) == nil {
@@ -52,7 +53,7 @@ func (k *Keeper) lookAgain(ctx context.Context, status *paxos.Status, h ledger.H
 // If they are the last that it has before a hole, it first tries with its peers: nodes that went off together each have a share.
 func (k *Keeper) mendHeld(ctx context.Context, status *paxos.Status, heights disk.Range, beforeHole bool) error {
 	if beforeHole {
-		if err := k.mendDown(ctx, status, heights); err != nil {
+		if err := k.mendDown(ctx, heights); err != nil {
 			return err
 		}
 	}
@@ -63,7 +64,7 @@ func (k *Keeper) mendHeld(ctx context.Context, status *paxos.Status, heights dis
 			continue
 		}
 		for _, run := range within(k.gaps(status), own) {
-			if err := k.mendDown(ctx, status, run); err != nil {
+			if err := k.mendDown(ctx, run); err != nil {
 				return err
 			}
 		}

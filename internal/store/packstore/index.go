@@ -42,6 +42,7 @@ func listable(last disk.Range) disk.Range {
 type place struct {
 	Offset, Length uint64
 	Keep           ledger.Height // of the block that listed the pack; until that is known, the pack's last height
+	unlisted       bool          // this process put it, and has seen no block list it; an index file does not say
 }
 
 // An index has the place of each body in a segment, by the pack's id.
@@ -89,6 +90,8 @@ type segment struct {
 	edits   uint64 // of the index
 	lowered bool   // some Keep has fallen since the segment's was worked out
 	dropped bool
+
+	unlisted []ledger.Hash // some packs that were so when the index left memory, and that it has not been told of since
 
 	due     bool        // see MarkDue
 	heights disk.Ranges // that may list its packs, if it is due
@@ -143,11 +146,23 @@ func (s *Store) evict(idleSince time.Time) {
 	s.indexed = slices.DeleteFunc(s.indexed, func(g *segment) bool {
 		g.settle()
 		if g.dropped || g.Filed && (packs > maxIndexedPacks || g.used.Before(idleSince)) {
+			g.noteUnlisted()
 			g.index = nil
 		}
 		packs += len(g.index)
 		return g.index == nil
 	})
+}
+
+// maxUnlisted bounds what a segment remembers without its index. Any other pack merely may have been listed.
+const maxUnlisted = 256
+
+func (g *segment) noteUnlisted() {
+	for id, at := range g.index {
+		if at.unlisted && len(g.unlisted) < maxUnlisted {
+			g.unlisted = append(g.unlisted, id)
+		}
+	}
 }
 
 // settle lowers the height that the segment is kept for, now that more of its packs are listed.
@@ -260,7 +275,7 @@ func (s *Store) scan(id disk.SegmentID) (found []scannedBody, err error) {
 	}
 	for offset, record := range records {
 		if r := new(stored); record.Kind == kindBody && ledger.Unmarshal(record.Body, r) == nil {
-			found = append(found, scannedBody{r.id, place{uint64(offset), uint64(record.Size()), r.last}})
+			found = append(found, scannedBody{r.id, place{Offset: uint64(offset), Length: uint64(record.Size()), Keep: r.last}})
 		}
 	}
 	return found, nil

@@ -2,6 +2,7 @@ package packstore
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -25,11 +26,13 @@ func (s *Store) Listed(b *ledger.Block) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.top = max(s.top, b.Height)
+	s.listings.noteBlock(b.Height)
 	for i, id := range ids {
 		if g, _ := s.findInMemory(id, b.Packs[i].Last); g != nil {
 			at := g.index[id]
-			at.Keep = b.Height
+			at.Keep, at.unlisted = b.Height, false
 			g.index[id] = at
+			g.unlisted = slices.DeleteFunc(g.unlisted, func(other ledger.Hash) bool { return other == id })
 			g.High = max(g.High, b.Height)
 			g.lowered = true
 		} else {
@@ -40,13 +43,33 @@ func (s *Store) Listed(b *ledger.Block) {
 
 // listings remembers, for a while, the heights that listed packs which are not here yet.
 // A pack whose height is forgotten is merely kept until its last height.
-type listings struct{ newer, older map[ledger.Hash]ledger.Height }
+type listings struct {
+	newer, older map[ledger.Hash]ledger.Height
+	olderThrough ledger.Height // older has no higher listing
+	complete     disk.Range    // every one of these blocks has been seen, and none of their listings forgotten
+}
 
 const maxListings = 1 << 15 // in each of the two maps
 
+func (l *listings) noteBlock(height ledger.Height) {
+	if l.complete.High == 0 || height > l.complete.High+1 {
+		l.complete.Low = height
+	}
+	l.complete.High = max(l.complete.High, height)
+}
+
+// ruleOut reports whether no block can have listed a pack without the index being told.
+func (l *listings) ruleOut(id ledger.Hash, last ledger.Height) bool {
+	heights := listable(disk.Range{Low: last, High: last})
+	return l.complete.Has(heights.Low) && l.complete.Has(heights.High) && max(l.newer[id], l.older[id]) == 0
+}
+
 func (l *listings) add(id ledger.Hash, height ledger.Height) {
 	if l.newer == nil || len(l.newer) >= maxListings {
-		l.older = l.newer
+		if len(l.older) > 0 {
+			l.complete.Low = max(l.complete.Low, l.olderThrough+1)
+		}
+		l.older, l.olderThrough = l.newer, l.complete.High
 		l.newer = map[ledger.Hash]ledger.Height{}
 	}
 	l.newer[id] = height
@@ -181,29 +204,34 @@ func (s *Store) MarkDue(below ledger.Height) {
 	fresh := slices.DeleteFunc(slices.Clone(s.segments), func(g *segment) bool { return g.due || !s.passed(g, below) })
 	s.mu.Unlock()
 	for _, g := range fresh {
-		var lowest ledger.Height // without the index, only the buckets are known
-		_ = s.withIndex(g, func(index) { lowest = g.lowestListing() })
+		listing := disk.Range{High: math.MaxUint64} // without the index, only the buckets are known
+		_ = s.withIndex(g, func(index) { listing = s.listingHeights(g) })
 		s.mu.Lock()
 		for _, b := range g.Buckets {
-			g.heights = g.heights.With(listable(b.heights()).Overlap(disk.Range{Low: lowest, High: g.Keep}))
+			g.heights = g.heights.With(listable(b.heights()).Overlap(disk.Range{Low: listing.Low, High: min(listing.High, g.Keep)}))
 		}
 		g.due = true
 		s.mu.Unlock()
 	}
 }
 
-// lowestListing returns a height below which no block lists a pack of a segment whose index is in memory.
-func (g *segment) lowestListing() ledger.Height {
-	lowest := g.Keep
+// listingHeights returns heights outside which no block lists a pack of a segment whose index is in memory.
+// A pack that expired unlisted adds none, or the node would read back the thousands of blocks that could have listed it.
+func (s *Store) listingHeights(g *segment) disk.Range {
+	heights := disk.Range{Low: max(g.Keep, 1)}
 	for _, x := range []index{g.index, g.unread} {
-		for _, at := range x {
-			lowest = min(lowest, at.Keep)
+		for id, at := range x {
+			unlisted := at.unlisted || slices.Contains(g.unlisted, id)
+			if unlisted && len(s.damaged) == 0 && s.listings.ruleOut(id, at.Keep) { // after damage it may be a second copy
+				continue
+			}
+			heights = disk.Range{Low: min(heights.Low, at.Keep), High: max(heights.High, at.Keep)}
 			if slices.Contains(g.Buckets, bucketOf(at.Keep)) { // it may be the pack's last height, and not that of its block
-				lowest = min(lowest, listable(disk.Range{Low: at.Keep, High: at.Keep}).Low)
+				heights.Low = min(heights.Low, listable(disk.Range{Low: at.Keep, High: at.Keep}).Low)
 			}
 		}
 	}
-	return lowest
+	return heights
 }
 
 // Due returns the blocks that may have a body in the segments that MarkDue has marked.

@@ -10,14 +10,33 @@
 
 **A wrong guess.** [Relieving the acceptors' links](bug-acceptors-dropped-on-an-old-check.md) made two runs pass, and was taken for the whole cure.
 
-**Still open.** With the fix, one run of the story in four fails another way: nodes drop blocks during the 16 s in which none may. Other traces show the scrub first finding the log's earliest blocks, which nodes mend within seconds, and only later the rest.
-So the story's clock probably starts too soon. A correction has not been verified, and the story is unchanged and outside CI.
-
 **Cost.** The check that ends damage bears an older date, so a replica may have it made again.
 
 **Tests.** `TestDamageEndsThoughTheLeaderIsTheLastToFindItMended`. In two traced runs of the story, drops went on 7 s after the backup was back.
 
 The story also failed [for another reason](bug-one-lost-object-stopped-every-drop.md).
 
-**Still open.** The story as it now is passed five runs, and failed the sixth, at 6580ca22: one replica held 64.5 MB against 48, and the damage had not ended 20 s after the backup was put back.
-The cause is not traced. The leader, which the story leaves out, has held 52 and 56 MB. The story was given a job in CI, and that was taken away again after this failure.
+## Links that were filled with needless reading
+
+The story still failed one run in six at 6580ca22, and two of six traced runs at eaad903e. Once a replica held 134 MB against 48, and once the damage outlasted the backup's return by 20 s.
+Both times one node's link was full of downloads from the archive.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A pack that expired unlisted made its file count as holding any of the 4,096 blocks that could have listed it. So the replica read the whole log back, and dropped nothing meanwhile | A pack adds no block, if the store has seen all of those go by without it | `TestAPackThatExpiredUnlistedMakesNoBlockDue` |
+| Eight segments are read at once, and one rotten one wasted the rest. Nine rotten segments took 53 downloads | Just above damage they are read one at a time | `TestARunOfRottenSegmentsIsNotFetchedOverAndOver` |
+| Whenever some damage ended, a node forgot all its readings. The leader lost 10 s of work | It forgets those of the damaged blocks, and those over 30 s old | `TestTheEndOfDamageVoidsOnlyOldReadings` |
+| A mender dated every reading by the start of its pass. If damage had been recorded since, the leader read each mended segment twice | Each reading has its own date | `TestAMendersReadingEndsDamageThatWasRecordedDuringItsPass` |
+
+**A failed attempt.** At first only a segment's index knew that a pack was unlisted. That leaves memory after 10 s, so the replica read everything again.
+
+**The story.** An independent reading found it looser than that of 0a5b7b2. It now bounds the leader's disk too.
+The story `lasting-refusal` requires that damaged blocks survive on the nodes, with no backup, for as long.
+
+## What is left
+
+In eight runs the damage ended in time, and no follower or replica passed its bound. The leader passed it in two, with 49 and 62 MB, so `lasting-damage` stays out of CI.
+
+A leader holds almost no bodies, so its retention covers 30 s of the story's log, where a follower's covers about 7. Damage makes it fetch every body, and the rest come due at once.
+It reads back their bodies too, though it never held them: up to 90 MB on a link of 12 MB/s.
+It could read only the outlines of such blocks. That was not tried: it loosens the rule that guards every drop, and the excess is transient.

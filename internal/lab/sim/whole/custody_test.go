@@ -39,6 +39,7 @@ func init() {
 		"rot-before-a-drop":  inVault(nil, (*vault).rotBeforeADrop),
 		"rot-after-a-check":  inVault(oneKeepsMore, (*vault).rotAfterACheck),
 		"lasting-damage":     inVault(nil, (*vault).lastingDamage),
+		"lasting-refusal":    inVault(nil, (*vault).lastingRefusal),
 		"sealing":            inVault(func(v *vault) { v.guarded = true }, (*vault).sealATile),
 	})
 	const archiver = "archive/archiver/"
@@ -70,6 +71,10 @@ func init() {
 		"damage-stops-every-drop": {
 			change: change{archiver + "drop.go", "} else if !g.present {", "} else if !g.present || PLANTED && len(g.damaged) > 0 {"},
 			story:  "lasting-damage", breaks: archived,
+		},
+		"damaged-blocks-are-dropped": {
+			change: change{"history/drop.go", "h.notePeersLack(below)", "h.notePeersLack(below); if PLANTED { kept = nil }"},
+			story:  "lasting-refusal", breaks: custody,
 		},
 		"sealer-is-believed": {
 			change: change{archiver + "jobs.go", "hash, err := k.checkSealed(ctx, status, j.object)", "if own, err := k.config.Proposal(j.object.High); PLANTED && err == nil " +
@@ -291,17 +296,8 @@ func (v *vault) lastingDamage() {
 		v.setRotten(path, true)
 	}
 	v.await(custody, "the scrub to find the damage", func() bool { return !v.healthy() })
-	for range mostKept / logRate {
-		time.Sleep(time.Second)
-		if v.healthy() {
-			v.t.Errorf("%s%s: the cluster is healthy while the archive has lost entries", broken, custody)
-		}
-	}
-	_, followers := v.roles() // the leader held few bodies until the damage, and has far more to read back
+	v.letDamageLast()
 	for _, m := range v.members() {
-		if slices.Contains(v.seats, m) && !slices.Contains(followers, m) {
-			continue
-		}
 		v.atMost(archived, "the megabytes that "+m.Name+" holds while the damage lasts", float64(m.kept())/mb, mostKept/mb)
 	}
 	for _, path := range old {
@@ -309,6 +305,27 @@ func (v *vault) lastingDamage() {
 	}
 	v.closedThrough.Store(0)
 	v.await(archived, "the damage to end", func() bool { return v.healthy() && v.hospitals[0].kept() < mostKept })
+}
+
+// An object rots while the nodes hold its blocks, and the store takes no new copy until long after those are due. There is no backup.
+func (v *vault) lastingRefusal() {
+	time.Sleep(10 * time.Second)
+	v.setRotten(v.newestBodies(), true)
+	v.closedThrough.Store(uint64(v.archiveStatus().KeepFrom - 1))
+	v.await(custody, "a node to find the damage", func() bool { return !v.healthy() })
+	v.letDamageLast()
+	v.closedThrough.Store(0)
+	v.judgeMended()
+}
+
+// letDamageLast waits for as long as the log takes to fill a disk that drops nothing.
+func (v *vault) letDamageLast() {
+	for range mostKept / logRate {
+		time.Sleep(time.Second)
+		if v.healthy() {
+			v.t.Errorf("%s%s: the cluster is healthy while the archive has lost entries", broken, custody)
+		}
+	}
 }
 
 func (v *vault) awaitTile() {
