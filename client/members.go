@@ -47,7 +47,12 @@ func (d *directory) wants(info *ledger.NodeInfo) bool {
 	e := &info.Enrolment
 	c := d.client
 	return info.ClientAddress != "" && (e.Name == c.options.Node || e.Hospital == c.credentials.Hospital ||
-		d.votes(e.Key) || e.Seatable && !info.Replica && !info.GatewayOnly)
+		d.seats(e.Key) || e.Seatable && !info.Replica && !info.GatewayOnly)
+}
+
+// seats reports whether the charter has the node as an acceptor or a matchmaker.
+func (d *directory) seats(key ledger.Key) bool {
+	return d.votes(key) || d.charter != nil && slices.Contains(d.charter.Matchmakers().Nodes(), key)
 }
 
 func (d *directory) votes(key ledger.Key) bool {
@@ -142,7 +147,7 @@ func (d *directory) adopt(l list) (accuses bool) {
 		}
 		key := ledger.Key(m.GetKey())
 		listed[key] = m
-		needed := d.votes(key) || d.nodes[key] != nil || m.GetName() == d.client.options.Node
+		needed := d.seats(key) || d.nodes[key] != nil || m.GetName() == d.client.options.Node
 		usable := !released(m) && !m.GetBarred()
 		fits := added < maxNewNodes && len(d.nodes) < maxNodes
 		if (needed || usable && fits) && d.learn(key, m) {
