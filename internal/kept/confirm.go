@@ -2,6 +2,8 @@ package kept
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/api"
@@ -138,6 +140,26 @@ func (k *Set) Credit(s *Sample, heads [][]byte, w Witnesses) {
 		var head ledger.Head
 		if ledger.Unmarshal(encoded, &head) == nil && w.Lineage.CheckHead(&head) == nil && !w.Barred(head.Node.Key) {
 			k.credit(head.Node.Hospital, s.Headers.Ancestry(head.Tip.Hash), w.Enough)
+		}
+	}
+	k.thinByDescent(s)
+}
+
+// thinByDescent lets a large set give up the commits between its lowest and one that is proved to descend from them.
+// The proof is hashes, so any node can give it. Without this the set would fill while only one hospital's nodes are up.
+func (k *Set) thinByDescent(s *Sample) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	heir := k.waiting[tipOf(s.Highest).Height]
+	if k.bytes <= thinBytes || heir == nil || tipOf(heir.Commit) != tipOf(s.Highest) {
+		return
+	}
+	ancestors, lowest := s.Headers.Ancestry(tipOf(s.Highest).Hash), slices.Min(slices.Collect(maps.Keys(k.waiting)))
+	heir.first, heir.last = k.firstUnsaved(), k.added
+	for height, u := range k.waiting {
+		if u != heir && height != lowest && height != k.given && ancestors[tipOf(u.Commit).Hash] {
+			heir.inherited = heir.inherited && u.inherited
+			k.drop(u)
 		}
 	}
 }

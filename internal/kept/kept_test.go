@@ -7,6 +7,37 @@ import (
 	"example.com/kestrel/ledger"
 )
 
+func TestASetStaysSmallWhileNoSecondHospitalConfirms(t *testing.T) {
+	l, k := ledgertest.New(1, 7, 0), New()
+	keepNext := func(l *ledgertest.Log, payloads ...string) ledger.Height {
+		l.Append()
+		height := l.Append(payloads...).Height
+		if err := k.Add(l.Lineage, l.Commit(height, height)); err != nil {
+			t.Fatal(err)
+		}
+		return height
+	}
+	lowest := keepNext(l)
+	stray := keepNext(l.Fork(), "shown to one client")
+	for range 4 {
+		l.Append()
+	}
+	for k.bytes <= thinBytes {
+		keepNext(l)
+	}
+	for range 10 {
+		s := k.Sample(Ask(0, ConfirmEvery, true))
+		for _, b := range l.Blocks {
+			s.Headers[b.Header.Hash()] = &b.Header
+		}
+		k.Credit(s, nil, Witnesses{Enough: 2})
+		if k.bytes > thinBytes || k.waiting[lowest] == nil || k.waiting[stray] == nil || k.firstUnsaved() != 1 {
+			t.Fatalf("it keeps %d bytes, the lowest commit: %v, the stray one: %v", k.bytes, k.waiting[lowest] != nil, k.waiting[stray] != nil)
+		}
+		keepNext(l)
+	}
+}
+
 // BenchmarkKeep is all that one commit costs its holder at the peak: it is kept, written, asked about and confirmed.
 func BenchmarkKeep(b *testing.B) {
 	const aSecond = 250

@@ -24,7 +24,7 @@ const (
 	// commits whose children it holds, since a child that is not in the log convicts the same liar.
 	crowdedBytes = 512 << 10
 	thinBytes    = 2 << 20
-	// maxKeptBytes is reached only if no node will confirm anything. The holder then believes no more.
+	// maxKeptBytes is reached only if no node will confirm or link anything. The holder then believes no more.
 	maxKeptBytes = 64 << 20
 
 	// maxKeptCharters bounds the lineage that is kept below one commit. An audit needs it to judge that commit, and

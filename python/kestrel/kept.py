@@ -12,6 +12,7 @@ import sys
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 from typing import IO, Any
 
@@ -26,7 +27,8 @@ if sys.platform != "win32":
 
 CROWDED = 128  # commits, after which the client asks for confirmation
 MAX_ASKED = 64  # in one call
-MAX_KEPT = 1 << 15  # reached only if no node will confirm anything; the client then believes no more
+THIN = 2048  # commits, beyond which a descendant stands for its ancestors of the same round
+MAX_KEPT = 1 << 15  # reached only if no node will confirm or link anything; the client then believes no more
 MAX_CHARTERS = 32  # below one commit
 
 logger = logging.getLogger("kestrel")
@@ -48,9 +50,12 @@ def sync_folder(folder: Path) -> None:
 
 
 class Kept:
-    """One client's commits. Threads may share it. confirmed(headers) returns the hashes of those that two hospitals have."""
+    """One client's commits. Threads may share it.
 
-    def __init__(self, folder: Path, lineage: Lineage, confirmed: Callable[[list[Any]], set[bytes]]) -> None:
+    confirmed(headers) returns the hashes of those that two hospitals have, and of those that the last is proved to descend from.
+    """
+
+    def __init__(self, folder: Path, lineage: Lineage, confirmed: Callable[[list[Any]], tuple[set[bytes], set[bytes]]]) -> None:
         self._folder, self._lineage, self._confirmed = folder, lineage, confirmed
         self._prefix = f"python-{lineage.log.id[:8].hex()}-"
         self._confirming = threading.Lock()
@@ -107,8 +112,11 @@ class Kept:
                 with self._lock:  # a node would take a block that a recovery gave up for a fork
                     asked = [c for c in self._waiting.values() if era_of(c.certificate.tip.round) == self._lineage.latest_era]
                 asked = sorted(asked, key=lambda c: int(c.certificate.tip.height))[-MAX_ASKED:]
-                done = self._confirmed([c.proposals[-1].header for c in asked]) if asked else set()
+                done, ancestors = self._confirmed([c.proposals[-1].header for c in asked]) if asked else (set(), set())
                 with self._lock:
+                    if len(self._waiting) > THIN:  # no second hospital may be up for a long time
+                        line = [c.certificate.tip for c in asked if c.certificate.tip.hash in ancestors]
+                        done |= {low.hash for low, high in pairwise(line) if low.round == high.round}
                     if not done & self._waiting.keys():
                         return
                     self._waiting = {block: c for block, c in self._waiting.items() if block not in done}

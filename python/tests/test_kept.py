@@ -44,6 +44,15 @@ class KeptTest(unittest.TestCase):
             self.assertEqual(len(self.bundles()), 1)
             self.assertTrue(self.kept())
 
+    def test_a_writer_goes_on_while_only_one_hospital_confirms(self):
+        with mock.patch.multiple("kestrel.kept", CROWDED=2, THIN=4, MAX_KEPT=16), kestrel.Client(self.cluster.profile) as client:
+            call = client._nodes.call
+            with mock.patch.object(client._nodes, "call", lambda *a, **k: (answer := call(*a, **k)) | {"heads": answer.get("heads", [])[:1]}):
+                writer = client.writer(timeout=HANG_SECONDS)
+                receipts = [writer.append(b"order", timeout=HANG_SECONDS) for _ in range(40)]
+                client.close()
+            self.assertIn(receipts[-1].commit.certificate.tip, self.kept())
+
     def test_a_disk_that_refuses_stops_no_order(self):
         with (kestrel.Client(self.cluster.profile) as client, mock.patch("os.fsync", side_effect=OSError("no space")),
               self.assertLogs("kestrel", "WARNING")):
