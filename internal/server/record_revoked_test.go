@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -45,4 +46,20 @@ func TestANodeWithNoSeatGetsRecordsClosedOnlyWithTheirNodesRevocation(t *testing
 		}
 	}
 	w.must(flush(own))
+}
+
+// Such a node may have been revoked since it closed its records.
+func TestANodeThatHasReachedNoQuorumAnswersNoLookupAsOfAMark(t *testing.T) {
+	w := new(wards)
+	w.node = start(t, w.equip)
+	w.first = w.list(wardOrders...)
+	reader := w.keyAt(w.url, "north", "reader")
+	req := &api.LookupRequest{Key: "ann", AsOf: "1"}
+	w.losing.Store(true)
+	if _, err := reader.log.Lookup(t.Context(), req); err == nil || !strings.Contains(err.Error(), "quorum") {
+		t.Errorf("with no quorum it answered %v", err)
+	}
+	w.losing.Store(false)
+	_, err := patiently(reader, api.LogClient.Lookup, req)
+	w.must(err)
 }

@@ -11,6 +11,9 @@ It did nothing if the request went to a node with no right to a seat.
 **The fix.** That call now carries the signed request, if no further hospital's is needed. So any node may make it. The member then marks each batch as final,
 and gives an answer only once most keepers have its batch. After the revocation they refuse, so it gives nothing. If a keeper still takes a batch a minute later, the request has failed, and the chain is open again.
 
+**That fix widened another bug.** A closed run stays closed through a restart only because a node's first answer needs a quorum. An independent check of the fix asked whether that is so.
+A lookup with `as_of` needed none, so a revoked node that was started again answered it, and the report passed for whole. Now it waits as any first read does: `TestANodeThatHasReachedNoQuorumAnswersNoLookupAsOfAMark`.
+
 **Not chosen.** To take records from a revoked key would let a thief write lines in the node's name, or close a chain that has a true gap. To stop serving at the call would stop a node for a request that fails.
 
 **The tests.** `TestAllThatANodeGivesAsItIsRevokedIsListed`, `TestANodeWhoseRevocationFailsNeedsNoKeeperLater`, `TestANodeWithNoSeatGetsRecordsClosedOnlyWithTheirNodesRevocation`
@@ -21,3 +24,4 @@ The minute is a timer, since a node that hears nothing cannot tell a lost reques
 A corrupt node with the right to a seat, and its operator, can keep another node in that state.
 
 **What is left.** A node that is dead, cut off or of `0a5b7b2` is not told, and a gateway-only node heeds only its own hospital's request. Its `missing` line is true, and is shown for later patients too.
+By reading, a revoked acceptor that is started again can still give a writer its own entry, as the proof of a conflict, with no line.
