@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -30,14 +31,9 @@ var probeText = []byte("This object shows whether the store refuses overwrites a
 // It also fails so if the store would delete an object by itself. It writes up to three small objects, and needs no marker.
 func (a *Archive) Probe(ctx context.Context) error { return a.bucket.probe(ctx, a.Expire) }
 
-// Glance is the part of a probe that is cheap enough to precede each drop: a plain delete, and the lifecycle rules.
-func (a *Archive) Glance(ctx context.Context) error { return a.bucket.glance(ctx, a.Expire) }
-
 func deletable(how string) error { return fmt.Errorf("%w (%s)", ErrDeletable, how) }
 
 func (*folder) probe(context.Context, time.Duration) error { return deletable("it is a folder") }
-
-func (f *folder) glance(ctx context.Context, expire time.Duration) error { return f.probe(ctx, expire) }
 
 // checkConditions has nothing to try: a hard link refuses a name that is taken.
 func (*folder) checkConditions(context.Context) error { return nil }
@@ -54,29 +50,32 @@ func (b *s3) checkConditions(ctx context.Context) error {
 	return ErrIgnoresConditions
 }
 
+// probe precedes each drop, so its parts run side by side.
 func (b *s3) probe(ctx context.Context, expire time.Duration) error {
-	if err := b.probeChanges(ctx); err != nil {
+	if err := b.checkConditions(ctx); err != nil {
 		return err
 	}
-	if err := b.probeHiding(ctx); err != nil {
-		return err
-	}
-	return b.checkLifecycle(ctx, expire)
+	return sideBySide(
+		func() error { return b.probeChanges(ctx) },
+		func() error { return b.probeHiding(ctx) },
+		func() error { return b.checkLifecycle(ctx, expire) },
+	)
 }
 
-func (b *s3) glance(ctx context.Context, expire time.Duration) error {
-	if err := mustRefuse("a delete", b.removeWith(ctx, probeName, minio.RemoveObjectOptions{})); err != nil {
-		return err
+// sideBySide makes all the attempts at once, and returns the first failure in their order.
+func sideBySide(attempts ...func() error) error {
+	failures := make([]error, len(attempts))
+	var running sync.WaitGroup
+	for i, attempt := range attempts {
+		running.Go(func() { failures[i] = attempt() })
 	}
-	return b.checkLifecycle(ctx, expire)
+	running.Wait()
+	return cmp.Or(failures...)
 }
 
 // probeChanges requires that a delete is refused even where it would only add a delete marker, since that hides the object from listings.
 // An overwrite must be refused too, unless the bucket keeps the earlier version and these keys can read it.
 func (b *s3) probeChanges(ctx context.Context) error {
-	if err := b.checkConditions(ctx); err != nil {
-		return err
-	}
 	if err := b.probeRemovals(ctx, "a delete", ""); err != nil {
 		return err
 	}
@@ -171,16 +170,15 @@ func (b *s3) probeReplacement(ctx context.Context, id string, before []byte) err
 // probeRemovals tries each form of a delete. A store may refuse the right to bypass a lock where there
 // is no lock, and SeaweedFS judges a batch by other rules than a single delete.
 func (b *s3) probeRemovals(ctx context.Context, attempt, id string) error {
+	var forms []func() error
 	for _, bypass := range []bool{false, true} {
 		options := minio.RemoveObjectOptions{VersionID: id, GovernanceBypass: bypass}
-		if err := mustRefuse(attempt, b.removeWith(ctx, probeName, options)); err != nil {
-			return err
-		}
-		if err := mustRefuse(attempt+" in a batch", b.retry(ctx, func() error { return b.removeInBatch(ctx, options) })); err != nil {
-			return err
-		}
+		batch := func() error { return b.removeInBatch(ctx, options) }
+		forms = append(forms,
+			func() error { return mustRefuse(attempt, b.removeWith(ctx, probeName, options)) },
+			func() error { return mustRefuse(attempt+" in a batch", b.retry(ctx, batch)) })
 	}
-	return nil
+	return sideBySide(forms...)
 }
 
 // removeInBatch returns nil only if the store says that it has deleted the probe.

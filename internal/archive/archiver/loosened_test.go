@@ -25,7 +25,9 @@ func dropsOnceAllowed(t *testing.T, method string) bool {
 }
 
 func TestDropsEndAsSoonAsTheBucketAllowsDeletes(t *testing.T) {
-	if dropsOnceAllowed(t, http.MethodDelete) {
-		t.Error("it drops on the strength of an earlier probe")
+	for _, method := range []string{http.MethodDelete, http.MethodPost, http.MethodPut} {
+		if dropsOnceAllowed(t, method) {
+			t.Errorf("a %s is allowed, and it drops on the strength of an earlier probe", method)
+		}
 	}
 }

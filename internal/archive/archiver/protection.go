@@ -18,10 +18,10 @@ import (
 // A store that allows them is only a backup. The log is still copied to it, but this node agrees to no trim and drops nothing.
 // KeepFrom then stands still, so the archivers learn from the store's listing how far they have got. No entry rests on that listing.
 
-// probeEvery bounds how long a node relies on a store whose policy has been loosened in a way that a glance does not show.
+// probeEvery bounds how long a loosened policy goes unreported by a node that drops nothing.
 const probeEvery = time.Minute
 
-// probeTimeout allows for a slow store, since a probe is up to twenty requests in a row. A store that hangs in one is still missed within 45 s.
+// probeTimeout allows for a slow store, since a probe is up to ten requests in a row. A store that hangs in one is still missed within 45 s.
 const probeTimeout = 40 * time.Second
 
 var errOnlyBackup = errors.New("the archive is only a backup")
@@ -49,16 +49,13 @@ func (k *Keeper) onlyBackup() bool {
 }
 
 // checkProtection probes the store if that is due, and reports what is known of it. It fails if it has to know, and cannot tell.
-// For a caller that will act on the answer, a probe is also due if a glance does not bear out the last one.
+// A caller that will act on the answer cannot rest on an earlier probe that passed.
 func (k *Keeper) checkProtection(ctx context.Context, recorded, acting bool) error {
 	bounded, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	found := k.protection.found.Load()
 	due := found == nil || time.Now().After(found.until)
-	if !due && acting && found.flaw == nil && !k.config.Deletable {
-		due = k.archive.Glance(bounded) != nil
-	}
-	if due {
+	if due || acting && found.flaw == nil && !k.config.Deletable {
 		err := k.archive.Probe(bounded)
 		flawed := errors.Is(err, archive.ErrDeletable) || errors.Is(err, archive.ErrIgnoresConditions)
 		switch {

@@ -1,24 +1,14 @@
 package archiver
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"testing"
 	"time"
 
 	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
-
-func TestKnownBugDropsGoOnForAMinuteOnceOnlyBatchesMayDelete(t *testing.T) {
-	var broken error
-	if dropsOnceAllowed(t, http.MethodPost) {
-		broken = errors.New("it drops on the strength of an earlier probe")
-	}
-	knownbug.Expect(t, broken, "an earlier probe")
-}
 
 // The log gains 4 MiB a second, which is a thirtieth of the peak.
 func TestKnownBugTheScrubReadsLittleOfABusyLog(t *testing.T) {

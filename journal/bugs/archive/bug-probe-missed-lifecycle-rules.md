@@ -8,13 +8,13 @@
 
 **Fix.** The probe reads the lifecycle rules. A rule may delete only outlines and bodies, and no sooner than `expire=` says. Otherwise the store is only a backup.
 So is one whose rules the keys may not read: to pass it would have left the bug in every bucket with the released policy.
-Before a drop, a node tries a plain delete and reads the rules again. If either fails, it probes at once.
+Before a drop, a node repeats the whole probe, with its requests side by side.
 
-**Not chosen.** A whole probe before each drop. That is up to twenty requests in a row, and at the peak every node drops each second.
+**A first fix** tried only a plain delete and the rules before a drop, since a whole probe was up to twenty requests in a row. A policy that allowed only batches or overwrites was still missed for a minute.
 
-**Cost.** Two requests for each look before a drop. The policy needs `s3:GetLifecycleConfiguration` before an upgrade, or drops stop and the status says why.
+**Cost.** Up to twenty small requests for each look before a drop, of which up to ten are in a row. The policy needs `s3:GetLifecycleConfiguration` before an upgrade, or drops stop and the status says why.
 
-**What is left.** A policy that still refuses a plain delete, and is loosened in another way, is found only by the next probe (`TestKnownBugDropsGoOnForAMinuteOnceOnlyBatchesMayDelete`).
+**What is left.** No probe protects what was dropped before the policy was loosened.
 The right to change the bucket's settings is not tried, since a success would change them. Rules that move objects to cold storage are not judged.
 
 **Tests.** `TestTheProbeFindsWhatElseWouldLoseObjectsInMinIO` and `TestDropsEndAsSoonAsTheBucketAllowsDeletes`.
