@@ -30,7 +30,7 @@ func (k *Keeper) lost(status *paxos.Status) disk.Ranges {
 		return status.Membership.Custody.Lost
 	}
 	_, lost := k.archive.WrittenOff(k.config.Lineage)
-	return lost
+	return lost.Union(status.Membership.Custody.Lost) // a backup is tended as at version 6
 }
 
 // owedFrom returns the first block that was left to the archive, and that it is still to look after.

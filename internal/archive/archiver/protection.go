@@ -103,6 +103,7 @@ func (k *Keeper) workFrom(status *paxos.Status) ledger.Height {
 
 // tending is [Keeper.watching] for the chores that keep the archive whole. The log records nothing of a backup, so each acceptor looks after that
 // by itself, as at protocol version 6. For that it returns a status in which the log has left to the store all that has been copied.
+// That includes the sound blocks which a write-off has passed.
 func (k *Keeper) tending() (*paxos.Status, bool) {
 	status, watching := k.watching()
 	marker := k.foundMarker(status)
@@ -111,7 +112,7 @@ func (k *Keeper) tending() (*paxos.Status, bool) {
 	}
 	copied, membership := *status, *status.Membership
 	membership.Protocol, membership.Archive = ledger.FirstProtocol, marker
-	membership.ArchivedFrom, membership.KeepFrom = status.Membership.KeepFrom, k.workFrom(status)
+	membership.ArchivedFrom, membership.KeepFrom = status.Membership.OwedFrom(), k.workFrom(status)
 	copied.Membership = &membership
 	return &copied, true
 }
