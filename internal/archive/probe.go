@@ -50,19 +50,14 @@ func (b *s3) checkConditions(ctx context.Context) error {
 	return ErrIgnoresConditions
 }
 
-// probe precedes each drop, so its parts run side by side.
 func (b *s3) probe(ctx context.Context, expire time.Duration) error {
-	if err := b.checkConditions(ctx); err != nil {
+	if err := b.probeChanges(ctx); err != nil {
 		return err
 	}
-	return sideBySide(
-		func() error { return b.probeChanges(ctx) },
-		func() error { return b.probeHiding(ctx) },
-		func() error { return b.checkLifecycle(ctx, expire) },
-	)
+	return sideBySide(func() error { return b.probeHiding(ctx) }, func() error { return b.checkLifecycle(ctx, expire) })
 }
 
-// sideBySide makes all the attempts at once, and returns the first failure in their order.
+// sideBySide makes all the attempts at once, since a drop waits for them. It returns the first failure in their order.
 func sideBySide(attempts ...func() error) error {
 	failures := make([]error, len(attempts))
 	var running sync.WaitGroup
@@ -76,6 +71,9 @@ func sideBySide(attempts ...func() error) error {
 // probeChanges requires that a delete is refused even where it would only add a delete marker, since that hides the object from listings.
 // An overwrite must be refused too, unless the bucket keeps the earlier version and these keys can read it.
 func (b *s3) probeChanges(ctx context.Context) error {
+	if err := b.checkConditions(ctx); err != nil {
+		return err
+	}
 	if err := b.probeRemovals(ctx, "a delete", ""); err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ type lostEvidence struct {
 // keepEvidence reads the evidence of the blocks that are written off, over and over, and stores what this node has and the archive lacks.
 func (k *Keeper) keepEvidence(ctx context.Context) time.Duration {
 	const pause = 5 * disk.LeastScrubPause
-	status, watching := k.watching()
+	status, watching := k.tending()
 	if len(k.lost(status)) == 0 {
 		return choreEvery
 	} else if !watching {

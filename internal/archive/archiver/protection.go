@@ -21,7 +21,7 @@ import (
 // probeEvery bounds how long a loosened policy goes unreported by a node that drops nothing.
 const probeEvery = time.Minute
 
-// probeTimeout allows for a slow store, since a probe is up to ten requests in a row. A store that hangs in one is still missed within 45 s.
+// probeTimeout allows for a slow store, since a probe is about a dozen requests in a row. A store that hangs in one is still missed within 45 s.
 const probeTimeout = 40 * time.Second
 
 var errOnlyBackup = errors.New("the archive is only a backup")

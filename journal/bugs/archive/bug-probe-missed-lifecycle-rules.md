@@ -8,11 +8,11 @@
 
 **Fix.** The probe reads the lifecycle rules. A rule may delete only outlines and bodies, and no sooner than `expire=` says. Otherwise the store is only a backup.
 So is one whose rules the keys may not read: to pass it would have left the bug in every bucket with the released policy.
-Before a drop, a node repeats the whole probe, with its requests side by side.
+Before a drop, a node repeats the whole probe, with the deletes side by side.
 
 **A first fix** tried only a plain delete and the rules before a drop, since a whole probe was up to twenty requests in a row. A policy that allowed only batches or overwrites was still missed for a minute.
 
-**Cost.** Up to twenty small requests for each look before a drop, of which up to ten are in a row. The policy needs `s3:GetLifecycleConfiguration` before an upgrade, or drops stop and the status says why.
+**Cost.** Up to twenty small requests for each look before a drop, of which about a dozen are in a row. To try the hiding beside the deletes failed a test: it left an object `probes` in a store that had already failed. The policy needs `s3:GetLifecycleConfiguration` before an upgrade, or drops stop and the status says why.
 
 **What is left.** No probe protects what was dropped before the policy was loosened.
 The right to change the bucket's settings is not tried, since a success would change them. Rules that move objects to cold storage are not judged.
