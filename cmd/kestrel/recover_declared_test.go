@@ -15,7 +15,10 @@ import (
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/ledger"
 )
 
 func TestEntriesBeforeADeclaredLossOutliveTheNodeThatHadThem(t *testing.T) {
@@ -130,6 +133,28 @@ func TestTheOutlineOfADeclaredLossOutlivesTheNodeThatHadIt(t *testing.T) {
 	check(t, d.Stop("n1"))
 	d.run("", "read --timeout 1m --key anna --raw").exits(cli.ExitDone).prints("before\nafter\n")
 	d.run("", "lookup --timeout 1m anna --node "+newcomer).exits(cli.ExitDone) // it fails unless the history is complete
+}
+
+// The holes are below the last checkpoint.
+func TestAnEraThatDeclaresALossBeginsWithACheckpoint(t *testing.T) {
+	slowtest.Mark(t)
+	d := newDisaster(t, 1, false)
+	key := d.appendAroundTwoLosses()
+	d.passACheckpoint()
+	check(t, d.Down())
+	d.rotPacks(key)
+	var base struct{ Height ledger.Height }
+	kestrel(t, "", "dev", "restore", "--json", "--declare-lost", "--dir", d.options.Dir).decode(&base)
+	d.up()
+	d.run("later\n", "append").exits(cli.ExitDone)
+	log := d.dial().Genesis().ID()
+	check(t, d.Down())
+	store, found, err := blockstore.Open(d.node("n1").DataDir, blockstore.Options{Log: log, FS: vfs.OS{}})
+	check(t, err)
+	defer store.Close()
+	if found.Snapshot == nil || found.Snapshot.Height <= base.Height {
+		t.Fatal("the next start would replay the era's first block")
+	}
 }
 
 // appendAroundTwoLosses appends five entries, and returns the key of the second and the fourth.
