@@ -71,6 +71,7 @@ type Orphans struct {
 	lacks        []lack                 // of each source by itself
 	wholeAt      map[ledger.Height]bool // where some abandoned block has given all its entries
 	keptReceipts []*Orphan              // the entries of receipts whose blocks were kept
+	unsound      []client.Query         // the positions that a folder had to keep, and cannot give
 
 	pendingFrom ledger.Position // from, for the blocks that have no certificate
 	lostPending []ledger.Header // of those that a folder names, and cannot read
@@ -235,6 +236,9 @@ func (o *Orphans) addFolder(f *folder) error {
 			return err
 		}
 	}
+	if err := o.noteUnsound(f); err != nil {
+		return err
+	}
 	o.addPending(f)
 	if err := o.addSuperseded(f); err != nil {
 		return err
@@ -358,6 +362,9 @@ func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
 	}
 	o.notePendingGaps()
 	if err := o.addUnreadable(ctx); err != nil {
+		return nil, err
+	}
+	if err := o.noteDeclaredLosses(ctx); err != nil {
 		return nil, err
 	}
 	o.noteEras()

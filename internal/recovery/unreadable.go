@@ -44,9 +44,18 @@ func (o *Orphans) countReadable(ctx context.Context, entries []*Orphan) (readabl
 		if err != nil {
 			return readable, err
 		}
-		for readable < near && entries[readable].Position <= e.Position {
-			readable++
+		for ; readable < near && entries[readable].Position <= e.Position; readable++ {
+			if entries[readable].Position < e.Position {
+				o.notePassedOver()
+			}
 		}
 	}
+	if readable < near {
+		o.notePassedOver()
+	}
 	return near, nil
+}
+
+func (o *Orphans) notePassedOver() {
+	o.noteGap("the key is scoped, so it cannot tell whether the log still has the entries of some receipts: use a key that may read the whole log")
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/ledger"
 )
 
 // startBackup returns once the nodes know that a store which is only a backup has the whole log.
@@ -41,6 +43,21 @@ func TestABackupIsMended(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestABackupIsMendedBelowADeclaredLoss(t *testing.T) {
+	simulateAt(t, ledger.Protocol7, 3, 0, func(c *cluster) {
+		c.startBackup()
+		lost := c.top()
+		c.locked(func() {
+			membership := *c.membership
+			membership.Custody.Lost = disk.Ranges{{Low: lost, High: lost}}
+			membership.KeepFrom = lost + 1
+			c.membership = &membership
+		})
+		c.must(os.Remove(c.objects(archive.Bodies)[1]))
+		c.await("it is mended", func() bool { return c.firstLost(1) == 0 && !c.nodes[0].Failing() })
+	})
 }
 
 func TestABackupThatIsUnmountedIsMissed(t *testing.T) {

@@ -32,4 +32,5 @@ A page is now cut before any block that is written off. The first two tests abov
 Two more finds of that check have pages of their own: [I02](bug-restore-stopped-at-a-declared-loss.md) and [I05](bug-lost-blocks-outline-not-copied.md).
 
 Protocol version 6 can record no gap, so there the log is still trimmed. If a lost block's header is gone too, [nodes cannot link what is below it](../archive/bug-lost-segment-hid-earlier-entries.md#what-is-left).
-In both cases the command names all the blocks that it writes off. A store that is only a backup is not given the blocks that it lacks below the hole.
+In both cases the command names all the blocks that it writes off.
+It also writes off, and names, the blocks between a hole and the last certificate before it. On a disk that was filled from peers an independent check once saw ten such blocks.
