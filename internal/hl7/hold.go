@@ -50,7 +50,7 @@ func (s *server) holdReplacements(ctx context.Context, orders []order, answers [
 		}
 		if d := digestOf(o.message); d.cancels() { // an unfit message has no digest or key yet
 			key, _ := o.patient(s.Authority, s.IdentifierType)
-			missing = append(missing, missingCancellation{d, key, likenessOf(o.message)})
+			missing = append(missing, missingCancellation{d, key, o.looseIDs()})
 		}
 	}
 	return nil
@@ -60,16 +60,19 @@ func (s *server) holdReplacements(ctx context.Context, orders []order, answers [
 type missingCancellation struct {
 	digest  *digest
 	key     string // empty if its PID-3 is at fault
-	patient likeness
+	patient []looseID
 }
 
-// holdOf returns those cancellations that are of an order's patient. One with no key is hers if it looks so, or if it cancels an order of hers.
+// holdOf returns those cancellations that are of an order's patient. One with no key is hers by its identifiers or, if they do not tell, if it cancels an order of hers.
 func (s *server) holdOf(ctx context.Context, o order, missing []missingCancellation) (h hold, _ error) {
-	patient := likenessOf(o.message)
+	patient := o.looseIDs()
 	lookUp := sync.OnceValues(func() (*history, error) { return s.lookup(ctx, s.index, order{key: o.key}) })
 	for _, c := range missing {
-		isHers := c.key == o.key || c.key == "" && c.patient.matches(patient)
-		if c.key == "" && !isHers {
+		isHers, isAnothers := c.key == o.key, c.key != o.key
+		if c.key == "" {
+			isHers, isAnothers = compareIDs(c.patient, patient)
+		}
+		if !isHers && !isAnothers {
 			history, err := lookUp()
 			if err != nil {
 				return nil, err

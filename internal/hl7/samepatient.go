@@ -6,28 +6,19 @@ import (
 	"unicode"
 )
 
-// Fields of the PID segment.
-const pidIdentifiers, pidName = 3, 5
+// A looseID is an identifier in PID-3, without the spelling that may have kept it from being a key.
+type looseID struct{ number, assigner string }
 
-// A likeness is what a message says of its patient, without the spelling that may have kept it from having a key.
-type likeness struct {
-	numbers []string
-	name    string
-}
-
-func likenessOf(m message) (l likeness) {
+// looseIDs leaves out those that are still beyond ASCII, since they may be any number.
+func (m message) looseIDs() (ids []looseID) {
 	for _, pid := range m.segments("PID") {
-		for identifier := range strings.SplitSeq(piece(pid, "|", pidIdentifiers), "~") {
-			if number := loosely(piece(component(identifier, 0), "&", 0)); number != "" && len(l.numbers) < maxPossibleKeys {
-				l.numbers = append(l.numbers, number)
+		for identifier := range strings.SplitSeq(piece(pid, "|", 3), "~") {
+			if number := loosely(piece(component(identifier, 0), "&", 0)); number != "" && isASCII(number) && len(ids) < maxPossibleKeys {
+				ids = append(ids, looseID{number, loosely(component(identifier, 3) + component(identifier, 4))})
 			}
 		}
-		name := piece(pid, "|", pidName)
-		if l.name == "" {
-			l.name = loosely(component(name, 0) + component(name, 1))
-		}
 	}
-	return l
+	return ids
 }
 
 // loosely keeps only letters and digits, in one case.
@@ -40,9 +31,17 @@ func loosely(value string) string {
 	}, value)
 }
 
-// matches reports whether the two share a number or a name.
-func (l likeness) matches(other likeness) bool {
-	return l.name != "" && l.name == other.name || slices.ContainsFunc(l.numbers, func(n string) bool { return slices.Contains(other.numbers, n) })
+// compareIDs reports whether two messages' identifiers show one patient, or else two. They may show neither.
+func compareIDs(these, those []looseID) (same, different bool) {
+	for _, a := range these {
+		for _, b := range those {
+			if a.number == b.number && (a.assigner == b.assigner || a.assigner == "") {
+				return true, false
+			}
+			different = different || a.assigner == b.assigner
+		}
+	}
+	return false, different
 }
 
 // placesAnyOf reports whether the patient has an order that a message cancels.

@@ -6,10 +6,12 @@
 
 **Cause.** A hold went by the keys that the cancellation could have, and it could have none.
 
-**Fix.** A cancellation with no key holds a later order if the two share a number in any spelling, or a name, or if that patient's history has the cancelled order.
+**Fix.** A cancellation with no key holds a later order if the two share an identifier in any spelling. If no assigner's numbers tell, it does so if that patient's history has the cancelled order.
+
+**A check of the fix** had a namesake's order held for good (G51). A name no longer counts, nor does another assigner's number, and one assigner's two numbers rule a hold out.
 
 **Not chosen.** Holding every later order of the batch. The corrected cancellation would lift only its own patient's hold, so all the rest would need new control ids.
 
-**Cost.** A lookup for each later order of such a batch. Nothing is held if the cancellation says nothing true of its patient, and its order is not in the window.
+**Cost.** A lookup for each later order of such a batch. Nothing is held if the cancellation has a wrong number, or has none and its order is not in the window. One that has none can hold another patient with the same order number, whose order then needs a new control id.
 
 **Test.** `TestAReplacementWaitsForACancellationWhosePatientIsMisspelt`.
