@@ -49,6 +49,8 @@ type NoteLog interface {
 type Notes struct {
 	Log    NoteLog
 	Window uint64 // a note is sought among so many of the log's last entries
+	// PassDiscarded takes the notes that are left, in place of [ErrNoteDiscarded].
+	PassDiscarded bool
 }
 
 // Of returns a request's notes, in order. The log has at least end entries.
@@ -56,7 +58,7 @@ type Notes struct {
 func (n Notes) Of(ctx context.Context, request string, end ledger.Position, fresh bool) (notes []Note, _ error) {
 	from := end - min(end, ledger.Position(n.Window))
 	found, err := n.lookUp(ctx, request, from, fresh)
-	if err == nil && found.CompleteFrom > from {
+	if err == nil && found.CompleteFrom > from && !n.PassDiscarded {
 		err = n.checkIndexBeginsAt(ctx, found.CompleteFrom, from)
 	}
 	if err != nil {

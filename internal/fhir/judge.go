@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/kestrel/internal/bridge"
 	"example.com/kestrel/ledger"
 )
 
@@ -21,8 +20,8 @@ type change struct {
 	*content
 	hospital, user string
 	idempotencyKey string
-	claim          *bridge.Note // the first of that key, once it is known
-	senderID       string       // in the body of a create; it is not the resource's id, but tells two of the sender's resources apart
+	hasClaim       bool   // that key is known to be its patient's
+	senderID       string // in the body of a create; it is not the resource's id, but tells two of the sender's resources apart
 	flaws          []flaw
 
 	isUpdate bool

@@ -9,7 +9,6 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/bridge"
-	"example.com/kestrel/ledger"
 )
 
 // Some refusals rest on no entry of the patient, or on one that may soon leave the index.
@@ -41,7 +40,7 @@ func (s *server) makeFinal(ctx context.Context, ch *change, c *chart, refusal er
 		} else if !bridge.RefusesMark(notes, ch.ifChart.Position) {
 			return errJudgeAgain
 		}
-	case (p.status == http.StatusConflict || p.code == codeMultipleMatches) && ch.mayRestOnOlderThan(c, s.ResendWindow/2):
+	case errors.Is(refusal, errKeyReused), (p.status == http.StatusConflict || p.code == codeMultipleMatches) && c.hasOlderThan(s.ResendWindow/2):
 		recent := bridge.Notes{Log: s.log, Window: s.ResendWindow / 2} // an older note may be about to leave the index too
 		if _, err := recent.Add(ctx, ch.noteName(), c.asOf.Position, bridge.Note{Kind: refusedNote}); err != nil && !errors.Is(err, bridge.ErrNoteDiscarded) {
 			return err
@@ -68,7 +67,11 @@ func (s *server) heedNotes(ctx context.Context, ch *change, c *chart, cached boo
 	if c.completeFrom == 0 && !claimMayBeGone && (ch.ifChart == nil || ch.ifChart.Position == 0) {
 		return nil
 	}
-	notes, err := s.notes().Of(ctx, ch.noteName(), c.asOf.Position, cached)
+	return s.checkNotes(ctx, ch, c, cached)
+}
+
+func (s *server) checkNotes(ctx context.Context, ch *change, c *chart, fresh bool) error {
+	notes, err := s.notes().Of(ctx, ch.noteName(), c.asOf.Position, fresh)
 	switch {
 	case err != nil:
 		return err
@@ -82,8 +85,6 @@ func (s *server) heedNotes(ctx context.Context, ch *change, c *chart, cached boo
 
 func (s *server) notes() bridge.Notes { return bridge.Notes{Log: s.log, Window: s.ResendWindow} }
 
-// mayRestOnOlderThan reports whether the chart's first entry, or the claim of the change's key, is so many entries old.
-func (ch *change) mayRestOnOlderThan(c *chart, entries uint64) bool {
-	isOld := func(p ledger.Position) bool { return p < c.asOf.Position && uint64(c.asOf.Position-p) >= entries }
-	return len(c.entries) > 0 && isOld(c.entries[0].position) || ch.claim != nil && isOld(ch.claim.Position)
+func (c *chart) hasOlderThan(entries uint64) bool {
+	return len(c.entries) > 0 && uint64(c.asOf.Position-c.entries[0].position) >= entries
 }

@@ -100,7 +100,7 @@ func TestADiscardedNoteLetsNoWriteIn(t *testing.T) {
 	b.create(order("1"), beyond).is(412)
 	b.create(orderFor(bob), keyA).is(201)
 	b.create(order("2"), keyA).is(409)
-	l.notesGoneTo = 3
+	l.notesGoneTo = 4
 	b.create(order("1"), beyond).is(503, "discarded")
 	b.create(order("2"), keyA).is(503, "discarded")
 	b.create(orderFor(bob), keyA).is(200)
@@ -127,4 +127,17 @@ func TestAnUpdateOfAnOrderThatARestoreLostIsNotRefused(t *testing.T) {
 	b.update(id, "cancelled").is(503, "restore")
 	b.create(order("1")).is(201, id)
 	b.update(id, "cancelled").is(200)
+}
+
+func TestAWriteLandsThoughItsOwnClaimIsDiscarded(t *testing.T) {
+	l := &fakeLog{intercept: func(func()) {}}
+	b := l.bridge(t, "north")
+	b.ResendWindow = 100
+	b.create(orderFor(ann), keyA).is(503)
+	b.create(orderFor(bob), keyA).is(409)
+	l.notesGoneTo = 1
+	b.create(orderFor(bob), keyA).is(409)
+	b.create(orderFor(ann), keyA).is(201)
+	b.create(orderFor(`{"reference":"Patient/cy"}`), keyA).is(503, "discarded") // the discarded claim may have been his
+	l.has(t, 1)
 }

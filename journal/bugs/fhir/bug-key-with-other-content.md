@@ -9,6 +9,8 @@
 **Fix.** The key is checked first, against all of the patient's versions. Before a write is appended, a note claims its key for its patient. The hospital's first claim counts, and another patient's write gets 409.
 No copy is appended before it has seen that its claim is the first, so none lands after that 409.
 
+**A check of the fix** had a write get 503 for good, once the log had discarded its own claim (G52). Such a write now claims again, and each 409 has a note of its own. So a key is free again once its claim is discarded (`TestAWriteLandsThoughItsOwnClaimIsDiscarded`).
+
 **Undone.** A bridge first remembered its last 500,000 keys, which bound no other bridge. It answered 409 with a note, and a check had a copy that was already on its way land after that (BA03). It then answered 503.
 
 **Not chosen.** An index of keys at the hospital's node needs a new stored format and call, and would not settle a race between two bridges.
