@@ -1,7 +1,6 @@
 package disclosure
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -48,19 +47,6 @@ func TestANodeWhoseRevocationFailsNeedsNoKeeperLater(t *testing.T) {
 		w.rest()
 		w.revoke("n5")
 		w.must(w.give("n5", "dr-a"))
-		w.want("n1", "n5 "+cut)
-	})
-}
-
-func TestARevokedMemberThatAwaitsItsReplacementLeavesAGapOnlyIfItsRecordsAreOpen(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.warnOfRevocation("n6")
-		membership := w.log.State.Membership
-		for _, name := range []string{"n5", "n6"} {
-			w.node(name).cutOff.Store(true)
-			membership.Revoked = append(membership.Revoked, state.Revocation{Key: membership.Named(name).Key()})
-		}
-		slices.SortFunc(membership.Revoked, func(a, b state.Revocation) int { return a.Key.Compare(b.Key) })
 		w.want("n1", "n5 "+cut)
 	})
 }

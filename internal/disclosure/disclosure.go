@@ -89,6 +89,7 @@ type Recorder struct {
 	failure             atomic.Pointer[error]
 	full                atomic.Bool // a lookup out of scope has been refused for lack of room
 	start               start
+	announcement        *announcement
 	notes               notes
 	recent, old         catalog
 	catalogued          bool                  // the last round with the archive succeeded
@@ -129,7 +130,7 @@ func New(config Config) *Recorder {
 		recent: catalog{kind: archive.Records}, old: catalog{kind: archive.OldRecords},
 		routine: chain{id: seriesID{self, false}}, outOfScope: chain{id: seriesID{self, true}},
 		sealing: newSchedule(), relaying: newSchedule(), spreading: await.NewSignal(), regrouped: await.NewSignal(),
-		keepers: map[Member]*keeper{}, closed: await.NewSignal(),
+		keepers: map[Member]*keeper{}, closed: await.NewSignal(), announcement: newAnnouncement(),
 	}
 	r.notes.folder, r.notes.pending = config.Folder, &r.routine.pending
 	return r
@@ -196,6 +197,7 @@ func (r *Recorder) Run(ctx context.Context) {
 	tasks.Go(func() { r.keepTelling(ctx) })
 	tasks.Go(func() { r.keepArchiving(ctx) })
 	tasks.Go(func() { r.keepReopening(ctx) })
+	tasks.Go(func() { r.announce(ctx) })
 	r.keepSealing(ctx)
 	tasks.Wait()
 

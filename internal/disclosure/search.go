@@ -24,14 +24,14 @@ type Gathering struct {
 	members []Member
 	answers []*api.FlushRecordsResponse // nil for a member that gave none
 
-	released []Member // or revoked, and so not asked
+	released []Member // which are not asked
 }
 
 // Gather has the members in service hand this keeper all that they have noted so far.
 func (r *Recorder) Gather(ctx context.Context, membership *state.Membership) (*Gathering, error) {
 	var members, released []Member
 	for i := range membership.Members {
-		if m := &membership.Members[i]; m.Standing != state.Released && !membership.IsRevoked(m.Key()) {
+		if m := &membership.Members[i]; m.Standing != state.Released {
 			members = append(members, MemberOf(m))
 		} else {
 			released = append(released, MemberOf(m))

@@ -20,6 +20,7 @@ Scoped keys, and records of access. These causes recur:
 - [A paged lookup joined two eras, and ended in a good mark](bug-lookup-joined-two-eras.md)
 - [A recovery left a scoped node's entries behind, and after a kill its records too](bug-recovery-left-entries-and-records-behind.md)
 - [A replica's full series of lookups blocked its other records](bug-full-series-blocked-other-records.md)
+- [A restarted node answered before any keeper knew that it ran](bug-answered-before-the-run-was-known.md)
 - [A restore dropped a hospital's whole set of patients](bug-restore-dropped-the-sets.md)
 - [A revocation lost the node's last records](bug-revocation-lost-last-records.md)
 - [A scoped node said to try again for entries that were discarded](bug-scoped-node-said-try-again-for-ever.md)
