@@ -42,4 +42,8 @@ The tests are `TestALostSegmentHidesNoEarlierRound` and `TestALostSegmentCutsOff
 
 A block whose every way down leads through the lost segment cannot be linked, and nor can the rest of its own segment be served: `TestKnownBugBlocksJustBeforeALostSegmentCannotBeReadFromTheLog`.
 At worst that is every earlier block of the gap's own round, which began at the last restart or replacement. `kestrel archive read --unlinked` prints them.
-A certificate alone does not show that a block is in the log, since a lying leader can have one certified and then leave it out. The recovery key could vouch for such blocks, but that would change what it signs, and was not built.
+A certificate alone does not show that a block is in the log, since a lying leader can have one certified and then leave it out.
+No reader of the archive can tell. Let a lying leader have two blocks certified at one height, below the gap and in its round, and let the archive be left with only the first.
+Take one log that went on from the first, and one that went on from the second. Above the gap the two differ only in hashes of lost headers, and in signatures on those.
+Whatever serves the first block in one log serves it in the other, where readers have been given other entries at those positions.
+The recovery key could vouch for such blocks, but its holder knows no more. That would change what it signs, and was not built.

@@ -6,4 +6,12 @@
 
 **Cause.** Its rate is 0.5 MiB/s and a 64th of the log's.
 
-**No fix was tried.** A pass of bounded length needs a rate that grows with the archive, which the acceptors' links cannot give at the peak. The status could at least show the age of a pass.
+**An attempt.** The scrub was allowed the log's whole rate, so that a pass would take as long as the log's age, and not 64 times that. These are one run each, on a virtual clock.
+
+| The scrub's share | Blocks read in that test | Bytes that the archive sent for each that it took, in the story `full-retentions` |
+|---|--:|--:|
+| a 64th | 6 of 254 | 7.90 |
+| all | 22 of 246 | 8.52, where the story allows 8.5 |
+
+So it broke a fault test's limit, and did not end the bug. By the code, the allowance is forgotten while the scrub rests, and one acceptor has all of a lot but only its share of the rate.
+A pass of bounded length needs more again: a rate that grows with the archive. After a year at the peak, a monthly pass would take 1.7 GB/s.

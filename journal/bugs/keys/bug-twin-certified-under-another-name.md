@@ -14,3 +14,4 @@
 
 **Left.** Whoever sees a request before it is enrolled can claim its P-256 key first, and its owner must then make new keys: `TestKnownBugARequestNeedNotHoldItsP256Twin`.
 A second signature would end that only if it were required, which would refuse every request that an earlier release makes.
+A hospital that had yet to upgrade could then enrol no new key, which is worse than the bug.
