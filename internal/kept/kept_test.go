@@ -28,7 +28,7 @@ func TestASetStaysSmallWhileNoSecondHospitalConfirms(t *testing.T) {
 	for range 10 {
 		s := k.Sample(Ask(0, ConfirmEvery, true))
 		for _, b := range l.Blocks {
-			s.Headers[b.Header.Hash()] = &b.Header
+			s.Headers[b.Hash()] = &b.Header
 		}
 		k.Credit(s, nil, Witnesses{Enough: 2})
 		if k.bytes > thinBytes || k.waiting[lowest] == nil || k.waiting[stray] == nil || k.firstUnsaved() != 1 {

@@ -13,5 +13,6 @@
 **Cost.** One block and one snapshot for each such write-off. No format changes.
 
 **What is left.** The snapshot reaches the archive some seconds after the write-off, and a restore needs it. Protocol version 6 records no gap, so there the checkpoint still comes with the next replacement or after 1,024 blocks.
+So it does [at version 7](bug-no-rollback-after-a-declared-loss.md), if the archive is only a backup.
 
 **Test.** `TestARestoreFromTheArchiveGoesPastARecentDeclaredLoss`.
