@@ -22,16 +22,23 @@ func CancelNeedsCheck(s *admin.Status, leaver string) bool {
 // CheckCancellable refuses a cancellation if the actions show that the leaver's successor has given its roles up.
 func CheckCancellable(actions []admin.Action, leaver string) (refusal error) {
 	var successors []string
+	holder := leaver // of its roles
 	for _, action := range actions {
 		if action.Refusal != "" {
 			continue
 		}
+		if strings.HasPrefix(action.Command, "let the request for "+holder+" lapse") {
+			holder, successors, refusal = leaver, nil, nil
+		}
 		verb, args := ledger.Command(action.Command).Split()
 		for _, arg := range args {
 			name, newcomer, _ := strings.Cut(arg, "=")
+			if name == holder && verb == ledger.VerbReplace {
+				holder = newcomer
+			}
 			switch {
 			case newcomer == leaver, name == leaver && (verb == ledger.VerbCancel || verb == ledger.VerbAdd): // it had roles again
-				successors, refusal = nil, nil
+				holder, successors, refusal = leaver, nil, nil
 			case name == leaver && verb == ledger.VerbReplace:
 				successors = append(successors, newcomer)
 			case slices.Contains(successors, name) && (verb == ledger.VerbReplace || verb == ledger.VerbRemove):

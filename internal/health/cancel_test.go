@@ -17,6 +17,10 @@ func TestACancellationIsRefusedOnceTheSuccessorHasPassedItsRolesOn(t *testing.T)
 		"replace n1=n4, replace n4=n5, replace n2=n4":                true,
 		"replace n1=n4, replace n4=n5, replace n2=n4, replace n1=n4": true,
 		"replace n3=n6 n1=n4, remove n4, replace n2=n4":              true,
+
+		"replace n1=n4, let the request for n4 lapse, replace n3=n4, replace n4=n6, replace n1=n7": false,
+		"replace n1=n4, replace n4=n5, let the request for n5 lapse, replace n1=n7":                false,
+		"replace n1=n4, replace n4=n5, replace n2=n4, let the request for n4 lapse, replace n3=n4": true,
 	} {
 		var actions []admin.Action
 		for command := range strings.SplitSeq(commands, ", ") {

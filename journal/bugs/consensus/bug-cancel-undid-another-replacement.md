@@ -21,6 +21,8 @@ Such a leader still committed the request. That was found by reading the code, a
 **Fix.** While an acceptor runs an earlier release, the client reads the actions first. If the leaver's successor has since been replaced or removed, it refuses, and names the `member replace` to use.
 To refuse every cancellation during an upgrade was not chosen, since the status advises one for a dead newcomer.
 
+The first version overlooked that a lapse gives the roles back, and so refused a later, sound cancellation. An independent check of the fix found that (F52).
+
 **Cost.** Each cancellation asks for a status first. During an upgrade a few harmless ones are refused too. The command of an earlier release still has the bug.
 
-**Test.** `TestACancellationThatAnEarlierReleaseWouldMisapplyIsNotHandedIn`.
+**Test.** `TestACancellationThatAnEarlierReleaseWouldMisapplyIsNotHandedIn`, and `TestACancellationIsRefusedOnceTheSuccessorHasPassedItsRolesOn`.
