@@ -18,9 +18,11 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from enum import Enum
 from queue import SimpleQueue
+from typing import Any
 
 from .encoding import Invalid, require
 from .errors import Refused, Unavailable
+from .lacked import Lacked
 
 FIRST_TIMEOUT_SECONDS = 2  # for one node's answer; it doubles each time that all have been tried
 MAX_FIRST_TIMEOUT_SECONDS = 5  # it allows for round trips of 3 s
@@ -87,6 +89,7 @@ class Nodes:
         self._witnesses = []  # the latest lists of acceptors
         self._known = {a: Node(a) for a in profile.remembered()[:MAX_LISTED] + profile.addresses}
         self._barred = set()  # names
+        self.lacked: Lacked = Lacked()
         self._discovered_at = -math.inf
         self.first_timeout: float = FIRST_TIMEOUT_SECONDS  # longer while even the nearest node is far
         self._lock = threading.Lock()  # guards _known, and each node's idle connections
@@ -238,7 +241,10 @@ class Nodes:
             else:
                 connection.close()
         if response.status != 200:
-            raise error_of(response.status, json.loads(body))
+            answer = json.loads(body)
+            if "lacked" in failure_of(answer) and self._is_own(node):
+                self.lacked.note(failure_of(answer)["lacked"])
+            raise error_of(response.status, answer)
         if method != "Members":  # which even a node that is cut off answers
             node.failed_at = -math.inf
         return json.loads(body)
@@ -421,8 +427,12 @@ def members_of(answer, sender):
         frozenset(m["name"] for m in members if m["gateway_only"]))
 
 
+def failure_of(answer: dict[str, Any]) -> dict[str, Any]:
+    return next((d["debug"] for d in answer.get("details", []) if d["type"] == "kestrel.v1.Failure"), {})
+
+
 def error_of(status, answer):
-    failure = next((d["debug"] for d in answer.get("details", []) if d["type"] == "kestrel.v1.Failure"), {})
+    failure = failure_of(answer)
     reason, message = failure.get("reason", answer["code"]), answer.get("message", "")
     if status in (400, 403, 404, 409) and reason != "REASON_OTHER_HOSPITAL":
         return Refused(reason, message, failure)

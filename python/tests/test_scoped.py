@@ -1,5 +1,7 @@
 """A scoped key on a real cluster: at its own node, and then without it."""
 
+import base64
+import hashlib
 import itertools
 import json
 import unittest
@@ -62,6 +64,33 @@ class ScopedTest(unittest.TestCase):
             while page.next == 3:
                 page = self.client._await_page(page, HANG_SECONDS)
         self.assertEqual([r.position for r in page.receipts[:1]], [3])
+
+    def test_no_others_are_believed_against_the_own_node_that_an_entry_is_owed(self) -> None:
+        lacked = {"position": "3", "keyHash": base64.b64encode(hashlib.sha256(b"ann").digest()[:16]).decode()}
+        exchange = self.client._nodes._exchange
+
+        def hiding(node, connection, method, request, *args):
+            if node.name == self.scoped["node"] and method in ("Lookup", "ReadPage"):
+                with mock.patch("kestrel.nodes.failure_of", return_value={"lacked": lacked}), self.assertRaises(kestrel.Refused):
+                    exchange(node, connection, method, {"no such field": 1}, *args)
+                raise kestrel.nodes.TryAnother("no source gives an entry")
+            answer = exchange(node, connection, method, request, *args)
+            if answer.get("selection"):
+                answer["selection"]["packs"] = []
+            return answer | {"selections": []}
+
+        with mock.patch.object(self.client._nodes, "_exchange", hiding):
+            def is_refused() -> bool:
+                try:
+                    self.client.lookup("ann", start=1, timeout=3)
+                except kestrel.Unavailable as error:
+                    return "knows to be owed" in str(error)
+                return False
+
+            wait_until(is_refused)
+            with self.assertRaises(kestrel.Unavailable):
+                self.client._await_page(kestrel.client.Page([], 3, None), 3)
+        self.assertEqual(self.lookup("ann", start=1), [1, 3])
 
     def test_it_gets_what_it_is_owed_with_its_node_and_without(self) -> None:
         self.assert_reads()
