@@ -92,3 +92,15 @@ func TestKnownBugALeaverThatIsDownAsItLeavesIsReleasedUnread(t *testing.T) {
 	}
 	knownbug.Expect(t, broken, "its release is sought")
 }
+
+func TestKnownBugALeaverThatCannotReadBackWaitsForAWaiver(t *testing.T) {
+	p := newParting(t)
+	broken := errors.New("it is kept, though the archive is sound")
+	for range 60 {
+		p.hearLeaver(p.chain.Charter().Base.Height, Holding{Oldest: 500, ArchiveFault: true})
+		if p.seeksReleaseAfter(time.Second) {
+			broken = nil
+		}
+	}
+	knownbug.Expect(t, broken, "it is kept")
+}
