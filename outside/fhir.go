@@ -171,6 +171,9 @@ func (p *prescriber) settle(w *fhirWrite, id string) {
 	e := w.Item.entry("", 0)
 	e.Payload = get(json.Marshal(order))
 	for w.Item.Digest = e.digest(); p.ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if header.Get("Idempotency-Key") != "" {
+			p.keep(func(r *report) { r.KeyedTries++ })
+		}
 		status, answer, err := p.call(method, path, header, e.Payload)
 		if err == nil && id == "" && answer.Meta.VersionID != "1" { // a create's resend gets the current version
 			status, answer, err = p.call(http.MethodGet, "/"+answer.ID+"/_history/1", http.Header{"Kestrel-User": {fhirWriter}}, nil)

@@ -71,3 +71,13 @@ func TestKnownBugAnExpiredNumberBesideThePresentOneIsRefused(t *testing.T) {
 	s.Authority = "NHS"
 	expectKnown(t, s.statuses(t, strings.Replace(anOrder, "ann", "900^^^NHS^^^^2015~ann^^^NHS", 1)) == "AE", "the order is refused")
 }
+
+func TestKnownBugNoDeliveredMarkCoversAFHIRDocument(t *testing.T) {
+	l := new(lateLog)
+	l.add("south", aCancellation)
+	var broken error
+	if got := resend(t, l.bridge(), anOrder+"ZKC|H1\r", 1); !strings.Contains(got, "MSA|AA") {
+		broken = errors.New(got)
+	}
+	knownbug.Expect(t, broken, "no delivered mark covers that")
+}

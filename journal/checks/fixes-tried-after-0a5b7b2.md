@@ -21,6 +21,11 @@ Each find was shown on real processes, and passed with its trigger left out. No 
 | Protocol 8, elections and restored files | the same | BM01 to BM06, one of them caused by the fixes | The uplink, self-healing, wrong clocks |
 | Recovery and records of access | the same | I01 to I05, at least three of them caused by the fixes | Load with kills and cuts |
 | Storage and revocations | the same | L11 to L14, one of them caused by the fixes | Load with random faults, renewals |
+| The core | eaad903e | A51 to A53 | [Most promises](promise-verdicts.md) |
+| Clients and bridges | eaad903e | D51 to D61 | JSON, gRPC, cut links |
+| The operator's tools, and upgrades from both releases | eaad903e | E51 to E55 | Rolls under heavy load |
+| Seats, releases and declared losses | the fixes after eaad903e | F51 to F53, all caused by the fixes. One fix was undone in part | Rollbacks |
+| Bridges, records of access and copied indexes | the same | G51 to G53, two of them caused by the fixes | Load with faults |
 
 The fixes of the finds D, E, H, J, BA, BM, I, L and U, of most of Q and W, and of the probe of a bucket, have had no independent check of their own.
 
@@ -40,7 +45,9 @@ The checks read every altered test. These are the ones that ask for less than th
 | `TestTwoUsersOfAHospitalDoNotBothWinAnOrder` | It does not depend on the user | No two racers win, whoever they are |
 | The forms of HL7 notes | No note ends in a bare line `BID` | That is refused (K33) |
 | `TestOrphansPassesOverNoSourceInSilence` | An archive's folder need only exit 0 | It is read, and another test checks its entries |
-| The story `lasting-damage` | It requires that drops go on, and not that they stop. It checks no damaged block's survival, and its bound on disks leaves out the leader, which breaks it | It pinned K95. `TestOnlyTheFilesThatCouldMendTheArchiveAreKept` checks the survival |
+| The story `lasting-damage` | It requires that drops go on, and not that they stop. It checks no damaged block's survival | It pinned K95. The story `lasting-refusal` checks the survival |
+| The outside check of promise 5, and two tests of FHIR | The log may hold bridges' claims of keys. Outside, there may be one for each keyed request | A key binds all of a hospital's bridges (P10) |
+| `TestNoOrderWaitsForTheArchive`, and two tests of bridges with the archive away | An archived order is resent only once the archive is back | It gets `AR` until then (K38), which an expected failure shows |
 | The outside listener | It acknowledges FHIR documents, and does not check them | Feeds deliver those (K34) |
 
 `TestAppendReadAndVerify` required that one CRLF line among others keep its carriage return, which was find Y06. It requires the opposite.
@@ -51,6 +58,9 @@ One outside run of `scoped`, on four busy cores, broke promise 72: a FHIR write 
 
 Later runs were on cores with a load of about six each. Two of `scoped` broke promises by waiting. At 5ee684c8, seed 2719 held in 14 scenarios, and `consumers` and `scoped` were stopped unfinished.
 In `broken-swaps` a replacement of all five did not end in 90 s (promises 7 and 33), and in `blackout` an HL7 order got no answer in time (55). None was run again on free cores.
+
+At eaad903e, seed 3301 held in 17 scenarios of 18, among them those four. In `archive-away`, each append took 1 to 2 s for 85 s, so the writers' windows could not carry the load (promises 11 and 43).
+The shared disk was very probably the cause: enrolling and starting a node took up to 3 s then. A second run of that seed, made to compare, held, and enrolled in 0.1 s. The disk's latency was not recorded.
 
 ## What the fixes cost at the peak
 

@@ -13,3 +13,5 @@
 **Cost.** None is known.
 
 **Tests.** `TestAProofThatHoldsAForkHaltsOnlyItsOwnEra`.
+
+**Script.** It requires that `evidence report` exits 0. The log now halts so soon that the command can itself meet the fork, and exit 3. A copy that ignores that exit, and judges as before, passes.

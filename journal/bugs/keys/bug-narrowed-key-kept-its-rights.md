@@ -12,6 +12,6 @@
 
 **What is left.** A key that was narrowed under an earlier release keeps its old certificate. Revoke it.
 
-**Scripts.** The refusal stops those of K59, O04 and V02. A copy of the first follows its advice, and checks both keys. Copies of the others remove the issued certificate, so that the renewal is taken. Each shows on `0a5b7b2`.
+**Scripts.** The refusal stops those of K59, O04 and V02. A copy of the first follows its advice, and checks both keys. Copies of the others remove the issued certificate, so that the renewal is taken. Each shows on `0a5b7b2`. Later copies of O04 and V02 have that release's registrar make the renewal. An independent check read both kinds as strict.
 
 **Tests.** `TestNoRenewalSeemsToTakeARightThatAValidCertificateGives`.
