@@ -28,22 +28,23 @@ type Filter struct {
 
 	// Skip lists entries to leave out, by [ID]: those that a sink will never take, and a person has settled. It alone may change.
 	// POSITION-discarded leaves out a waiting entry that the log has discarded, and what waited behind it.
-	// before-POSITION-discarded lets a shard go on whose next entries are discarded, if they are all before that position.
+	// eraERA-before-POSITION-discarded lets a shard go on whose next entries are discarded, if they are all before that position of that era.
 	Skip []string
 }
 
 // discarded stands for the hash in the id of a waiting entry that cannot be read any more.
 const discarded = "discarded"
 
-// settledID is the format of an id that stands for all discarded entries before a position.
-const settledID = "before-%d-" + discarded
+// settledID is the format of an id that stands for all discarded entries before a position. A restore gives positions to other entries, so it names its era.
+const settledID = "era%d-before-%d-" + discarded
 
-var validID = regexp.MustCompile(`^([0-9]+-[0-9a-f]{16}|(before-)?[0-9]+-` + discarded + `)$`)
+var validID = regexp.MustCompile(`^([0-9]+-[0-9a-f]{16}|(era[0-9]+-before-)?[0-9]+-` + discarded + `)$`)
 
-func (f Filter) settledBefore() (settled ledger.Position) {
+func (f Filter) settledBefore(era uint64) (settled ledger.Position) {
 	for _, id := range f.Skip {
+		var itsEra uint64
 		var before ledger.Position
-		if _, err := fmt.Sscanf(id, settledID, &before); err == nil {
+		if _, err := fmt.Sscanf(id, settledID, &itsEra, &before); err == nil && itsEra == era {
 			settled = max(settled, before)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // It fails if no shard of the consumer could go on.
 func (f *feed) passGone(gone *client.GoneError) error {
 	anyGoesOn := slices.ContainsFunc(f.record.Shards, func(s Shard) bool { return s.Next >= gone.First })
-	anyWaits := false
+	skip := "" // that would let the waiting shards go on
 	for _, w := range f.workers {
 		if w == nil || w.stranded {
 			continue
@@ -21,19 +21,19 @@ func (f *feed) passGone(gone *client.GoneError) error {
 		switch {
 		case w.addedTo >= gone.First:
 			anyGoesOn = true
-		case gone.First <= f.filter.settledBefore():
+		case gone.First <= f.filter.settledBefore(w.lease.Era):
 			f.logger.Warn("discarded entries are skipped, as asked", "shard", w.lease.Shard, "from", uint64(w.addedTo), "before", uint64(gone.First))
 			w.noteGap(gone.First)
 			anyGoesOn = true
 		default:
-			w.stranded, anyWaits = true, true
+			w.stranded, skip = true, fmt.Sprintf(settledID, w.lease.Era, gone.First)
 		}
 	}
 	f.readTo = gone.First
-	advice := fmt.Sprintf("settle the entries before position %d, and then give --skip "+settledID+
-		". If the log discards more meanwhile, settle up to a later position, and name that", gone.First, gone.First)
+	advice := fmt.Sprintf("settle the entries before position %d, and then give --skip %s. "+
+		"If the log discards more meanwhile, settle up to a later position, and name that", gone.First, skip)
 	switch {
-	case !anyWaits:
+	case skip == "":
 	case !anyGoesOn:
 		return fmt.Errorf("%w. To go on, %s", gone, advice)
 	default:

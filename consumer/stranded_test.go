@@ -30,7 +30,7 @@ func TestAShardWhoseEntriesAreDiscardedHoldsUpNoOther(t *testing.T) {
 		if status, err := inspect(t.Context(), second, config.Name); err != nil || status.Next != uint64(stuck) || second.stop() != nil {
 			t.Fatalf("the status is %+v, %v", status, err)
 		}
-		config.Filter.Skip = []string{fmt.Sprintf(settledID, stuck+1)}
+		config.Filter.Skip = []string{fmt.Sprintf(settledID, 0, stuck+1)}
 		w.start(config)
 		time.Sleep(time.Minute)
 		w.do(func() {
@@ -56,11 +56,11 @@ func TestASkipPassesOnlyWhatWasSettled(t *testing.T) {
 				t.Fatalf("the instance ended in %v, want the advice %q", err, advice)
 			}
 		}
-		wantAdvice("--skip before-1-discarded")
+		wantAdvice("--skip era0-before-1-discarded")
 		w.do(func() { w.discarded = 2 })
-		config.Filter.Skip = []string{"0-discarded", "before-1-discarded"}
-		wantAdvice("--skip before-2-discarded")
-		config.Filter.Skip = []string{"before-1000-discarded"}
+		config.Filter.Skip = []string{"0-discarded", "era0-before-1-discarded", "era1-before-1000-discarded"}
+		wantAdvice("--skip era0-before-2-discarded")
+		config.Filter.Skip = []string{"era0-before-1000-discarded"}
 		if leases := w.leasesOf(config); len(leases) != 1 || leases[2].From != 2 {
 			t.Errorf("want the entry that is left, with a lease from there on; got %+v", leases)
 		}

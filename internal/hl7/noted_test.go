@@ -133,6 +133,8 @@ func TestAReplacementWaitsForACancellationWhosePatientIsMisspelt(t *testing.T) {
 		{"PID|||bob ^^^NHS||Smith^Ann", inHistory, "AA"},
 		{"PID|||77^^^CLINIC||Smith^Ann", elsewhere, "AA"},
 		{"PID|||78^^^WARD", inHistory, "AA"},
+		{"PID|||NHS ann (verified)^^^NHS", inHistory, "AR"},
+		{"PID|||jo anna^^^NHS", elsewhere, "AA"},
 		{"NTE|no patient", inHistory, "AR"},
 		{"PID|||bob ^^^NHS", elsewhere, "AA"},
 		{"PID|||", elsewhere, "AA"},

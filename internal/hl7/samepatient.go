@@ -38,7 +38,7 @@ func compareIDs(these, those []looseID) (same, different bool) {
 			if a.number == b.number && (a.assigner == b.assigner || a.assigner == "") {
 				return true, false
 			}
-			different = different || a.assigner == b.assigner
+			different = different || a.assigner == b.assigner && !strings.Contains(a.number, b.number) // the rest may be stray letters
 		}
 	}
 	return false, different

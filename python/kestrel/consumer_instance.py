@@ -315,7 +315,7 @@ class Instance:
                 if held.added_to < first:
                     held.stranded = True
                     log.error("shard %d waits, because its next entries have been discarded: settle those before position %d, "
-                              "and have `kestrel consume --skip before-%d-discarded` hold it", i, first, first)
+                              "and have `kestrel consume --skip era%d-before-%d-discarded` hold it", i, first, self._era, first)
             return first
 
     def _watch_retention(self) -> None:

@@ -6,6 +6,8 @@
 
 **Cause.** The id named only the start of what was skipped.
 
-**Fix.** It names the end: `before-23-discarded`. If more is gone, the consumer waits again with new advice. An id for the exact range was rejected: on a busy log it would be stale at every start. So a later position is accepted.
+**Fix.** It names the end: `era0-before-23-discarded`. If more is gone, the consumer waits again with new advice. An id for the exact range was rejected: on a busy log it would be stale at every start. So a later position is accepted.
+
+**What the first form broke.** It had no era. A second check (H51) left it in place across a restore, and it passed over new orders at those positions.
 
 **Test.** `TestASkipPassesOnlyWhatWasSettled`.

@@ -15,3 +15,5 @@
 **Cost.** A lookup for each later order of such a batch. Nothing is held if the cancellation has a wrong number, or has none and its order is not in the window. One that has none can hold another patient with the same order number, whose order then needs a new control id.
 
 **Test.** `TestAReplacementWaitsForACancellationWhosePatientIsMisspelt`.
+
+**A later check** (H52) put stray letters in the number, which was then taken for that of another patient. A number that contains hers no longer shows two patients, so the order that it cancels decides.
