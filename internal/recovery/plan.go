@@ -147,6 +147,11 @@ func (d *Draft) Sign(key ed25519.PrivateKey, choice Choice) (*Plan, error) {
 	return &p, p.checkRecovery(d.lineage.Branch(), d.Membership)
 }
 
+// seating returns the one change that every recovery makes.
+func seating(r *ledger.Recovery) state.Change {
+	return state.Change{Kind: state.Recover, Matchmakers: r.Matchmakers}
+}
+
 // changes seats the nodes in the recovery, and returns the changes that begin its era.
 func (c *Choice) changes(r *ledger.Recovery, membership *state.Membership) (changes []state.Change, _ error) {
 	var seats []ledger.Seat
@@ -167,7 +172,7 @@ func (c *Choice) changes(r *ledger.Recovery, membership *state.Membership) (chan
 		}
 	}
 	r.Matchmakers = ledger.NewGroup(seats...)
-	changes = append(changes, state.Change{Kind: state.Recover, Matchmakers: r.Matchmakers})
+	changes = append(changes, seating(r))
 	revoked := slices.Clone(c.Revoke)
 	for _, proof := range c.Verdict {
 		if !proof.Offence.Lie() {

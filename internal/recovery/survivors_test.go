@@ -104,17 +104,22 @@ func TestTheBaseIsTheLastBlockUpToWhichEveryPackSurvives(t *testing.T) {
 
 func planFrom(t *testing.T, l *ledgertest.Log, dirs ...string) *Plan {
 	t.Helper()
+	return signed(t, l, draftOfFolders(t, l, dirs...))
+}
+
+func draftOfFolders(t *testing.T, l *ledgertest.Log, dirs ...string) *Draft {
+	t.Helper()
 	survivors, err := Open(t.Context(), l.Genesis, dirs, "")
 	check(t, err)
 	draft, err := survivors.Draft(t.Context(), false)
 	check(t, err)
 	check(t, survivors.Close())
-	return signed(t, l, draft)
+	return draft
 }
 
-func signed(t *testing.T, l *ledgertest.Log, draft *Draft) *Plan {
+func signed(t *testing.T, l *ledgertest.Log, draft *Draft, revoked ...ledger.Key) *Plan {
 	t.Helper()
-	choice := Choice{Root: l.Genesis.Root, Drawn: map[ledger.Key]ledger.Incarnation{}}
+	choice := Choice{Root: l.Genesis.Root, Revoke: revoked, Drawn: map[ledger.Key]ledger.Incarnation{}}
 	for _, m := range draft.Membership.Members {
 		choice.Drawn[m.Key()] = enrol.NewIncarnation()
 		choice.Nodes = append(choice.Nodes, m.NodeInfo)

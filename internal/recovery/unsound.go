@@ -60,6 +60,10 @@ func (o *Orphans) noteDeclaredLosses(ctx context.Context) error {
 	for _, r := range o.keptReceipts {
 		receipted[r.Position] = true
 	}
+	lossless := declaredNoLoss(o.lineage.Recoveries(), o.era) // then a key that cannot ask the log need not
+	if lossless && o.scopedTo != "" {
+		return nil
+	}
 	for _, rest := range o.unsound {
 		for rest.From < rest.Before {
 			if o.scopedTo != "" {
@@ -67,6 +71,9 @@ func (o *Orphans) noteDeclaredLosses(ctx context.Context) error {
 				return nil
 			}
 			at, err := o.readThrough(ctx, rest)
+			if lossless && errors.Is(err, client.ErrDenied) {
+				return nil
+			}
 			gone, isGone := errors.AsType[*client.GoneError](err)
 			if !isGone || gone.First <= at {
 				if err != nil {
@@ -84,6 +91,17 @@ func (o *Orphans) noteDeclaredLosses(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// declaredNoLoss reports whether the recoveries that led to an era are proved to have written nothing off.
+// Each signs only the hash of its changes, so that can be told just of one whose sole change is to seat its nodes.
+func declaredNoLoss(recoveries []*ledger.Recovery, era uint64) bool {
+	for _, r := range recoveries {
+		if r.Era() == era {
+			return r.Changes == state.HashChanges([]state.Change{seating(r)}) && declaredNoLoss(recoveries, r.Base.Round.Generation.Era())
+		}
+	}
+	return era == 0
 }
 
 // readThrough returns the position at which a read stopped.

@@ -13,3 +13,17 @@
 **What is left.** With no folder that lacks the block, the loss is still missed: `TestKnownBugOrphansMissesADeclaredLossWithNoNodesFolder`. To read the whole log could take days. A field in the status with the blocks that are written off would do.
 
 **Tests.** `TestOrphansNamesADeclaredLossThatAFolderShows` and `TestAScopedKeyReadsOnAfterARestoreAndJudgesOnlyItsOwnOrphans`.
+
+## The fix doubted recoveries that lost nothing
+
+An independent check of the fix (H53) gave the command sound folders that lacked some bodies, as a spare's does. Under a scoped key, or an operator's that may not read, it could not ask the log, and exited 1.
+
+A recovery signs the hash of its changes, and write-offs are among them. If each recovery that led to the era has the hash of the one change that seats its nodes, none declared a loss, and such a key need not ask. A key for the whole log asks as before.
+
+**Not chosen.** Letting one folder make up for another would hide a declared loss, if the recovery was not given the better folder. The status has `KeepFrom`, but only with an archive, and as one node's word.
+
+**Still open.** A client cannot rebuild the changes of a recovery that also enrolled or revoked a key, so after one the doubt stays: `TestKnownBugOrphansDoubtsALosslessRecoveryThatChangedKeys`.
+
+**The price.** After a lossless recovery, only a key for the whole log is told of positions that a folder lacks and that the log gave up in another way, by retention or an archive's `lost=`.
+
+`TestOrphansNeedsNoWholeLogKeyAfterALosslessRecovery` and `TestAnOperatorDoubtsWhatAFolderLacksOnlyAfterADeclaredLoss` show the bug. `TestAScopedKeyDoubtsADeclaredLossWhateverOtherFoldersHave` guards against too wide a fix.
