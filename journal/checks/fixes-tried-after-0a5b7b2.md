@@ -26,8 +26,9 @@ Each find was shown on real processes, and passed with its trigger left out. No 
 | The operator's tools, and upgrades from both releases | eaad903e | E51 to E55 | Rolls under heavy load |
 | Seats, releases and declared losses | the fixes after eaad903e | F51 to F53, all caused by the fixes. One fix was undone in part | Rollbacks |
 | Bridges, records of access and copied indexes | the same | G51 to G53, two of them caused by the fixes | Load with faults |
+| Drops, the probe, `orphans`, skips and holds | the same | H51 to H54, all caused or reopened by the fixes | Kept commits, backups, a pack that is stored twice |
 
-The fixes of the finds D, E, H, J, BA, BM, I, L and U, of most of Q and W, and of the probe of a bucket, have had no independent check of their own.
+The fixes of the finds D01 to D06, D52, D53, D61, E01, E02, E52, E55, F51 to F53, G52, G53, H, J, BA, BM, I, L and U, and of most of Q and W, have had no independent check of their own.
 
 ## Tests that the fixes made less strict
 
