@@ -62,7 +62,8 @@ func (k *Keeper) readBeforeLeaving(ctx context.Context) time.Duration {
 func (k *Keeper) readNextCopies(ctx context.Context, status *paxos.Status, blocks disk.Range) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
-	if k.checkMarker(ctx, status.Membership.Archive, false) != nil {
+	// A step drops nothing. With a fresh probe before each, it would never catch up with the acceptors' drops to a slow store.
+	if k.checkStore(ctx, status.Membership.Archive, false, false) != nil {
 		k.leaving.restart() // it may not come back as it was
 		return choreEvery
 	}

@@ -14,7 +14,12 @@ Before a drop, a node repeats the whole probe, with the deletes side by side.
 
 **Cost.** Up to twenty small requests for each look before a drop, of which about a dozen are in a row. To try the hiding beside the deletes failed a test: it left an object `probes` in a store that had already failed. The policy needs `s3:GetLifecycleConfiguration` before an upgrade, or drops stop and the status says why.
 
+**A regression**, found by an independent check of this fix (H54). The whole probe also came before each step of a leaver's reading back.
+With a second for each request and 20 appends a second, the leaver was not released in 100 s.
+A step drops nothing, and never went by the probe's verdict. It still reads the marker, but probes only once a minute (`TestALeaverReadsBackWithoutProbingAtEachStep`).
+
 **What is left.** No probe protects what was dropped before the policy was loosened.
+A leaver's reading counts even in a store that fails the probe, so a release goes by the acceptors' last probes.
 The right to change the bucket's settings is not tried, since a success would change them. Rules that move objects to cold storage are not judged.
 
 **Tests.** `TestTheProbeFindsWhatElseWouldLoseObjectsInMinIO` and `TestDropsEndAsSoonAsTheBucketAllowsDeletes`.
