@@ -16,3 +16,5 @@ A pack gets one copy while the unanswered copies would take the link over 150 ms
 **Cost.** While the log stands still, packs go to one copy sooner. If `link` is set far too low, a remedy comes later by the time that such a link would take for the window.
 
 **Tests.** `TestPacksThatWaitForTheUplinkAreNotSentAgain`, `TestManyUnansweredCopiesLeaveRoomForOnlyOne`, and the story, which is unchanged.
+
+**What is left.** The longest wait has a long tail. In 80 later runs it was 0.16 to 0.57 s, and in one run of CI 0.608, against a bound of 0.6. The cause is not traced, and the bound is unchanged.
