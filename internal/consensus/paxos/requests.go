@@ -194,6 +194,7 @@ func (q *requests) clearLeader() {
 }
 
 func (q *requests) timeLeader() {
+	q.forgiveFormerLeader()
 	s := &q.view.suspicion
 	leader := q.view.leader.Leader.Node
 	other := leader != s.leader || q.view.leads() || !q.view.trustedLeaderAlive() || q.now < s.pardonUntil
@@ -221,14 +222,31 @@ func (q *requests) noteDecided() {
 	}
 }
 
+func (q *requests) wantedAreSeated() bool {
+	certified, membership := q.chain.Charter(), q.membership()
+	return slices.Equal(membership.Keys(state.IsAcceptor), certified.Acceptors.Nodes()) &&
+		slices.Equal(membership.Keys(state.IsMatchmaker), certified.Matchmakers().Nodes())
+}
+
+// forgiveFormerLeader ends a leader's distrust once all that was asked for is done. It would only keep a restarted member from its new seat.
+func (q *requests) forgiveFormerLeader() {
+	s := &q.view.suspicion
+	if q.now >= s.distrustUntil || !q.view.leads() || len(q.held)+len(outgoing(q.membership())) > 0 || !q.wantedAreSeated() {
+		return
+	}
+	p := q.view.peer(s.distrusted)
+	isOld := func(seat ledger.Seat) bool { return seat.Node == s.distrusted && seat != p.Seat() }
+	if p != nil && slices.ContainsFunc(slices.Concat(q.chain.Charter().Acceptors, q.membership().Matchmakers), isOld) {
+		s.distrustUntil, s.readyPause = 0, 0
+	}
+}
+
 // probeNewcomers reports whether the wanted groups are not the certified ones, though this acceptor finds them ready.
 // It asks them itself, and asks them to follow the log, since a corrupt leader would not.
 func (q *requests) probeNewcomers() bool {
 	certified := q.chain.Charter()
 	membership := q.membership()
-	settled := slices.Equal(membership.Keys(state.IsAcceptor), certified.Acceptors.Nodes()) &&
-		slices.Equal(membership.Keys(state.IsMatchmaker), certified.Matchmakers().Nodes())
-	if settled || !certified.Acceptors.Has(q.seat) {
+	if q.wantedAreSeated() || !certified.Acceptors.Has(q.seat) {
 		return false
 	}
 	probe := q.view.ownHeartbeat()
