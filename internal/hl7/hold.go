@@ -50,7 +50,11 @@ func (s *server) holdReplacements(ctx context.Context, orders []order, answers [
 		}
 		if d := digestOf(o.message); d.cancels() { // an unfit message has no digest or key yet
 			key, _ := o.patient(s.Authority, s.IdentifierType)
-			missing = append(missing, missingCancellation{d, key, o.looseIDs()})
+			c := missingCancellation{digest: d, key: key, patient: o.looseIDs()}
+			if answers[i].status == "AE" {
+				c.owner = sync.OnceValues(func() (string, error) { return s.ownerOf(ctx, o.message, d) })
+			}
+			missing = append(missing, c)
 		}
 	}
 	return nil
@@ -61,9 +65,11 @@ type missingCancellation struct {
 	digest  *digest
 	key     string // empty if its PID-3 is at fault
 	patient []looseID
+	owner   func() (string, error) // nil unless it is refused; see ownerOf
 }
 
 // holdOf returns those cancellations that are of an order's patient. One with no key is hers by its identifiers or, if they do not tell, if it cancels an order of hers.
+// A refused one may have a wrong number too. So its identifiers tell that it is another's only if that patient has the order.
 func (s *server) holdOf(ctx context.Context, o order, missing []missingCancellation) (h hold, _ error) {
 	patient := o.looseIDs()
 	lookUp := sync.OnceValues(func() (*history, error) { return s.lookup(ctx, s.index, order{key: o.key}) })
@@ -71,6 +77,13 @@ func (s *server) holdOf(ctx context.Context, o order, missing []missingCancellat
 		isHers, isAnothers := c.key == o.key, c.key != o.key
 		if c.key == "" {
 			isHers, isAnothers = compareIDs(c.patient, patient)
+		}
+		if isAnothers && c.owner != nil {
+			owner, err := c.owner()
+			if err != nil {
+				return nil, err
+			}
+			isAnothers = owner != "" && owner != o.key
 		}
 		if !isHers && !isAnothers {
 			history, err := lookUp()

@@ -168,3 +168,57 @@ func TestADiscardedNoteLetsNoMessageIn(t *testing.T) {
 	s.wants(t, replacement, "AR")
 	s.wants(t, batch, "AE AR")
 }
+
+// A ward is a log with several patients.
+type ward struct {
+	*lateLog // of every patient but bob
+	bob      lateLog
+}
+
+func (w *ward) of(key string) *lateLog {
+	if key == "bob" {
+		return &w.bob
+	}
+	return w.lateLog
+}
+
+func (w *ward) Lookup(ctx context.Context, key string, options client.LookupOptions) (*client.History, error) {
+	return w.of(key).Lookup(ctx, key, options)
+}
+
+// End touches no patient's entries, since a batch takes several patients at once.
+func (*ward) End(context.Context, bool) (ledger.Position, error) { return 0, nil }
+
+func wardBridge() *server {
+	w := &ward{lateLog: new(lateLog)}
+	s := w.bridge()
+	s.index = w
+	s.appendIf = func(ctx context.Context, o order, mark ledger.Mark) (ledger.Position, error) {
+		return w.of(o.key).appendIf(ctx, o, mark)
+	}
+	return s
+}
+
+func onPatient(patient, id, segments string) string {
+	return strings.Replace(numbered(id), "PID|||ann", "PID|||"+patient, 1) + segments + "\r"
+}
+
+func TestAReplacementWaitsForARefusedCancellationWithAWrongPatient(t *testing.T) {
+	for _, c := range []struct{ patient, segments, bobsOrder, want string }{
+		{"bob ", "ORC|CA|6", "5", "AR"},
+		{"bob", "ORC|CA|6\rZKC|misspelt", "5", "AR"},
+		{"bob ", "ORC|CA|6", "6", "AA"}, // it is his, though she has an order with that number too
+		{"bob", "ORC|CA|6\rZKC|misspelt", "6", "AA"},
+		{"bob ", "ORC|CA|7", "5", "AA"},
+	} {
+		s := wardBridge()
+		s.wants(t, onPatient("ann", "1", "ORC|NW|6"), "AA")
+		s.wants(t, onPatient("bob", "2", "ORC|NW|"+c.bobsOrder), "AA")
+		replacement := onPatient("ann", "4", "ORC|NW|8")
+		s.wants(t, batchOf(onPatient(c.patient, "3", c.segments), replacement), "AE AR")
+		if got := s.statuses(t, replacement); got != c.want {
+			t.Errorf("in the case %q, the new order gets %s", c, got)
+		}
+		s.wants(t, batchOf(onPatient("ann", "3", "ORC|CA|6"), replacement), "AA AA")
+	}
+}

@@ -1,9 +1,12 @@
 package hl7
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"unicode"
+
+	"example.com/kestrel/internal/bridge"
 )
 
 // A looseID is an identifier in PID-3, without the spelling that may have kept it from being a key.
@@ -49,4 +52,20 @@ func (h *history) placesAnyOf(cancellation *digest) bool {
 	return slices.ContainsFunc(h.entries, func(e earlier) bool {
 		return e.digest != nil && slices.ContainsFunc(e.digest.controls, func(c control) bool { return !c.cancels && cancellation.cancelsOrder(c) })
 	})
+}
+
+// ownerOf returns the key of a patient whom a cancellation names, in its plain spelling, and who has an order that it cancels. There may be none.
+func (s *server) ownerOf(ctx context.Context, m message, cancellation *digest) (string, error) {
+	ctx, cancel := s.timed(ctx)
+	defer cancel()
+	plainKey := func(identifier string) (string, error) { return bridge.Key(component(identifier, 0)) }
+	for _, key := range m.keysBy(plainKey) {
+		history, err := s.lookup(ctx, s.index, order{key: key})
+		if err != nil {
+			return "", err
+		} else if history.placesAnyOf(cancellation) {
+			return key, nil
+		}
+	}
+	return "", nil
 }

@@ -37,11 +37,18 @@ func (s *server) answerUnfit(ctx context.Context, m message, payload []byte, ref
 }
 
 // possibleKeys returns the identifiers in PID-3 that some flags could make the key.
-func (m message) possibleKeys() (keys []string) {
+func (m message) possibleKeys() []string {
+	return m.keysBy(func(identifier string) (string, error) {
+		key := piece(identifier, "^", 0)
+		return key, bridge.CheckKey(key)
+	})
+}
+
+// keysBy returns the key of each identifier in PID-3 that has one.
+func (m message) keysBy(keyOf func(identifier string) (string, error)) (keys []string) {
 	for _, pid := range m.segments("PID") {
 		for identifier := range strings.SplitSeq(piece(pid, "|", 3), "~") {
-			key := piece(identifier, "^", 0)
-			if len(keys) < maxPossibleKeys && bridge.CheckKey(key) == nil && !slices.Contains(keys, key) {
+			if key, err := keyOf(identifier); err == nil && len(keys) < maxPossibleKeys && !slices.Contains(keys, key) {
 				keys = append(keys, key)
 			}
 		}

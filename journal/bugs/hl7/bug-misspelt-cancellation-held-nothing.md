@@ -12,7 +12,7 @@
 
 **Not chosen.** Holding every later order of the batch. The corrected cancellation would lift only its own patient's hold, so all the rest would need new control ids.
 
-**Cost.** A lookup for each later order of such a batch. Nothing is held if the cancellation has a wrong number, or has none and its order is not in the window. One that has none can hold another patient with the same order number, whose order then needs a new control id.
+**Cost.** A lookup for each later order of such a batch. Nothing is held if the cancellation has no number and its order is not in the window. [A wrong number](bug-wrong-patients-cancellation-held-nothing.md) came later. One that has none can hold another patient with the same order number, whose order then needs a new control id.
 
 **Test.** `TestAReplacementWaitsForACancellationWhosePatientIsMisspelt`.
 

@@ -1,0 +1,21 @@
+# A replacement landed if its refused cancellation had a wrong patient
+
+**Found by** reading [the fix for a misspelt number](bug-misspelt-cancellation-held-nothing.md).
+
+**How it showed.** A batch's cancellation was malformed, and had another patient's number. The new order was resent alone, and both orders were open.
+
+**Cause.** A number that differed from hers ruled a hold out, though nothing showed that it was the right one.
+
+**Fix.** It rules a hold out only if that patient has the order. Otherwise the cancellation holds the later orders of a patient who has it.
+
+**Cost.** A lookup for each refused cancellation with another patient's order behind it and, if that finds nothing, one for each such order.
+Where two patients share an order number, and the named one's order is not in the window, the other's new order needs a new control id.
+
+**Test.** `TestAReplacementWaitsForARefusedCancellationWithAWrongPatient`.
+
+## What is left
+
+A well-formed cancellation is judged as its PID-3 says, while other patients' orders are appended. If its condition fails, her new order may have landed by then.
+To wait for each cancellation would take a batch's patients one at a time. It would not help if the condition held, or there was none:
+a cancellation that finds no order must be taken, since its order may be older than the window, or still on its way. Neither was built.
+`TestKnownBugAReplacementPassesASoundCancellationWithAWrongPatient` shows it.
