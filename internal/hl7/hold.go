@@ -33,11 +33,9 @@ func (h *hold) Code(c *ledger.Codec) {
 	ledger.Each(c, (*[]digest)(h), func(d *digest) { d.Code(c) })
 }
 
-// holdReplacements notes each order of a batch that was left behind a cancellation of its patient's, if the batch has met a refusal.
+// holdReplacements notes each order of a batch that was left behind a cancellation of its patient's that is not known to be in the log.
+// One that the log did not settle may yet be refused, when it is sent again alone.
 func (s *server) holdReplacements(ctx context.Context, orders []order, answers []answer) error {
-	if !slices.ContainsFunc(answers, func(a answer) bool { return a.status == "AE" || a.code == codeLocked }) {
-		return nil
-	}
 	var missing []missingCancellation
 	for i, o := range orders {
 		if answers[i].status == "AA" {

@@ -222,3 +222,19 @@ func TestAReplacementWaitsForARefusedCancellationWithAWrongPatient(t *testing.T)
 		s.wants(t, batchOf(onPatient("ann", "3", "ORC|CA|6"), replacement), "AA AA")
 	}
 }
+
+func TestAReplacementWaitsForACancellationThatTheLogDidNotSettle(t *testing.T) {
+	cancellation, replacement := numbered("1")+"ORC|CA|7\r", numbered("2")+"ORC|NW|8\r"
+	l := &lateLog{stalled: true}
+	s := l.bridge()
+	l.book.take = nil
+	s.wants(t, batchOf(cancellation, replacement), "") // no wait can be recorded either
+	s.wants(t, batchOf(replacement, cancellation), "AR AR")
+
+	l = &lateLog{stalled: true}
+	l.bridge().wants(t, batchOf(cancellation, replacement), "AR AR")
+	l.stalled = false
+	l.bridge().wants(t, replacement, "AR")
+	l.bridge().wants(t, cancellation, "AA")
+	l.bridge().wants(t, replacement, "AA")
+}

@@ -10,7 +10,7 @@
 
 **Not chosen.** `AE` would be false once the cancellation is corrected. Holding every later message would keep out dispenses, which are facts.
 
-**Left.** If the log settles none of a batch, no note can be written. Messages that are then sent one by one are judged as if they had never been in a batch.
+A batch that [the log did not settle](bug-outage-freed-a-replacement.md) was at first left out.
 
 **A check of the fix** had a cancelled dose or child lift a hold (BA01), and a number that was placed again bring one back (BA02). Only the corrected message, or a later cancellation of the same whole order, lifts it (`TestOnlyItsOwnCancellationLiftsAHold`, `TestAHoldStaysLiftedIfTheNumberIsPlacedAgain`).
 
