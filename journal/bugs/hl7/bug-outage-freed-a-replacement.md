@@ -10,4 +10,4 @@
 
 **Cost.** While the log is away, such a batch gets no answer, and the bridge hangs up only after a second `--timeout`. Other batches get `AR` as before.
 
-**Test.** `TestAReplacementWaitsForACancellationThatTheLogDidNotSettle`.
+**Test.** `TestAReplacementWaitsForACancellationThatTheLogDidNotSettle`. The check's script stops at a hang-up, so a copy was run that sends the batch again, with the same verdict.
