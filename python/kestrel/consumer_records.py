@@ -44,6 +44,7 @@ class Member:
     id: str
     wrote: int = 0
     due: bool = False
+    variant: str = ""  # only a Go instance has one
 
 
 @dataclass
@@ -73,6 +74,9 @@ class Record:
     def encode(self) -> bytes:
         fields = asdict(self)
         fields["from"] = fields.pop("start")
+        for member in fields["instances"]:
+            if not member["variant"]:  # as Go does
+                del member["variant"]
         return PAYLOAD_PREFIX + VERSION + b" " + json.dumps(fields, separators=(",", ":")).encode()
 
     def read_with(self, scoped: bool) -> None:
@@ -115,6 +119,11 @@ class Record:
         to.due = True
 
 
+def _known(kind: Any, fields: Any) -> Any:
+    """Passes over unknown fields, as Go does. A record that is taken for malformed would be written over."""
+    return kind(**{name: value for name, value in fields.items() if name in kind.__dataclass_fields__})
+
+
 def decode_record(payload: bytes, position: int, era: int) -> Record:
     """Returns a record of revision 0, which is never in force, for an entry that is no sound record."""
     header = re.match(PAYLOAD_PREFIX + rb"([0-9]{1,9}) ", payload)
@@ -126,10 +135,10 @@ def decode_record(payload: bytes, position: int, era: int) -> Record:
     try:
         fields = json.loads(payload[header.end():])
         record = Record(fields["revision"], fields["seen"], fields["era"], fields["filter"], fields["from"],
-                        [Member(**m) for m in fields["instances"]], [Shard(**s) for s in fields["shards"]], fields.get("reads", ""))
+                        [_known(Member, m) for m in fields["instances"]], [_known(Shard, s) for s in fields["shards"]], fields.get("reads", ""))
         furthest = max(record.seen, *(s.next for s in record.shards))
         sound = record.revision > 0 and len(record.shards) <= MAX_SHARDS and furthest <= position and record.era >= era
-    except (ValueError, KeyError, TypeError, RecursionError):
+    except (ValueError, KeyError, TypeError, AttributeError, RecursionError):
         return Record()
     return record if sound else Record()
 

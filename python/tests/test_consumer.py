@@ -12,6 +12,7 @@ from unittest import mock
 import kestrel
 from kestrel.consumer_instance import _Held
 from kestrel.consumer_records import (
+    Member,
     Record,
     Shard,
     Store,
@@ -198,3 +199,14 @@ class PlaceTest(unittest.TestCase):
     def test_a_record_that_lands_in_a_later_era_is_not_in_force(self):
         late = Record(revision=9, era=0, shards=[Shard(next=40)]).encode()
         self.assertEqual([decode_record(late, 60, era).revision for era in (0, 1)], [9, 0])
+
+    def test_a_record_with_fields_of_other_programs_is_in_force(self):
+        known = Record(revision=9, instances=[Member("a", variant="narrow"), Member("b")], shards=[Shard(next=40)])
+        self.assertEqual(known.encode().count(b"variant"), 1)
+        later = known.encode().replace(b'"wrote"', b'"new":1,"wrote"').replace(b'"fence"', b'"new":1,"fence"')
+        self.assertEqual(decode_record(later, 60, 0), known)
+
+    def test_an_hl7_bridges_record_is_in_force(self):
+        payload = (b'kestrel-consumer/1 {"revision":7,"seen":50,"era":0,"filter":"f","from":0,"reads":"log",'
+                   b'"instances":[{"id":"a","wrote":7,"due":true,"variant":"with FHIR documents"}],"shards":[{"holder":"a","fence":3,"next":48}]}')
+        self.assertEqual(decode_record(payload, 60, 0).revision, 7)
