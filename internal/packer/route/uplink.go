@@ -14,7 +14,7 @@ import (
 const (
 	// uplinkQueue is how long a queue the copies may make.
 	uplinkQueue = 25 * time.Millisecond
-	// Single copies are not counted beyond maxUplinkDebt, so that a long overload is not paid for afterwards.
+	// Single copies, and those sent again, are not counted beyond maxUplinkDebt, so that a long overload is not paid for afterwards.
 	maxUplinkDebt = 4 * uplinkQueue
 	// A burst may spend what the budget has saved in savedFor, if the link then has a queue of at most burstQueue.
 	savedFor   = 500 * time.Millisecond
@@ -42,14 +42,23 @@ func (u *uplink) admit(now time.Duration, bytes, copies int) (room bool) {
 	if u.OneCopy || u.BytesPerSecond == 0 {
 		return !u.OneCopy
 	}
-	room = u.budget.Debt(now) <= uplinkQueue && !u.full(now) && u.timeFor(u.sentBytes) <= mostUnanswered
+	queued := u.timeFor(u.sentBytes) > mostUnanswered
+	if queued {
+		u.budget.Charge(now, 0, 0) // a burst would refill the queue as fast as it drains, so the savings lapse
+	}
+	room = u.budget.Debt(now) <= uplinkQueue && !u.full(now) && !queued
 	if room {
 		bytes *= copies
-	} else if u.budget.Debt(now) > maxUplinkDebt {
-		return false
 	}
-	u.budget.Charge(now, pace.TimeFor(float64(bytes), float64(u.BytesPerSecond)), savedFor)
+	u.spend(now, bytes)
 	return room
+}
+
+// spend charges the budget, if there is one.
+func (u *uplink) spend(now time.Duration, bytes int) {
+	if u.BytesPerSecond > 0 && u.budget.Debt(now) <= maxUplinkDebt {
+		u.budget.Charge(now, pace.TimeFor(float64(bytes), float64(u.BytesPerSecond)), savedFor)
+	}
 }
 
 // full reports whether the link has as long a queue as it may.

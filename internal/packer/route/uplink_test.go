@@ -143,6 +143,36 @@ func TestPacksThatWaitForTheUplinkAreNotSentAgain(t *testing.T) {
 	}
 }
 
+func TestAQueueEndsABurst(t *testing.T) {
+	s := newSender()
+	s.uplink.LinkBytesPerSecond = 2 * testBudget
+	s.send(10)
+	s.send(10)
+	s.add(7 * testPackBytes) // its copies take the link 175 ms, and the budget has saved 500
+	s.add(testPackBytes)
+	for len(s.flights) > 0 {
+		s.Listed(s.flights[0].pack, nil)
+	}
+	s.add(testPackBytes)
+	if copies := s.add(testPackBytes); copies != 1 {
+		t.Errorf("once the queue had gone, the second pack had %d copies", copies)
+	}
+}
+
+func TestCopiesThatAreSentAgainComeOutOfTheBudget(t *testing.T) {
+	s := newSender()
+	s.uplink.LinkBytesPerSecond = 100 * testBudget
+	s.send(1)
+	s.add(12 * testPackBytes) // its five copies take 600 ms of the budget, of which 500 are saved
+	if again := s.pass(2*StallAfter + 20*time.Millisecond); again != 2 {
+		t.Fatalf("%d copies were sent again", again)
+	}
+	s.add(testPackBytes)
+	if copies := s.add(testPackBytes); copies != 1 {
+		t.Errorf("the second pack after them had %d copies", copies)
+	}
+}
+
 func TestManyUnansweredCopiesLeaveRoomForOnlyOne(t *testing.T) {
 	s := newSender()
 	s.send(1)

@@ -17,4 +17,22 @@ A pack gets one copy while the unanswered copies would take the link over 150 ms
 
 **Tests.** `TestPacksThatWaitForTheUplinkAreNotSentAgain`, `TestManyUnansweredCopiesLeaveRoomForOnlyOne`, and the story, which is unchanged.
 
-**What is left.** The longest wait has a long tail. In 80 later runs it was 0.16 to 0.57 s, and in one run of CI 0.608, against a bound of 0.6. The cause is not traced, and the bound is unchanged.
+## The long tail
+
+The longest wait was then 0.16 to 0.57 s in 80 runs, and in one run of CI 0.608, against a bound of 0.6.
+
+**Cause.** A trace of the link, in steps of 100 ms, showed it full for the first 2.5 s. A burst may use the whole link, but the replica also sent 2 to 4 MB/s to its mates and the archive.
+The bound on unanswered copies held the queue at its limit, and the budget's savings refilled it each time that it fell.
+That queue brought a remedy, whose copies were charged to the link and not to the budget. So new packs went on taking their full share beside them.
+
+**Fix.** The savings lapse once the unanswered copies show a queue. Copies that are sent again come out of the budget.
+
+| The story's longest wait, in seconds | Runs | Median | Worst |
+|---|---|---|---|
+| before | 24 | 0.25 | 0.43 |
+| the savings lapse | 84 | 0.17 | 0.41 |
+| and resent copies are charged | 60 | 0.16 | 0.23 |
+
+**Cost.** After a stall, packs go to one copy for up to about 100 ms longer, and a burst has to save up again.
+
+**Tests.** `TestAQueueEndsABurst` and `TestCopiesThatAreSentAgainComeOutOfTheBudget`. The story and its bound are unchanged.
