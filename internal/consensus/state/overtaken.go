@@ -20,6 +20,9 @@ func (r *Membership) CheckCurrent(request *ledger.AdminRequest) error {
 	if err := r.checkRevoker(order, &request.Operator); err != nil {
 		return err
 	}
+	if err := r.checkHeirs(order); err != nil {
+		return err
+	}
 	if !r.takesAMemberAway(order) || r.Satisfies(request) {
 		return nil
 	}

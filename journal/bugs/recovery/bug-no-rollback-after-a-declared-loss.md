@@ -13,7 +13,22 @@ Those started from the checkpoint, took the sound blocks below the hole for disc
 
 **Not chosen.** That release accepts only a trim there, which [writes off every earlier entry](bug-declared-loss-wrote-off-sound-entries.md).
 
-**What is left.** With no archive an old node is still stuck, and by the code it can cause the same loss after an ordinary checkpoint: `TestKnownBugALossIsDeclaredInAFormThatTheLastReleaseDoesNotKnow`.
-A recovery that also switched the log to protocol 8 would end both. It was not tried.
-
 **Tests.** `TestAnEraThatDeclaresALossBeginsWithACheckpoint` and `TestNoCheckpointIsHastenedPastBlocksThatAnOldNodeWouldLetGo`.
+
+## The same loss after an ordinary checkpoint
+
+With 1,100 appends before the replacement, the second check's script lost both of its sound entries again, on real processes.
+
+**Fix.** While acceptors owe sound blocks below `KeepFrom` at protocol 7, nodes of this release find a request void if it gives a role to a member that has not signed that it has protocol 8.
+That is no rule of a block's validity, so no protocol changes. The script's replacement is now refused, and says to upgrade the spare.
+
+**Not chosen.** A guard on the release: its witnesses are the acceptors that stay, which are the old nodes.
+
+**Cost.** Such a spare must be upgraded and started before it can be seated.
+
+**Test.** `TestNoEarlierReleaseIsSeatedWhileAcceptorsOweBlocksBelowADeclaredLoss`.
+
+## What is left
+
+An acceptor that goes back to `0a5b7b2` is stuck until a checkpoint. By the code it can then cause the same loss, and so can old spares that self-healing seats:
+`TestKnownBugALossIsDeclaredInAFormThatTheLastReleaseDoesNotKnow`. Only a change of format or protocol can keep an old program from its own folder, such as a recovery that also switches the log to 8.
