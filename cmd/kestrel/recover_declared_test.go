@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -37,6 +38,32 @@ func TestEntriesBeforeADeclaredLossOutliveTheNodeThatHadThem(t *testing.T) {
 			}
 			d.declareAndReplace(0)
 		})
+	}
+}
+
+// A node that has copied its history has a certificate for only some blocks.
+func TestEntriesBetweenTwoDeclaredLossesOfACopiedHistoryAreKept(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	o := dev.Options{Dir: t.TempDir(), Acceptors: 1, Spares: 2, DieWithParent: true}
+	d := disaster{startClusterWith(t, o), o}
+	key := d.appendAroundTwoLosses()
+	d.passACheckpoint()
+	d.run("", "member replace --timeout 2m n1=n2").exits(cli.ExitDone)
+	check(t, d.Down())
+	check(t, errors.Join(os.RemoveAll(filepath.Dir(d.node("n1").Config)), os.RemoveAll(d.node("n3").DataDir)))
+	d.rotPacks(key)
+	kestrel(t, "", "dev", "restore", "--declare-lost", "--dir", o.Dir).exits(cli.ExitDone)
+	check(t, os.RemoveAll(d.node("n3").DataDir))
+	d.up()
+	d.run("", "member replace --timeout 2m n2=n3").exits(cli.ExitDone)
+	d.run("", "read --fresh --last 1 --node n3").exits(cli.ExitDone)
+	check(t, d.Down())
+	check(t, os.RemoveAll(filepath.Dir(d.node("n2").Config)))
+	kestrel(t, "", "dev", "restore", "--dir", o.Dir).exits(cli.ExitDone) // a later recovery keeps them too
+	d.up()
+	for at, want := range map[int]string{0: "first", 2: "third", 4: "fifth"} {
+		d.run("", fmt.Sprint("read --raw --limit 1 --from ", at)).exits(cli.ExitDone).prints(want + "\n")
 	}
 }
 

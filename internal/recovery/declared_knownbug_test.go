@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -21,4 +22,16 @@ func TestKnownBugALossIsDeclaredInAFormThatTheLastReleaseDoesNotKnow(t *testing.
 		broken = errors.New("at protocol 7 the era begins with a finding that has no witnesses")
 	}
 	knownbug.Expect(t, broken, "has no witnesses")
+}
+
+func TestKnownBugWithAnArchiveADeclaredLossTakesSoundBlocksWithIt(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	info := l.Genesis.Founders[0].NodeInfo()
+	info.HasArchive = true
+	l.Change(l.Admission(info, l.Member(info.Enrolment.Key).Private))
+	var broken error
+	if lost, holes := declareUnderOneCertificate(t, l); !slices.Equal(lost, holes) {
+		broken = fmt.Errorf("%v are missing, and the recovery writes off %v", holes, lost)
+	}
+	knownbug.Expect(t, broken, "the recovery writes off")
 }

@@ -62,7 +62,7 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 		return nil, fmt.Errorf("%w: %w. Add other nodes' folders or the archive, or mend its lineage as the runbook says; or else declare those blocks lost", ErrNoBase, s.unverified)
 	}
 	s.declare(declareLost)
-	s.lost = nil
+	s.lost, s.unsealable = nil, nil
 	if err := s.gatherEvidence(); err != nil {
 		return nil, err
 	}

@@ -230,7 +230,8 @@ func (s *Survivors) read(ctx context.Context, heights blockstore.Range, room *in
 		}
 		for _, b := range span.Blocks {
 			if !b.Whole() {
-				s.lose(span.Blocks[0].Height, b.Height) // those before it have no certificate of their own
+				s.lose(b.Height, b.Height)
+				s.unsealable = s.unsealable.With(blockstore.Range{Low: span.Blocks[0].Height, High: b.Height})
 			}
 		}
 		*room -= ledger.Size(span)

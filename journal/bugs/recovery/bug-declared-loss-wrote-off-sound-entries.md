@@ -33,4 +33,16 @@ Two more finds of that check have pages of their own: [I02](bug-restore-stopped-
 
 Protocol version 6 can record no gap, so there the log is still trimmed. If a lost block's header is gone too, [nodes cannot link what is below it](../archive/bug-lost-segment-hid-earlier-entries.md#what-is-left).
 In both cases the command names all the blocks that it writes off.
-It also writes off, and names, the blocks between a hole and the last certificate before it. On a disk that was filled from peers an independent check once saw ten such blocks.
+
+## Blocks under one certificate
+
+The recovery also wrote off the blocks between a hole and the last certificate before it. A disk that was filled from peers has few certificates, and an independent check once saw ten such blocks.
+On real processes, a sound entry between two such holes could still be read after the recovery, and was gone after the next replacement.
+
+**Fix, where no node has an archive.** Only the missing blocks are written off. Nodes copy the rest by their hashes, and serve them under the later certificate.
+
+**Tried with an archive.** A segment must end on a certified block, so the sound blocks were never uploaded, and the log stayed unhealthy and asked for `lost=`. A log that gains an archive after such a recovery meets that too.
+So with an archive they are still written off: `TestKnownBugWithAnArchiveADeclaredLossTakesSoundBlocksWithIt`. A segment that may hold a block with no bodies would be a new format.
+They are written off too if the missing block's outline is lost, since nothing can then be served up to a certificate.
+
+**Tests.** `TestWithNoArchiveOnlyTheMissingBlocksAreDeclaredLost` and `TestEntriesBetweenTwoDeclaredLossesOfACopiedHistoryAreKept`.
