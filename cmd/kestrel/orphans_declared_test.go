@@ -60,11 +60,15 @@ func TestOrphansNamesADeclaredLossThatAFolderShows(t *testing.T) {
 
 func TestKnownBugOrphansMissesADeclaredLossWithNoNodesFolder(t *testing.T) {
 	d, _, _ := declareTheSecondEntryLost(t)
+	said := d.orphansIn(d.ProfilePath() + ".kept").stderr
+	if strings.Contains(said, "no orphans") {
+		t.Errorf("it vouches for what it has not read: %s", said)
+	}
 	var broken error
-	if said := d.orphansIn(d.ProfilePath() + ".kept").stderr; strings.Contains(said, "no orphans") {
+	if !strings.Contains(said, "positions 1 to 1") {
 		broken = errors.New(said)
 	}
-	knownbug.Expect(t, broken, "hold no orphans")
+	knownbug.Expect(t, broken, "Not checked: if a recovery declared entries lost")
 }
 
 // stopWithAFolderThatLacksABody returns a stopped cluster with a scoped key, and a copy of its acceptor's folder without the second entry.
@@ -87,7 +91,8 @@ func (d disaster) scopedOrphansIn(sources string) outcome {
 func TestOrphansNeedsNoWholeLogKeyAfterALosslessRecovery(t *testing.T) {
 	d, lacking := stopWithAFolderThatLacksABody(t)
 	d.restore()
-	d.scopedOrphansIn(lacking).exits(cli.ExitDone, "no orphans")
+	d.scopedOrphansIn(lacking).exits(cli.ExitDone, "Nothing is listed", "Not checked: this key")
+	d.orphansIn(lacking).exits(cli.ExitDone, "no orphans")
 }
 
 func TestAScopedKeyDoubtsADeclaredLossWhateverOtherFoldersHave(t *testing.T) {

@@ -76,7 +76,8 @@ type Orphans struct {
 	pendingFrom ledger.Position // from, for the blocks that have no certificate
 	lostPending []ledger.Header // of those that a folder names, and cannot read
 
-	gaps []string // that no other source can fill
+	gaps      []string // that no other source can fill
+	unchecked []string // see Unchecked
 }
 
 // placed is an entry's leaf hash and its position.

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/state"
@@ -60,21 +61,24 @@ func (o *Orphans) noteDeclaredLosses(ctx context.Context) error {
 	for _, r := range o.keptReceipts {
 		receipted[r.Position] = true
 	}
-	lossless := declaredNoLoss(o.lineage.Recoveries(), o.era) // then a key that cannot ask the log need not
-	if lossless && o.scopedTo != "" {
-		return nil
+	lossless := declaredNoLoss(o.lineage.Recoveries(), o.era) // then a key that cannot ask the log need not fail
+	if !lossless {
+		o.noteUnchecked("if a recovery declared entries lost, only those that a receipt holds or a data folder lacks were looked for: see the blocks that it named")
 	}
 	for _, rest := range o.unsound {
 		for rest.From < rest.Before {
-			if o.scopedTo != "" {
+			if o.scopedTo != "" && !lossless {
 				o.noteGap("the key is scoped, so it cannot tell whether the log has what a folder lacks: use a key that may read the whole log")
 				return nil
 			}
 			at, err := o.readThrough(ctx, rest)
-			if lossless && errors.Is(err, client.ErrDenied) {
-				return nil
-			}
 			gone, isGone := errors.AsType[*client.GoneError](err)
+			if !isGone && lossless && (o.scopedTo != "" || errors.Is(err, client.ErrDenied)) {
+				o.noteUnchecked("this key cannot tell whether the log has all that a folder lacks: use a key that may read the whole log")
+				if err != nil {
+					return ctx.Err()
+				}
+			}
 			if !isGone || gone.First <= at {
 				if err != nil {
 					o.noteGap("a folder lacks position %d, and the log could not be read there: %v", at, err)
@@ -92,6 +96,15 @@ func (o *Orphans) noteDeclaredLosses(ctx context.Context) error {
 	}
 	return ctx.Err()
 }
+
+func (o *Orphans) noteUnchecked(what string) {
+	if !slices.Contains(o.unchecked, what) {
+		o.unchecked = append(o.unchecked, what)
+	}
+}
+
+// Unchecked says, in sentences, where List could not look for entries that the log has written off. No source shows that there are any.
+func (o *Orphans) Unchecked() []string { return o.unchecked }
 
 // declaredNoLoss reports whether the recoveries that led to an era are proved to have written nothing off.
 // Each signs only the hash of its changes, so that can be told just of one whose sole change is to seat its nodes.

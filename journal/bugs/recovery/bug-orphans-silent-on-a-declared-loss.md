@@ -24,6 +24,16 @@ A recovery signs the hash of its changes, and write-offs are among them. If each
 
 **Still open.** A client cannot rebuild the changes of a recovery that also enrolled or revoked a key, so after one the doubt stays: `TestKnownBugOrphansDoubtsALosslessRecoveryThatChangedKeys`.
 
-**The price.** After a lossless recovery, only a key for the whole log is told of positions that a folder lacks and that the log gave up in another way, by retention or an archive's `lost=`.
-
 `TestOrphansNeedsNoWholeLogKeyAfterALosslessRecovery` and `TestAnOperatorDoubtsWhatAFolderLacksOnlyAfterADeclaredLoss` show the bug. `TestAScopedKeyDoubtsADeclaredLossWhateverOtherFoldersHave` guards against too wide a fix.
+
+## It said "no orphans" of what it had not looked up
+
+After a lossless recovery, a scoped or operator-only key did not ask the log for what a folder lacks, so an archive's `lost=` went unnoticed. With no folder, so did a declared loss.
+
+**Fix.** A scoped key now asks, and names the positions that it is told are gone. Where it cannot tell, or a recovery is not proved lossless, the command prints `Not checked`, and does not say "no orphans".
+
+**Not chosen.** To exit 1 there would fail every run after a recovery that revoked a liar, with no way to go on.
+The era's first block has the write-offs, under the recovery's hash. But it has no position, so a client gets it only by reading across it, and it may have been discarded.
+So the two open bugs above need a field in the API that gives a recovery's changes, and the blocks that are written off.
+
+**Test.** `TestNoKeyIsSilentOnWhatAFolderLacksAndTheLogHasGivenUp`.
