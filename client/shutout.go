@@ -14,7 +14,7 @@ import (
 )
 
 // ShutOut has nodes refuse a key for a while, with no need of a leader or a quorum. No time at all lifts the order, and a node's
-// restart does not. It asks the acceptors, the matchmakers and the operator's hospital's nodes, and fails only if none takes the order.
+// restart does not. It asks the acceptors, the matchmakers, the spares and the operator's hospital's nodes, and fails only if none takes the order.
 // An operator's key, or that of a node with a seat, is never refused in this way. It needs an operator's credentials.
 func (c *Client) ShutOut(ctx context.Context, key ledger.Key, lasts time.Duration) (*ShutOut, error) {
 	if err := c.mayOperate(); err != nil {
@@ -30,7 +30,12 @@ func (c *Client) ShutOut(ctx context.Context, key ledger.Key, lasts time.Duratio
 	)
 	seconds := math.Ceil(max(lasts, 0).Seconds())
 	req := &api.ShutOutRequest{Key: key[:], Seconds: uint32(min(seconds, math.MaxInt32))}
-	for _, n := range c.nodes.best(func(n *node) bool { return c.governs(n) || n.view.Load().GetHospital() == c.Hospital() }) {
+	obeys := func(n *node) bool {
+		m := n.view.Load()
+		spare := m.GetStanding() == api.Standing_STANDING_SERVING && !relayed(m)
+		return c.governs(n) || m != nil && spare || m.GetHospital() == c.Hospital()
+	}
+	for _, n := range c.nodes.best(obeys) {
 		asking.Go(func() {
 			res, err := n.link().admin.ShutOut(ctx, req)
 			mu.Lock()

@@ -20,9 +20,9 @@ func shutOutCommand() *cobra.Command {
 		Long: `Have nodes refuse a key at once, on open connections too. Nothing is recorded in
 the log, so it works with no leader, and each node keeps it on its own disk.
 
-Your own hospital's nodes obey for any key. The other acceptors obey only if the
-key is your hospital's. An operator, or a node with a seat, cannot be shut out.
-The lasting cure is to revoke the key.`,
+Your own hospital's nodes obey for any key. The other acceptors and spares obey
+only if the key is your hospital's. An operator, or a node with a seat, cannot be
+shut out. The lasting cure is to revoke the key.`,
 		Example: "  kestrel shut-out consortium/issued/kiosk/certificate.pem\n  kestrel shut-out n9 --for 0",
 		Args:    cobra.ExactArgs(1),
 	}
