@@ -69,5 +69,7 @@ The same holds where there is no birthmark to judge: a backup made before the no
 It holds too for copies of the founders' folders from before their first start (BM02), as real processes showed: `TestKnownBugCopiesFromBeforeTheFirstStartForkTheLog`.
 Such a folder may rightly be copied into place once, and its second copy is the same as its first. So a rule that stops the second makes the first wait for a person.
 `node init` could do that, by making a birthmark. It was not built: every log whose folders are made in one place and installed in another would fail to begin.
+The deployment guide has such a flow. In Kubernetes the settings go into a secret, and the data folder is moved to a volume before the first start, so each birthmark would be a copy, on every founder.
+A mark that also held its path or its host's name could tell most moves from a restore. That is a new stored format, and would still pass a copy that is put back on that volume.
 
 By reading, a leader of the earlier group whose process has been paused since before the change can still seat the copies, since it needs no election.

@@ -15,3 +15,5 @@
 **Left.** Whoever sees a request before it is enrolled can claim its P-256 key first, and its owner must then make new keys: `TestKnownBugARequestNeedNotHoldItsP256Twin`.
 A second signature would end that only if it were required, which would refuse every request that an earlier release makes.
 A hospital that had yet to upgrade could then enrol no new key, which is worse than the bug.
+
+So a fix needs a change of format. The request has no field that the P-256 key signs, and nothing else that the registrar sees is made with that key.
