@@ -2,6 +2,7 @@ package consumer
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -81,6 +82,26 @@ func (b *backlog) next(now time.Time) (_ []client.Entry, retryAt time.Time) {
 		return slices.Clip(b.queue), time.Time{}
 	}
 	return nil, soonest.retryAt
+}
+
+// nextInOrder is next, but lets no entry pass an earlier one.
+func (b *backlog) nextInOrder(now time.Time) (_ []client.Entry, retryAt time.Time) {
+	b.requeue() // so each waiting key is partial, or begins before the queue
+	keys := slices.Collect(maps.Values(b.waiting))
+	if b.blind || slices.ContainsFunc(keys, func(w *waitingKey) bool { return w.partial }) {
+		return nil, time.Time{}
+	} else if len(keys) == 0 {
+		return slices.Clip(b.queue), time.Time{}
+	}
+	slices.SortFunc(keys, func(x, y *waitingKey) int { return cmp.Compare(x.entries[0].Position, y.entries[0].Position) })
+	if keys[0].retryAt.After(now) {
+		return nil, keys[0].retryAt
+	}
+	entries := keys[0].entries[:b.beforeQueue(keys[0].entries)]
+	if len(keys) > 1 {
+		entries = entries[:sort.Search(len(entries), func(i int) bool { return entries[i].Position > keys[1].entries[0].Position })]
+	}
+	return slices.Clip(entries), time.Time{}
 }
 
 // delivered removes the first of the entries that next returned.

@@ -45,6 +45,10 @@ type Config struct {
 	// passed over entries, and is then taken to say so.
 	PresumeScoped bool
 
+	// InOrder is for a sink that takes all before its last entry for delivered. It gets each shard in the log's order,
+	// so the whole shard waits behind an entry that is refused, or that another instance has left waiting.
+	InOrder bool
+
 	// Variant, if set, names a choice of entries that may change between runs, and not between instances that run together.
 	Variant string
 

@@ -26,6 +26,7 @@ type feed struct {
 	filter     Filter
 	filterHash string
 	open       Opener
+	inOrder    bool
 	logger     *slog.Logger
 	lease      leaseClock
 	attention  await.Signal // the instance may have a record to read or to write
@@ -57,7 +58,7 @@ func newFeed(l log, config *Config, open Opener, end ledger.Position) *feed {
 		log: l, key: recordKey(l.Hospital(), config.Name), filter: config.Filter, filterHash: config.Filter.hash(), open: open, logger: config.Logger,
 		lease: leaseClock{renewed: make(chan struct{})}, attention: await.NewSignal(), room: await.NewSignal(), backfill: semaphore.NewWeighted(1),
 		workers: make([]*worker, config.Shards), afterChosen: make([]ledger.Position, config.Shards),
-		readTo: end, endRead: func() {}, handedAt: map[handing]time.Time{}, offerings: map[int]offering{},
+		inOrder: config.InOrder, readTo: end, endRead: func() {}, handedAt: map[handing]time.Time{}, offerings: map[int]offering{},
 	}
 }
 

@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -117,4 +118,35 @@ func TestAKeyThatEndsItsWaitMovesNoEntryOfADeliveryInProgress(t *testing.T) {
 	if batch[1].Position != 3 {
 		t.Errorf("the batch's second entry became position %d", batch[1].Position)
 	}
+}
+
+func TestASinkThatNeedsTheLogsOrderGetsInheritedEntriesFirst(t *testing.T) {
+	story(t, func(t *testing.T, w *world) {
+		config := pharmacy
+		config.Shards = 1
+		w.refuse = func(*client.Entry) error { return ErrRefused }
+		first := w.start(config)
+		w.order("ann", "bob", "ann", "cy", "bob", "ann")
+		time.Sleep(5 * time.Second)
+		_ = first.stop()
+		w.order("dee", "bob", "dee")
+		var tried []ledger.Position
+		w.do(func() {
+			w.readTakes = 10 * time.Millisecond
+			w.refuse = func(e *client.Entry) error {
+				if tried = append(tried, e.Position); len(tried) == 2 || len(tried) == 9 {
+					return ErrRefused
+				}
+				return nil
+			}
+		})
+		config.InOrder = true
+		w.start(config)
+		repeats := w.settled()
+		w.do(func() {
+			if repeats > 0 || !slices.IsSorted(tried) {
+				t.Errorf("the sink was given %v, with %d repeats", tried, repeats)
+			}
+		})
+	})
 }

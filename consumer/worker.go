@@ -97,8 +97,12 @@ func (w *worker) run(ctx context.Context) {
 // awaitWork returns entries and the lease's context, once it has both. It returns nil when the worker is to stop.
 func (w *worker) awaitWork() (term context.Context, _ []client.Entry) {
 	for w.working.Err() == nil {
+		next := w.next
+		if w.feed.inOrder {
+			next = w.nextInOrder
+		}
 		w.feed.mu.Lock()
-		entries, retryAt := w.next(time.Now())
+		entries, retryAt := next(time.Now())
 		w.feed.mu.Unlock()
 		var retry <-chan time.Time
 		var ready <-chan struct{} = w.wake

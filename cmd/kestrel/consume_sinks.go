@@ -189,6 +189,7 @@ func (f *sinkFlags) opener(cmd *cobra.Command, c *client.Client, config *consume
 	if f.webhook != "" {
 		return sink.Webhook{URL: f.webhook, Token: f.secret, TLS: f.tls}.Opener(), nil
 	}
+	config.InOrder = true
 	kafka := sink.Kafka{Log: c, Name: config.Name, Filter: config.Filter, Topic: f.topic, Options: f.kafka}
 	for {
 		shards, err := f.askKafka(cmd, kafka, config.Shards)

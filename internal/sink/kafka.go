@@ -31,6 +31,7 @@ const (
 //
 // Each shard has a transactional id, so a new holder fences the old one at the broker. Each transaction also commits
 // the shard's place, as the offset of a group with the same name. A new holder leaves out what is before that place.
+// So its consumer needs [consumer.Config.InOrder].
 type Kafka struct {
 	Log     *client.Client
 	Name    string          // the consumer's
