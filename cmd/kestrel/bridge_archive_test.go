@@ -148,3 +148,25 @@ func TestAScopedHospitalsOrdersFlowWhileTheArchiveIsAway(t *testing.T) {
 	check(t, os.Rename(archive+"-away", archive))
 	wantAck(t, b.insist(first), "|already", "\rZKR|1|")
 }
+
+func TestAResendGetsARWhileItsFirstCopyIsOutOfReach(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	archive := t.TempDir()
+	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 1, Retain: 1 << 20, Archive: "file://" + archive, DieWithParent: true})
+	first := hl7Message("RDE^O11", "m1", "ann", "ORC|NW|1")
+	wantAck(t, c.inbound(c.ProfilePath()).insist(first), "\rZKR|0|")
+	c.awaitDigests("n1", "SECRET-ann", 1)
+	c.takeArchiveAway(archive)
+	check(t, c.Stop("n1")) // it may have that copy in memory
+	check(t, c.Start(deadline(t), "n1"))
+	c.awaitDigests("n1", "SECRET-ann", 1)
+
+	b := c.inbound(c.ProfilePath(), "--timeout", "3s")
+	for ack := ""; !strings.Contains(ack, "its first copy could not be read"); { // on a busy machine the lookup may run out of time first
+		ack = b.send(first)
+		wantAck(t, ack, "\rMSA|AR|")
+	}
+	check(t, os.Rename(archive+"-away", archive))
+	wantAck(t, c.inbound(c.ProfilePath()).insist(first), "|already", "\rZKR|0|")
+}

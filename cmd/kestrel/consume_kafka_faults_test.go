@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,6 +23,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/consumer"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/sink"
 	"example.com/kestrel/internal/tools/cli"
@@ -84,6 +87,40 @@ func TestKafkaFailsOnlyForARecordThatIsRefusedAlone(t *testing.T) {
 	check(t, err)
 	s.Close()
 	topic.has(map[string]string{"ann": lines})
+}
+
+// The two orders are too large for one transaction, so the sink reads its place again before they are in.
+func TestKafkaGetsWhatAWebhookLeftWaiting(t *testing.T) {
+	t.Parallel()
+	topic, c := startKafka(t, kfake.BrokerConfigs(map[string]string{"message.max.bytes": "4000"})), startCluster(t, 1, 0)
+	const orderBytes = 2500
+	webhook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength > orderBytes {
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+		}
+	}))
+	t.Cleanup(webhook.Close)
+	var orders string
+	for range 2 {
+		var order string
+		for len(order) < orderBytes {
+			order += rand.Text()
+		}
+		orders += order + "\n"
+	}
+	c.run(orders, "append --key ann").exits(0)
+	c.run("first\n", "append --key bob").exits(0)
+	first, _ := c.instance("consume warehouse --shards 1 --webhook " + webhook.URL)
+	await(t, "the orders wait, and the place is past them", func() bool {
+		var status consumer.Status
+		return json.Unmarshal([]byte(c.run("", "consume --status --json warehouse").stdout), &status) == nil &&
+			len(status.Shards) == 1 && status.Shards[0].Next > 2
+	})
+	check(t, first.Process.Kill())
+	c.run("second\n", "append --key bob").exits(0)
+	c.instance("consume warehouse " + topic.flags())
+	c.caughtUp("warehouse")
+	topic.has(map[string]string{"ann": orders, "bob": "second\n"})
 }
 
 func TestKafkaGivesUpADeliveryWhenItsTimeEnds(t *testing.T) {
@@ -193,6 +230,26 @@ func TestKafkasPlacesKeepTheirShardsAndFilterAcrossARestore(t *testing.T) {
 	c.instance(command)
 	c.caughtUp("warehouse")
 	topic.has(want)
+}
+
+func TestKnownBugKafkaGetsAnEntryAgainAfterARestoreThatLostALaterOne(t *testing.T) {
+	t.Parallel()
+	topic, c := startKafka(t), startCluster(t, 1, 0)
+	c.run("kept\n", "append --key ann").exits(0)
+	restore := c.backup()
+	c.run("lost\n", "append --key ann").exits(0)
+	command := "consume warehouse --shards 1 " + topic.flags()
+	first, _ := c.instance(command)
+	c.caughtUp("warehouse")
+	check(t, first.Process.Kill())
+	restore()
+	c.instance(command)
+	c.caughtUp("warehouse")
+	var broken error
+	if got := topic.committed()["ann"]; got != "kept\nlost\n" {
+		broken = fmt.Errorf("the topic has %q", got)
+	}
+	knownbug.Expect(t, broken, `"kept\nlost\nkept\n"`)
 }
 
 // The place is as release 0a5b7b2 writes it.

@@ -40,6 +40,13 @@ func (k kafkaTopic) flags() string { return "--kafka " + k.fake.ListenAddrs()[0]
 // has requires each key's committed values, one on a line.
 func (k kafkaTopic) has(want map[string]string) {
 	k.t.Helper()
+	if got := k.committed(); !maps.Equal(got, want) {
+		k.t.Fatalf("the topic has %.500q, want %.500q", got, want)
+	}
+}
+
+func (k kafkaTopic) committed() map[string]string {
+	k.t.Helper()
 	args := []string{"-C", "-b", k.fake.ListenAddrs()[0], "-t", "orders", "-e", "-q", "-X", "isolation.level=read_committed", "-f", `%k %s\n`}
 	kcat := exec.CommandContext(deadline(k.t), "kcat", args...)
 	kcat.Stderr = os.Stderr
@@ -50,9 +57,7 @@ func (k kafkaTopic) has(want map[string]string) {
 		key, value, _ := strings.Cut(line, " ")
 		got[key] += value
 	}
-	if !maps.Equal(got, want) {
-		k.t.Fatalf("the topic has %.500q, want %.500q", got, want)
-	}
+	return got
 }
 
 func TestKafkaGetsEachEntryOnceWhileInstancesFail(t *testing.T) {

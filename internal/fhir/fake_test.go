@@ -28,6 +28,7 @@ type fakeLog struct {
 	scopedTo     string          // if set, a read, or a lookup with no user, is given only this hospital's entries
 	hiddenFrom   ledger.Position // if set, the own node leaves out the entries from there on
 	notesGoneTo  ledger.Position // earlier notes are discarded, though the index has them
+	awayTo       ledger.Position // earlier entries are only in an archive that is away
 	notes        int             // among the entries
 	given        int             // entries, by all lookups
 	lookupErr    error           // if set, of every lookup
@@ -69,6 +70,9 @@ func (l *fakeLog) Lookup(_ context.Context, key string, options client.LookupOpt
 		if e.Position < l.notesGoneTo && consumer.IsRecord(&e) {
 			h.CompleteFrom = e.Position + 1
 			continue
+		}
+		if e.Position < l.awayTo {
+			return nil, client.ErrUnavailable
 		}
 		if l.Scoped() && options.User == "" && e.Origin != l.scopedTo {
 			return nil, &client.ScopeError{Position: e.Position}

@@ -2,9 +2,12 @@ package fhir
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/knownbug"
 )
 
@@ -16,4 +19,72 @@ func TestKnownBugALocalCallerCancelsAnyOrderUnderAnyName(t *testing.T) {
 		broken = errors.New("a caller with no credentials has cancelled another hospital's order")
 	}
 	knownbug.Expect(t, broken, "no credentials")
+}
+
+// unless returns an error that quotes the answer, unless it has the status.
+func (r reply) unless(status int) error {
+	if r.Code == status {
+		return nil
+	}
+	return fmt.Errorf("the answer is %d %.500s", r.Code, r.Body)
+}
+
+func TestKnownBugAKeyServesAnotherPatientOnceItsClaimIsDiscarded(t *testing.T) {
+	l := new(fakeLog)
+	b := l.bridge(t, "north")
+	b.ResendWindow = 100
+	b.create(orderFor(ann), keyA).is(201)
+	l.notesGoneTo = 1
+	knownbug.Expect(t, b.create(orderFor(bob), keyA).unless(409), "the answer is 201")
+}
+
+func TestKnownBugAContainedOrderWithAnotherServersIDIsNotChecked(t *testing.T) {
+	b := new(fakeLog).bridge(t, "south")
+	b.Patients.Systems = []string{"urn:nhs"}
+	bobs := orderFor(`{"reference":"https://north.example/fhir/Patient/bob"}`)
+	dispense := `{"resourceType":"MedicationDispense","status":"completed","medicationCodeableConcept":{"text":"warfarin"},` +
+		`"subject":{"identifier":{"system":"urn:nhs","value":"ann"}},"authorizingPrescription":[{"reference":"#o"}],` +
+		`"contained":[` + strings.Replace(bobs, "{", `{"id":"o",`, 1) + "]}"
+	knownbug.Expect(t, b.do(http.MethodPost, "MedicationDispense", dispense).unless(422), "the answer is 201")
+}
+
+func TestKnownBugAResourcesIDHoldsItsPatientsIdentifier(t *testing.T) {
+	var broken error
+	location := new(fakeLog).bridge(t, "north").create(orderFor(`{"reference":"Patient/9434765919"}`)).is(201).Header().Get("Location")
+	if strings.Contains(location, "9434765919") {
+		broken = errors.New("the URL has the patient's identifier")
+	}
+	knownbug.Expect(t, broken, "the URL has")
+}
+
+func TestKnownBugOneWriterCanMakeAChartTooLarge(t *testing.T) {
+	count := maxChartBytes/new(entry).size() + 1
+	l := &fakeLog{entries: make([]client.Entry, 0, count)}
+	for range count {
+		l.add("south", "ann", "x")
+	}
+	knownbug.Expect(t, l.bridge(t, "north").create(order("1")).unless(201), "MiB of entries")
+}
+
+func TestKnownBugAFHIROrderWaitsForTheArchive(t *testing.T) {
+	l := new(fakeLog)
+	l.bridge(t, "north").create(order("1")).is(201)
+	l.awayTo = 1
+	b := l.bridge(t, "north")
+	b.create(orderFor(bob)).is(201)
+	knownbug.Expect(t, b.create(order("2")).unless(201), "the answer is 503")
+}
+
+func TestKnownBugAnySystemRefusesASubjectWithTwoNames(t *testing.T) {
+	subject := `{"reference":"Patient/77","identifier":{"system":"urn:nhs","value":"943"}}`
+	knownbug.Expect(t, new(fakeLog).bridge(t, "north").create(orderFor(subject)).unless(201), "--system")
+}
+
+func TestKnownBugAScopedReadOfOnesOwnResourceCanNeedAUser(t *testing.T) {
+	l := &fakeLog{scopedTo: "north"}
+	l.add("south", "ann", hl7Order)
+	b := l.bridge(t, "north")
+	path := medicationRequest + "/" + b.create(order("1")).is(201).id()
+	b.get(path, userHeader+": nurse").is(200)
+	knownbug.Expect(t, b.get(path).unless(200), "the answer is 403")
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"example.com/kestrel/consumer"
 	"example.com/kestrel/internal/lab/knownbug"
 )
 
@@ -88,4 +89,28 @@ func TestKnownBugAReplacementPassesASoundCancellationWithAWrongPatient(t *testin
 	s.wants(t, onPatient("bob", "2", "ORC|NW|5"), "AA")
 	got := s.statuses(t, batchOf(onPatient("bob", "3", "ORC|CA|6\rZKC|0"), onPatient("ann", "4", "ORC|NW|8")))
 	expectKnown(t, got == "AE AA", "the new order is taken, and the old one stands")
+}
+
+func TestKnownBugAChildOrderThatIsPlacedAgainCanBeRefused(t *testing.T) {
+	s := new(lateLog).bridge()
+	s.wants(t, numbered("1")+"ORC|CH|C\r", "AA")
+	s.wants(t, numbered("2")+"ORC|CA|C|F\r", "AA")
+	expectKnown(t, strings.Contains(resend(t, s, numbered("3")+"ORC|CH|C\r", 1), "cancellation came first"), "the order is refused")
+}
+
+func TestKnownBugAnInstanceWithoutTheCursorFailsOtherPatientsMarks(t *testing.T) {
+	c, l := &consumption{delivery: delivery{Outbound: Outbound{Annotate: true}}}, new(lateLog)
+	l.add("south", anOrder)
+	lease := consumer.Lease{From: 2} // another patient's message at position 1 was moved away
+	last := entryOf(anOrder)
+	last.Position = 2
+	l.others = 2
+	mark := piece(split(c.textOf(lease, last)).segments("ZKR")[0], "|", 2)
+	expectKnown(t, strings.Contains(resend(t, l.bridge(), anOrder+"ZKC|"+mark+"\r", 1), "position 0, from south, was never delivered"), "the order is refused")
+}
+
+func TestKnownBugBig5IsMisreadUnlessItIsNamed(t *testing.T) {
+	sent := strings.Replace(anOrder, "NORTH", "\xb0|", 1) // one character
+	new(lateLog).bridge().wants(t, strings.Replace(sent, "|2.5", "|2.5||||||BIG-5", 1), "AA")
+	expectKnown(t, new(lateLog).bridge().statuses(t, sent) == "AE", "the order is refused")
 }

@@ -18,3 +18,15 @@ No copy is appended before it has seen that its claim is the first, so none land
 **Cost.** A write with a key takes two entries, two commits and two more lookups. Plain readers are given the notes. Each has a key of its own, so it takes a row of the index and, on a log with scoped members, a visit of 40 bytes. The rate was not measured.
 
 **Test.** `TestAKeyServesOneOfAPatientsRequests`, `TestAKeyServesOnePatientAtAllOfAHospitalsBridges`, `TestOfTwoPatientsThatRaceForAKeyOneGetsIt`, `TestAKeyIsKeptForAWriteThatIsStillOnItsWay`, `TestARefusalOutlastsTheOtherPatientsClaim`.
+
+## What is left
+
+Once the claim is discarded, the key serves another patient. That was seen on real processes, and `TestKnownBugAKeyServesAnotherPatientOnceItsClaimIsDiscarded` shows it. Both writes are stored, and no resend lands twice.
+
+Of a discarded claim the index keeps only its key and position. That key cannot name the patient, or no other patient's write would find it.
+So one note cannot tell another patient's write from the resend of a write that claimed and was never appended (G52).
+
+**Tried.** A second note before the claim, under a key that names the patient too. After a discard, only a patient with such a note could claim again.
+On real processes the other patient then got 409, and G52's resends landed. But a write that lost a race for the key, and was never answered, has that note too, and in a test it landed after the discard.
+Writing the note after the claim brings G52 back, for a crash between the two. So no order of two entries closes it.
+It was not kept: every write with a key would take three entries, on every log, and the bug would stay open. A whole cure needs the index to keep a hash of the claim, which is a new stored format.

@@ -8,6 +8,6 @@
 
 **Fix.** Ids that do not count as the key tell two patients apart only if they are of one server.
 
-**Cost.** An order that names its patient only by another server's id cannot be checked.
+**Cost.** An order that names its patient only by another server's id cannot be checked (`TestKnownBugAContainedOrderWithAnotherServersIDIsNotChecked`).
 
 **Test.** `TestOnlyOneServersIDsTellPatientsApart`.

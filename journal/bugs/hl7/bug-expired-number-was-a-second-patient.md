@@ -19,4 +19,7 @@ an old note let an order past a later chart (BA08); and a copy landed after its 
 
 **Cost.** A sender must leave expired numbers out of PID-3, as in 0a5b7b2.
 
+**The check's script** wants `AA` for the expired number, and so still fails. A copy passes, which differs in one way: it takes an `AE` there, if that says what to do,
+nothing is stored, and the same control id is taken once the number is left out. So it shows that the refusal is sound, and not that the restriction is gone.
+
 **Test.** `TestAnEmptyIdentifierIsPassedOverButNoExpiredOne`, `TestKnownBugAnExpiredNumberBesideThePresentOneIsRefused`.

@@ -12,4 +12,4 @@
 
 **Cost.** A resend whose first copy has left every disk waits for the archive, and so does its sender's queue. New orders, and resends of recent ones, do not. One whose first copy is discarded needs a person.
 
-**Test.** `TestNoResendIsAcknowledgedUntilItsFirstCopyIsRead`, `TestKnownBugAnOldResendWaitsForTheArchive`.
+**Test.** `TestAResendGetsARWhileItsFirstCopyIsOutOfReach`, on real processes; `TestNoResendIsAcknowledgedUntilItsFirstCopyIsRead`, `TestKnownBugAnOldResendWaitsForTheArchive`.

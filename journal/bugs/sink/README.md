@@ -15,5 +15,7 @@ Deliveries to Kafka and to webhooks.
 - [An HTTPS webhook stayed on a dead connection](bug-dead-http2-connection.md)
 - [Kafka got entries twice once it had forgotten their place](bug-kafka-forgot-the-place.md)
 - [Kafka got orders twice after a restore that lost none](bug-kafka-place-outlived-its-shards.md)
+- [Kafka never got entries that a webhook had left waiting](bug-kafka-dropped-waiting-entries.md)
 - [Kafka's refusal named a sound entry](bug-refusal-named-a-sound-entry.md)
 - [Orders went to Kafka beyond loopback in the clear](bug-kafka-in-the-clear.md)
+- [Refused entries can stop a consumer](bug-refused-entries-stop-a-consumer.md)

@@ -13,3 +13,8 @@
 **Cost.** About 250 bytes a transaction. A shard that changes hands before its first entry reads that hour of the topic.
 
 **Test.** `TestKafkaRepeatsNothingOnceItHasForgottenThePlace`, against a mock broker.
+
+## What is left
+
+A restore can lose the entry that a shard's place names. The shard then cannot prove how much of what the topic has was kept, since it may have followed another branch. So it repeats entries rather than skip any.
+A cure would read the topic back, and compare each record's id with the log. It was not tried. `TestKnownBugKafkaGetsAnEntryAgainAfterARestoreThatLostALaterOne` shows it.
