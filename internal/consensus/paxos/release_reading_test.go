@@ -1,12 +1,13 @@
 package paxos
 
 import (
-	"errors"
 	"math"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
@@ -84,23 +85,109 @@ func TestALeaversHeartbeatDoesNotRepeatWhatItHeldWithASeat(t *testing.T) {
 	}
 }
 
-func TestKnownBugALeaverThatIsDownAsItLeavesIsReleasedUnread(t *testing.T) {
-	p := newParting(t)
-	var broken error
-	if !p.seeksReleaseAfter(0) && p.seeksReleaseAfter(leaverGrace+heartbeatEvery) {
-		broken = errors.New("its release is sought, though no one has read positions 0 to 499 back")
+// leaderReads has the leader's node report its one errand as done below a position.
+func (p parting) leaderReads(t *testing.T, below ledger.Position) Errand {
+	t.Helper()
+	errands := p.view.errands()
+	if len(errands) != 1 {
+		t.Fatalf("the leader's errands are %v", errands)
 	}
-	knownbug.Expect(t, broken, "its release is sought")
+	p.ObserveReadings(Readings{errands[0]: below})
+	return errands[0]
 }
 
-func TestKnownBugALeaverThatCannotReadBackWaitsForAWaiver(t *testing.T) {
+func TestTheLeaderReadsBackForALeaverThatCannot(t *testing.T) {
+	withSeat := func(h Holding) func(parting) {
+		return func(p parting) { p.hearLeaver(p.chain.Charter().Base.Height, h) }
+	}
+	for name, story := range map[string]struct {
+		hear      func(parting)
+		lives     bool
+		from      ledger.Position
+		fromBlock ledger.Height
+	}{
+		"it was never heard":                {hear: func(parting) {}, fromBlock: math.MaxUint64},
+		"it died with a seat":               {hear: withSeat(Holding{Oldest: 100, From: 7}), from: 100, fromBlock: 7},
+		"it died with a hole in its copy":   {hear: withSeat(Holding{Oldest: 900, From: 70, Lacking: 9})},
+		"it died as it restarted":           {hear: withSeat(Holding{Oldest: math.MaxUint64, From: 70})},
+		"it died cut off from the archive":  {hear: withSeat(Holding{Oldest: 500, From: 70, ArchiveFault: true})},
+		"it is heard, and its disk is hung": {hear: withSeat(Holding{Oldest: 500, From: 70, ArchiveFault: true}), lives: true},
+		"it died as it read": {
+			hear: func(p parting) { p.hearLeaver(p.chain.Height(), Holding{Oldest: 100}.WithReadBelow(200)) }, from: 200, fromBlock: math.MaxUint64,
+		},
+		"it is revoked": {from: 100, fromBlock: 7, hear: func(p parting) {
+			withSeat(Holding{Oldest: 100, From: 7})(p)
+			p.view.membership().Revoked = []state.Revocation{{Key: p.leaver}}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newParting(t)
+			story.hear(p)
+			for range 60 {
+				if story.lives {
+					story.hear(p)
+				}
+				if p.seeksReleaseAfter(time.Second) {
+					t.Fatal("its release is sought, though no one has read its oldest entries back")
+				}
+			}
+			if e := p.leaderReads(t, 499); e.From != story.from || e.FromBlock != story.fromBlock {
+				t.Errorf("the leader reads from position %d, or block %d", e.From, e.FromBlock)
+			}
+			if p.seeksReleaseAfter(0) {
+				t.Fatal("its release is sought, though position 499 has not been read back")
+			}
+			p.leaderReads(t, 500)
+			for node, peer := range p.view.peers { // they have read back what they have dropped meanwhile
+				if node != p.leaver {
+					peer.Holding.Oldest = 600
+				}
+			}
+			if !p.seeksReleaseAfter(0) {
+				t.Error("it is kept after the leader has read its entries back")
+			}
+		})
+	}
+}
+
+func TestTheLeaderReadsAgainForALeaverThatOwnsUpToOlderEntries(t *testing.T) {
 	p := newParting(t)
-	broken := errors.New("it is kept, though the archive is sound")
-	for range 60 {
-		p.hearLeaver(p.chain.Charter().Base.Height, Holding{Oldest: 500, ArchiveFault: true})
-		if p.seeksReleaseAfter(time.Second) {
-			broken = nil
+	p.hearLeaver(p.chain.Charter().Base.Height, Holding{Oldest: 400, From: 70})
+	p.seeksReleaseAfter(time.Second)
+	p.leaderReads(t, 500)
+	if p.seeksReleaseAfter(time.Second) {
+		t.Fatal("its release is sought before it has had time to speak as a leaver")
+	}
+	p.hearLeaver(p.chain.Height(), Holding{Oldest: 100}.WithReadBelow(0))
+	if p.seeksReleaseAfter(time.Second) || p.seeksReleaseAfter(time.Minute) {
+		t.Fatal("its release is sought, though positions 100 to 399 have not been read back")
+	}
+	if e := p.leaderReads(t, 500); e.From != 100 || !p.seeksReleaseAfter(0) {
+		t.Errorf("it is kept, or the leader's reading from position %d is too short", e.From)
+	}
+}
+
+func TestAReadingThatNoOneGetsOnWithIsNotRoutine(t *testing.T) {
+	p := newParting(t)
+	says := func(words string, troubled bool) {
+		t.Helper()
+		r := report{peers: map[ledger.Key]PeerStatus{}}
+		for _, seat := range p.chain.Charter().Acceptors {
+			r.peers[seat.Node] = PeerStatus{Alive: true}
+		}
+		p.reviewer.reviewLeaver(&r, p.view.membership().Member(p.leaver))
+		named := func(s string) bool {
+			return strings.Contains(s, words) && strings.HasSuffix(s, "kestrel member waive n3")
+		}
+		if r.troubled != troubled || !slices.ContainsFunc(r.problems, named) {
+			t.Errorf("that it is trouble is %v, and the status says %q", r.troubled, r.problems)
 		}
 	}
-	knownbug.Expect(t, broken, "it is kept")
+	p.seeksReleaseAfter(0)
+	says("until the leader has read", false)
+	p.seeksReleaseAfter(stuckFor)
+	says("neither n3 nor the leader", true)
+	p.leaderReads(t, 1)
+	p.seeksReleaseAfter(0)
+	says("until the leader has read", false)
 }
