@@ -134,7 +134,7 @@ func (n *node) holding() paxos.Holding {
 		h.Lacking = n.replicator.History.Rotten()
 	}
 	h.Restocking = n.replicator.History.Restocking()
-	h.Inheriting = n.inheriting() || n.replicator.History.LacksOnlyCopies()
+	h.Inheriting = h.Inheriting || n.inheriting() || n.replicator.History.LacksOnlyCopies()
 	outlines := h.Through
 	h.Reach = n.replicator.BodyFetcher.Reach()
 	if outlines == 0 {

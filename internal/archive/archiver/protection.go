@@ -21,6 +21,9 @@ import (
 // probeEvery bounds how long a loosened policy goes unreported by a node that drops nothing.
 const probeEvery = time.Minute
 
+// leaverProbeEvery takes its place while a leaver waits for its release.
+const leaverProbeEvery = 5 * time.Second
+
 // probeTimeout allows for a slow store, since a probe is about a dozen requests in a row. A store that hangs in one is still missed within 45 s.
 const probeTimeout = 40 * time.Second
 
@@ -29,6 +32,9 @@ var errOnlyBackup = errors.New("the archive is only a backup")
 // protection is what a Keeper knows of its store's.
 type protection struct {
 	found atomic.Pointer[finding]
+
+	probedAt   atomic.Uint64 // the log's height before the last probe for a release that got a verdict
+	reprobeDue time.Time     // it belongs to probeForRelease
 
 	// These count only while the store is a backup.
 	copiedBelow atomic.Uint64 // a height: the listing has no gap from KeepFrom up to it
@@ -74,6 +80,41 @@ func (k *Keeper) checkProtection(ctx context.Context, recorded, acting bool) err
 	}
 	k.reportProtection(found.flaw, recorded)
 	return nil
+}
+
+// lastDeparture returns the block that made the newest leaver one, or 0 if no release rests on the store's protection.
+func (k *Keeper) lastDeparture(status *paxos.Status) (at ledger.Height) {
+	if k.config.Deletable || !status.Membership.HasArchive() || !k.isAcceptor(status) {
+		return 0
+	}
+	for i := range status.Membership.Members {
+		if m := &status.Membership.Members[i]; m.IsLeaver() {
+			at = max(at, m.Changed)
+		}
+	}
+	return at
+}
+
+// AwaitsProbe reports whether a standing finds no fault only by a probe from before some leaver left. It is cheap.
+func (k *Keeper) AwaitsProbe(s Standing) bool {
+	return s.IsArchiver && !s.Faulty && s.ProbedAt < k.lastDeparture(k.config.Status())
+}
+
+// probeForRelease has an acceptor probe the store anew for each leaver, since a release drops all that the leaver has.
+func (k *Keeper) probeForRelease(ctx context.Context) time.Duration {
+	status, p := k.config.Status(), &k.protection
+	left := k.lastDeparture(status)
+	if left == 0 || uint64(left) <= p.probedAt.Load() && time.Now().Before(p.reprobeDue) {
+		return k.rest(status)
+	}
+	if k.checkMarker(ctx, status.Membership.Archive, false) != nil {
+		p.probedAt.Store(0)
+		return choreEvery
+	}
+	p.reprobeDue = time.Now().Add(leaverProbeEvery)
+	p.probedAt.Store(uint64(status.Committed.Height))
+	k.wake.Raise()
+	return idleTick
 }
 
 // reportProtection makes a flaw a problem once the log has trimmed to the store, which may then have an entry's only copy.
