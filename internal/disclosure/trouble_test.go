@@ -1,9 +1,12 @@
 package disclosure
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 	"time"
+
+	"example.com/kestrel/internal/lab/knownbug"
 )
 
 func TestEveryKeeperKnowsOfATroubleWhileItLasts(t *testing.T) {
@@ -31,4 +34,18 @@ func TestEveryKeeperKnowsOfATroubleWhileItLasts(t *testing.T) {
 		w.rest()
 		want("")
 	})
+}
+
+// The status is healthy unless a keeper knows of a trouble.
+func TestKnownBugTheStatusIsHealthyAtTheStartOfAReplicasFault(t *testing.T) {
+	var broken error
+	inWorld(t, func(w *world) {
+		n := w.node("n6")
+		n.lacksEntries.Store(true)
+		time.Sleep(25 * time.Second)
+		if w.node("n1").TroubleOf(n.config.Credentials.Key) == "" {
+			broken = errors.New("after 25 s the keeper knows of no trouble")
+		}
+	})
+	knownbug.Expect(t, broken, "knows of no trouble")
 }

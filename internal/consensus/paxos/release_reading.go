@@ -16,6 +16,9 @@ import (
 // leaverGrace is how long a leaver must make no headway for the leader's reading to count. Its own word is better, since it knows what it holds.
 const leaverGrace = 5 * time.Second
 
+// maxSeatSearch bounds the charters that are searched for a leaver's last seat.
+const maxSeatSearch = 16
+
 // An Errand has the leader's node read the archive back for a leaver, upwards from the lower of a position and a block.
 type Errand struct {
 	Leaver    ledger.Key
@@ -34,6 +37,7 @@ func (c *Core) ObserveReadings(readings Readings) { c.readings = readings }
 type departure struct {
 	changed ledger.Height // the block that made it a leaver
 	knownBy ledger.Height // a leaver that has committed this block knows that it has no seat
+	seat    ledger.Seat   // its last as an acceptor; zero if none was found
 
 	// sharedFrom is the lowest position from which most acceptors have had their share since. Each reads back what it drops.
 	sharedFrom ledger.Position
@@ -66,13 +70,22 @@ func (v *view) noteDepartures(leavers []ledger.Key) {
 		d, ok := known[node]
 		if !ok || d.changed != leaver.Changed {
 			d = departure{changed: leaver.Changed, knownBy: max(leaver.Changed, v.chain.Charter().Base.Height+1), sharedFrom: math.MaxUint64}
-			d.own.at = v.now
+			d.seat, d.own.at = v.lastSeat(node), v.now
 		}
 		if v.departures == nil {
 			v.departures = map[ledger.Key]departure{}
 		}
 		v.departures[node] = v.followReading(node, d)
 	}
+}
+
+func (v *view) lastSeat(node ledger.Key) ledger.Seat {
+	for charter, n := v.chain.Charter(), 0; charter != nil && n < maxSeatSearch; charter, n = v.Lineage.Charter(charter.Base.Charter), n+1 {
+		if seat, ok := charter.Acceptors.SeatOf(node); ok {
+			return seat
+		}
+	}
+	return ledger.Seat{}
 }
 
 // followReading notes how far a leaver has got, and gives this node an errand while the leaver is silent or gets no further.
@@ -103,14 +116,15 @@ func (d departure) unreadFrom(last *peer) ledger.Position {
 	return last.Holding.unreadFrom()
 }
 
-// mayHold returns where the reading for a leaver must begin. What it said with a seat counts only if nothing was amiss:
-// a node keeps what it cannot read back, and says nothing of what it has below a hole.
+// mayHold returns where the reading for a leaver must begin. What it said with a seat counts only if that was its last,
+// since a restart can raise its retention, and if nothing was amiss: a node keeps what it cannot read back, and says nothing of what it has below a hole.
 func (d departure) mayHold(last *peer) Errand {
 	if last == nil || last.Committed >= d.knownBy {
 		return Errand{From: d.unreadFrom(last), FromBlock: math.MaxUint64}
 	}
 	h := last.Holding
-	if h.ArchiveFault || h.Lacking > 0 || last.Facts != nil && last.Facts.Restocking > 0 || h.Oldest == math.MaxUint64 {
+	amiss := h.ArchiveFault || h.Lacking > 0 || last.Facts != nil && last.Facts.Restocking > 0 || h.Oldest == math.MaxUint64
+	if amiss || last.Seat() != d.seat {
 		return Errand{}
 	}
 	return Errand{From: h.Oldest, FromBlock: h.From}

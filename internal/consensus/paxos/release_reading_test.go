@@ -16,6 +16,7 @@ import (
 type parting struct {
 	*victim
 	leaver ledger.Key
+	seat   ledger.Seat
 }
 
 func newParting(t *testing.T) parting {
@@ -31,11 +32,13 @@ func newParting(t *testing.T) parting {
 	}
 	v.view.led = v.chain.Charter()
 	v.reconciler.beganAt = -drainFor
-	return parting{v, l.Seat(2).Node}
+	return parting{v, l.Seat(2).Node, l.Seat(2)}
 }
 
 func (p parting) hearLeaver(committed ledger.Height, h Holding) {
-	p.view.peers[p.leaver] = &peer{Heartbeat: &Heartbeat{Committed: committed, Holding: h}, heardAt: p.view.now, aliveUntil: p.view.now + aliveFor}
+	beat := &Heartbeat{Incarnation: p.seat.Incarnation, Committed: committed, Holding: h}
+	beat.NodeInfo.Enrolment.Key = p.leaver
+	p.view.peers[p.leaver] = &peer{Heartbeat: beat, heardAt: p.view.now, aliveUntil: p.view.now + aliveFor}
 }
 
 func (p parting) seeksReleaseAfter(d time.Duration) bool {
@@ -115,6 +118,10 @@ func TestTheLeaderReadsBackForALeaverThatCannot(t *testing.T) {
 		"it died as it read": {
 			hear: func(p parting) { p.hearLeaver(p.chain.Height(), Holding{Oldest: 100}.WithReadBelow(200)) }, from: 200, fromBlock: math.MaxUint64,
 		},
+		"it was last heard with an earlier seat": {hear: func(p parting) {
+			p.seat.Incarnation--
+			withSeat(Holding{Oldest: 500, From: 70})(p)
+		}},
 		"it is revoked": {from: 100, fromBlock: 7, hear: func(p parting) {
 			withSeat(Holding{Oldest: 100, From: 7})(p)
 			p.view.membership().Revoked = []state.Revocation{{Key: p.leaver}}

@@ -24,11 +24,8 @@ A running leaver that cannot catch up, or one that dies while it is kept, needs 
 **Tests.** `TestAReleaseNeedsTheLeaversWordAsALeaver`, `TestALeaverThatIsKeptForItsEntriesIsStillKeptWhenItFallsSilent`, `TestALeaversHeartbeatDoesNotRepeatWhatItHeldWithASeat`,
 `TestALeaverWithNoAddressForTheArchiveHasReadNothingBack` and `TestALeaverThatHasJustLostItsSeatMayHoldAnyEntry`.
 
-## What is left
+## What was left
 
-A leaver that is down for those 5 s is released unread. So is a kept one that is down when another node takes the lead, since only the leader remembers its word.
-No leader can tell a dead node from a slow restart, and promise 69 gives a release 10 s at any age, in which no one can read a whole archive back. `TestKnownBugALeaverThatIsDownAsItLeavesIsReleasedUnread` shows it.
-
-An independent check of this fix (F51) found that a leaver whose storage has hung is now kept for good, where it was released in 0.6 s.
-To take it for dead unless it reports trouble with the archive was tried. That changed nothing, since the hang cut it off from the archive too, which is just the case that lost entries.
-So the wait stays. `TestKnownBugALeaverThatCannotReadBackWaitsForAWaiver` shows it.
+A leaver that was down for those 5 s was released unread. And an independent check of this fix (F51) found that a leaver whose storage had hung was kept for good.
+To take that one for dead unless it reports trouble with the archive was tried. That changed nothing, since the hang cut it off from the archive too, which is just the case that lost entries.
+[The leader now reads for both](bug-dead-leaver-was-released-unread.md).

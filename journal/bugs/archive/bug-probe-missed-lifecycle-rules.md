@@ -19,7 +19,7 @@ With a second for each request and 20 appends a second, the leaver was not relea
 A step drops nothing, and never went by the probe's verdict. It still reads the marker, but probes only once a minute (`TestALeaverReadsBackWithoutProbingAtEachStep`).
 
 **What is left.** No probe protects what was dropped before the policy was loosened.
-A leaver's reading counts even in a store that fails the probe, so a release goes by the acceptors' last probes.
+A leaver's reading counts even in a store that fails the probe, so [the acceptors probe before a release](bug-release-rested-on-an-old-probe.md).
 The right to change the bucket's settings is not tried, since a success would change them. Rules that move objects to cold storage are not judged.
 
 **Tests.** `TestTheProbeFindsWhatElseWouldLoseObjectsInMinIO` and `TestDropsEndAsSoonAsTheBucketAllowsDeletes`.

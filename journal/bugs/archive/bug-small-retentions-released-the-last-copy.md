@@ -19,6 +19,6 @@ So a leaver that has lost its seat reads its blocks back, oldest first, and uplo
 The leaver's progress travels in a heartbeat's count of lacking blocks, which means nothing for it: older nodes refuse a longer heartbeat.
 A dead, revoked or waived leaver is not waited for, nor is one of an older release, which does not say how far back it goes. Such a release takes as long as that reading.
 
-**What is left.** A leaver that is silent at that moment, as in a restart, is taken for dead.
+**Later.** A leaver that was silent at that moment, as in a restart, was taken for dead. [The leader now reads for a dead or revoked one](bug-dead-leaver-was-released-unread.md).
 
 **Tests.** `TestALeaverWithTheOldestEntriesIsKeptUntilAnAcceptorThatMustHaveThemDoes`, `TestALeaverIsKeptUntilItHasReadBackWhatOnlyItHolds` and `TestNoLastCopyGoesWhateverTheStoreTheRoleAndTheSettings`.

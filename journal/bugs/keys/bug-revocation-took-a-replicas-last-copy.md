@@ -12,9 +12,10 @@
 
 **What is left.** If the rot has not been noticed, a revocation still takes the node with the last sound copy (L12), since a revoked node reads nothing back. The entries stay on its disk.
 `member replace` used to call that disk free. Now it, `member remove` and `revoke` say to keep the disk until the archive has been read through.
-No command puts its entries back in the archive, so the log still cannot serve them. `TestKnownBugARevokedLeaverNeverReadsBackWhatOnlyItHolds` shows that.
+No command puts its entries back in the archive, so the log still cannot serve them. `TestKnownBugNoOneServesARevokedNodesLastCopy` shows that.
+A revoked acceptor is now [not released until the leader has read back for it](../archive/bug-dead-leaver-was-released-unread.md). A replica has no release to hold up.
 
 **Rejected.** To refuse the revocation unless it is forced. The status does not say how far back a node's copies go, so it would refuse every node of a log that has dropped anything.
-Operators would then always force, which also lifts the guard on whole copies. To keep a revoked leaver would hold one of the minority's places for revoked acceptors, and mend nothing.
+Operators would then always force, which also lifts the guard on whole copies.
 
 **Tests.** `TestNoFullReplicaIsRevocableWhileTheArchiveIsFailing` and `TestARevokedLeaversDiskIsNotCalledFree`.

@@ -9,3 +9,6 @@
 **Fix.** It waits for its newcomers' seats too. It fails if one of them is replaced or removed before it has one.
 
 **Tests.** `TestAReplacementAwaitsItsOwnNewcomersSeat`.
+
+**What is left.** The fix is in the nodes, and the command believes any two. So two acceptors of an earlier release still end it early, whoever leads (`TestKnownBugOldNodesCanSayThatADeadNewcomerTookOver`, with scripted nodes).
+The client could look for the newcomer's seat itself, but such a node says no more once it is done, so the client would need its own watch for lapses and cancellations. That was not tried.

@@ -9,6 +9,6 @@
 **Fix.** A replica tells them in the same way, of the faults that count against an acceptor: a problem with the archive, entries that it cannot copy, or a hung disk.
 A warning, such as of a certificate that will expire, counts for neither. To count those would have kept a log unhealthy for weeks.
 
-**Cost.** The status says so only after half a minute. Until one hospital mends or stops its replica, `status --wait` holds up every hospital's rolling upgrade.
+**Cost.** The status says so only after half a minute (`TestKnownBugTheStatusIsHealthyAtTheStartOfAReplicasFault`), which leaves a replica time to get over a fault of the cluster. Until one hospital mends or stops its replica, `status --wait` holds up every hospital's rolling upgrade.
 
 **Test.** `TestTheStatusIsNotHealthyWhileAReplicaHasALastingFault`.
