@@ -6,22 +6,26 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 )
 
 // name is that of the file.
 const name = "birthmark"
+
+// aTime matches what Make writes. A copy has that too, so anything else is damage.
+var aTime = regexp.MustCompile(`^\d+\.\d{9}\n$`)
 
 // A Verdict says what a file is.
 type Verdict int
 
 // The verdicts. Of several files, the greatest counts.
 const (
-	Unknown Verdict = iota // there is no such file, or its file system keeps no such time
+	Unknown Verdict = iota // there is no such file, it is damaged, or its file system keeps no such time
 	Copy
 	Original
 )
 
-// Make puts a new file in the place of any other. It is not synced, since one that a power cut empties is only Unknown.
+// Make puts a new file in the place of any other. It syncs the file first, or a power cut could leave other bytes under that name.
 func Make(path string) error {
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".new")
 	if err != nil {
@@ -29,7 +33,7 @@ func Make(path string) error {
 	}
 	defer os.Remove(file.Name())
 	_, err = file.WriteString(born(file.Name()))
-	if err = errors.Join(err, file.Close()); err != nil {
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), path)
@@ -39,7 +43,7 @@ func Make(path string) error {
 func Judge(path string) Verdict {
 	recorded, err := os.ReadFile(path)
 	switch actual := born(path); {
-	case err != nil || len(recorded) == 0 || actual == "":
+	case err != nil || !aTime.Match(recorded) || actual == "":
 		return Unknown
 	case string(recorded) == actual:
 		return Original
