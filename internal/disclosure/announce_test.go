@@ -3,6 +3,8 @@ package disclosure
 import (
 	"errors"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,37 +13,88 @@ import (
 	"example.com/kestrel/internal/lab/knownbug"
 )
 
-// losesARunUnseen has n6 start again while no keeper is in reach, answer a lookup, and die.
-func (w *world) losesARunUnseen(keepersReturnFirst bool) bool {
-	cutKeepers := func(cut bool) {
-		for _, name := range []string{"n1", "n2", "n3"} {
-			w.node(name).cutOff.Store(cut)
-		}
+func (w *world) cut(cut bool, names ...string) {
+	for _, name := range names {
+		w.node(name).cutOff.Store(cut)
 	}
-	w.node("n6").stop()
-	cutKeepers(true)
-	w.start("n6", w.node("n6").disk)
+}
+
+// restartUnseen stops a node in the ordinary way, and starts it while the other keepers are out of reach.
+func (w *world) restartUnseen(name string) {
+	w.node(name).stop()
+	w.cut(true, "n1", "n2", "n3")
+	w.start(name, w.node(name).disk)
 	time.Sleep(40 * time.Second)
 	synctest.Wait()
-	cutKeepers(!keepersReturnFirst)
-	w.must(w.give("n6", "dr-a"))
+}
+
+// passesForWhole revokes n6, and reports whether nothing then shows its last run.
+func (w *world) passesForWhole() bool {
 	w.revoke("n6")
-	cutKeepers(false)
+	w.cut(false, "n1", "n2", "n3")
 	return !slices.ContainsFunc(w.report("n1"), func(line *api.Disclosure) bool { return line.Kind == "missing" && line.Node == "n6" })
 }
 
 func TestAKeeperHearsOfARunBeforeItsFirstAnswer(t *testing.T) {
+	for _, protocol6 := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			w.protocol6.Store(protocol6)
+			w.restartUnseen("n6")
+			w.cut(false, "n1", "n2", "n3")
+			w.must(w.give("n6", "dr-a"))
+			if w.passesForWhole() {
+				w.Error("the report passes for whole")
+			}
+		})
+	}
+}
+
+func TestARunThatNoKeeperHearsOfGivesNothing(t *testing.T) {
+	for node, keeper := range map[string]string{"n6": "n3", "n2": "n1"} {
+		inWorld(t, func(w *world) {
+			w.restartUnseen(node)
+			for range 3 {
+				if err := w.give(node, "dr-a"); !errors.Is(err, errUnannounced) {
+					w.Fatalf("%s answers with %v", node, err)
+				}
+			}
+			w.cut(false, keeper)
+			w.must(w.give(node, "dr-b"))
+			w.cut(true, keeper)
+			w.must(w.give(node, "dr-c"))
+			w.cut(false, "n1", "n2", "n3")
+			w.want("n1", node+" ehr dr-b", node+" ehr dr-c")
+		})
+	}
+}
+
+func TestARunThatCannotSaveItsFirstBatchGivesNothingUntilItCan(t *testing.T) {
 	inWorld(t, func(w *world) {
-		if w.losesARunUnseen(true) {
-			w.Error("the report passes for whole")
+		files := w.node("n6").disk
+		w.node("n6").stop()
+		files.Intercept(func(what string) error {
+			if strings.Contains(what, "routine") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		w.start("n6", files)
+		if err := w.give("n6", "dr-a"); !errors.Is(err, errUnannounced) {
+			w.Fatalf("it answers with %v", err)
 		}
+		files.Intercept(nil)
+		w.must(w.give("n6", "dr-b"))
+		w.want("n1", "n6 ehr dr-b")
 	})
 }
 
-func TestKnownBugARunThatNoKeeperHearsOfLeavesNoMissingLine(t *testing.T) {
+func TestKnownBugAtVersion6ARunThatNoKeeperHearsOfLeavesNoMissingLine(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.protocol6.Store(true)
+		w.restartUnseen("n6")
+		w.must(w.give("n6", "dr-a"))
 		var broken error
-		if w.losesARunUnseen(false) {
+		if w.passesForWhole() {
 			broken = errors.New("the report passes for whole")
 		}
 		knownbug.Expect(w.T, broken, "passes for whole")

@@ -10,6 +10,9 @@ import (
 
 // give is what a node does before it answers a lookup.
 func (w *world) give(node, user string) error {
+	if err := w.node(node).Announce(w.Context()); err != nil {
+		return err
+	}
 	w.node(node).Note(lookup("ann", user))
 	return w.node(node).Sync(w.Context())
 }

@@ -8,7 +8,7 @@
 //
 // Nothing here enters the log, and no append waits for it. An answer waits until its event is on this node's disk (notes.go),
 // or on most keepers' if it is a lookup out of scope, or the node is being revoked (closed.go).
-// docs/reference/formats.md has the format.
+// A run's first answer also waits until one keeper knows of the run (announce.go). docs/reference/formats.md has the format.
 package disclosure
 
 import (
@@ -69,6 +69,8 @@ type Config struct {
 	Spare        func(bytes int) time.Duration                              // claims what appends leave of the link, and says how long to wait for it
 	Scopes       func(context.Context, pack.KeyHash) ([]scope.Scope, error) // as [scope.Patients.Scopes]
 	LacksEntries func() bool                                                // of a scoped node or a replica; it may be nil
+	// MustAnnounce reports whether no entry may be given until a keeper knows of this run. It is false if the acceptors may keep no records.
+	MustAnnounce func() bool
 	// KeepsAll reports whether this node may drop only what is archived, whatever MaxBytes says. It may be nil.
 	KeepsAll func() bool
 	Archive  Archive // or nil
@@ -197,7 +199,7 @@ func (r *Recorder) Run(ctx context.Context) {
 	tasks.Go(func() { r.keepTelling(ctx) })
 	tasks.Go(func() { r.keepArchiving(ctx) })
 	tasks.Go(func() { r.keepReopening(ctx) })
-	tasks.Go(func() { r.announce(ctx) })
+	tasks.Go(func() { r.keepAnnouncing(ctx) })
 	r.keepSealing(ctx)
 	tasks.Wait()
 

@@ -86,8 +86,6 @@ func (n *notes) add(e Event) (news bool) {
 func (r *Recorder) Sync(ctx context.Context) error {
 	if err := r.notes.sync(ctx); err != nil {
 		return err
-	} else if err := r.announcement.await(ctx); err != nil {
-		return err
 	}
 	return r.handOverIfClosed(ctx)
 }

@@ -96,6 +96,7 @@ func (r *Recorder) pushTo(ctx context.Context, k *keeper, run uint64, which choi
 			return call(&api.KeepRecordsRequest{Batches: batches})
 		})
 		if err == nil {
+			r.noteTaken(tails[:count])
 			err = r.store.noteSent(tails[:count], k.Key, run)
 		}
 		tails = tails[count:]

@@ -96,11 +96,7 @@ func (r *Recorder) spread(ctx context.Context, hedge time.Duration) error {
 	own := func(id seriesID, _ held) bool { return id.node == r.config.Credentials.Key }
 	lacking := func(done []*keeper) int { return copies - len(done) }
 	done, err := pushHedged(ctx, keepers, hedge, lacking, func(ctx context.Context, k *keeper) error {
-		begun := r.routine.saved.Load() > 0
 		_, err := r.push(ctx, k, own)
-		if err == nil && begun {
-			r.announcement.end()
-		}
 		return err
 	})
 	if len(done) > 0 {

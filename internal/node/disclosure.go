@@ -19,8 +19,8 @@ func (n *node) newDisclosures() *disclosure.Recorder {
 	config := disclosure.Config{
 		Credentials: n.config.Credentials, Lineage: n.lineage, Folder: n.dataFolder(), MaxBytes: n.config.AccessBytes,
 		Keepers: n.keepers, Group: n.group, Succession: n.succession,
-		LacksEntries: n.lacksEntries,
-		Spare:        n.link.Out.ReserveLink, Scopes: n.patients.Scopes, Dial: calls.DialAccess, KeepsAll: n.keepsAllRecords,
+		LacksEntries: n.lacksEntries, MustAnnounce: n.mustAnnounce,
+		Spare: n.link.Out.ReserveLink, Scopes: n.patients.Scopes, Dial: calls.DialAccess, KeepsAll: n.keepsAllRecords,
 	}
 	if n.keeper != nil {
 		config.Archive = n.keeper.Archive()
@@ -29,6 +29,10 @@ func (n *node) newDisclosures() *disclosure.Recorder {
 	}
 	return disclosure.New(config)
 }
+
+// mustAnnounce is false at protocol 6, since an acceptor of 0161e2d keeps no records. A gateway-only node does not know the version,
+// and what it gives is on the record of the node that it asked too.
+func (n *node) mustAnnounce() bool { return !n.config.GatewayOnly && n.protocol() >= ledger.Protocol7 }
 
 // lacksEntries reports whether a scoped node cannot get its entries, or a replica has a fault for which the leader would call an acceptor unhealthy.
 func (n *node) lacksEntries() bool {

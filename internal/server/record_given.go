@@ -67,8 +67,7 @@ func (g givenRecorder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		case *api.ReadRequest:
 			err = g.notePage(ctx, req, res.Any().(*api.ReadResponse), true)
 		case *api.ReceiptRequest:
-			g.noteReceipt(callOf(ctx), ledger.Position(req.Position))
-			err = g.records.Sync(ctx)
+			err = g.record(ctx, func() { g.noteReceipt(callOf(ctx), ledger.Position(req.Position)) })
 		case *api.TraceRequest:
 			err = g.noteOthers(ctx, res.Any().(*api.TraceResponse))
 		}
@@ -77,6 +76,15 @@ func (g givenRecorder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		return res, nil
 	}
+}
+
+// record returns once an answer may be given. If no keeper knows of this run, the answer is refused, and nothing is noted.
+func (g givenRecorder) record(ctx context.Context, note func()) error {
+	if err := g.records.Announce(ctx); err != nil {
+		return err
+	}
+	note()
+	return g.records.Sync(ctx)
 }
 
 func (g givenRecorder) noteReceipt(c *call, position ledger.Position) {
@@ -93,12 +101,13 @@ func (g givenRecorder) noteOthers(ctx context.Context, res *api.TraceResponse) e
 		return err
 	}
 	answers, err := answersIn(ctx, res)
-	for _, a := range answers {
-		if position, skip := a.Position(); skip == nil && res.Others[a.Index] != nil {
-			g.noteReceipt(callOf(ctx), position)
+	return cmp.Or(err, g.record(ctx, func() {
+		for _, a := range answers {
+			if position, skip := a.Position(); skip == nil && res.Others[a.Index] != nil {
+				g.noteReceipt(callOf(ctx), position)
+			}
 		}
-	}
-	return cmp.Or(err, g.records.Sync(ctx))
+	}))
 }
 
 func (g givenRecorder) lookup(ctx context.Context, request connect.AnyRequest, next connect.UnaryFunc) (connect.AnyResponse, error) {
@@ -111,8 +120,7 @@ func (g givenRecorder) lookup(ctx context.Context, request connect.AnyRequest, n
 	e := g.given(callOf(ctx), disclosure.Lookup, req.Key, req.Origin)
 	e.User, e.Purpose = clip(req.User), clip(req.Purpose)
 	if !outOfScope.Load() {
-		g.records.Note(e)
-		if err := g.records.Sync(ctx); err != nil {
+		if err := g.record(ctx, func() { g.records.Note(e) }); err != nil {
 			return nil, wire(err)
 		}
 		return res, nil
@@ -126,7 +134,10 @@ func (g givenRecorder) lookup(ctx context.Context, request connect.AnyRequest, n
 }
 
 func (g givenRecorder) notePage(ctx context.Context, req *api.ReadRequest, page *api.ReadResponse, first bool) error {
-	if page.Next > page.From {
+	if page.Next <= page.From {
+		return nil
+	}
+	return g.record(ctx, func() {
 		e := g.given(callOf(ctx), disclosure.Read, cmp.Or(req.Key, req.Outlined.GetKey()), cmp.Or(req.Origin, req.Outlined.GetOrigin()))
 		e.From, e.Next = ledger.Position(page.From), ledger.Position(page.Next)
 		var span ledger.Span
@@ -137,9 +148,7 @@ func (g givenRecorder) notePage(ctx context.Context, req *api.ReadRequest, page 
 			}
 		}
 		g.records.Note(e)
-		return g.records.Sync(ctx)
-	}
-	return nil
+	})
 }
 
 // withNeighbours widens some positions to the packs that a span carries, since a pack's body is sent whole.

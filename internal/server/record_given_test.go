@@ -25,8 +25,8 @@ func startRecordingWards(t *testing.T) *wards {
 	return w
 }
 
-// startRecorder starts an acceptor that is the only keeper of its records.
-func startRecorder(t *testing.T, files *vfs.Mem, onDial ...func(disclosure.Member)) *wards {
+// startRecorder starts an acceptor that is the only keeper of its records, unless the settings are adjusted.
+func startRecorder(t *testing.T, files *vfs.Mem, adjust ...func(*disclosure.Config)) *wards {
 	w := new(wards)
 	w.node = start(t, w.equip, func(c *server.Config) {
 		n := c.Node.(*node)
@@ -35,18 +35,18 @@ func startRecorder(t *testing.T, files *vfs.Mem, onDial ...func(disclosure.Membe
 		c.Credentials = n.credentialsOf(member.Private, c.Credentials.Identity)
 		c.Credentials.Enrolment = &member.Enrolment
 		self := c.Credentials.Key
-		c.Disclosures = disclosure.New(disclosure.Config{
+		config := disclosure.Config{
 			Credentials: c.Credentials, Lineage: c.Lineage, Folder: disk.Folder{FS: files, Dir: "data", Log: c.Lineage.ID()},
-			Keepers:    func() []disclosure.Member { return []disclosure.Member{{Key: self}} },
-			Group:      func() disclosure.Group { return disclosure.Group{self} },
-			Succession: func() disclosure.Succession { return disclosure.Succession{Groups: []disclosure.Group{{self}}} },
-			Dial: func(m disclosure.Member) (api.AccessClient, func()) {
-				for _, note := range onDial {
-					note(m)
-				}
-				return noRecords{}, func() {}
-			},
-		})
+			Keepers:      func() []disclosure.Member { return []disclosure.Member{{Key: self}} },
+			Group:        func() disclosure.Group { return disclosure.Group{self} },
+			Succession:   func() disclosure.Succession { return disclosure.Succession{Groups: []disclosure.Group{{self}}} },
+			MustAnnounce: func() bool { return true },
+			Dial:         func(disclosure.Member) (api.AccessClient, func()) { return noRecords{}, func() {} },
+		}
+		for _, change := range adjust {
+			change(&config)
+		}
+		c.Disclosures = disclosure.New(config)
 	})
 	return w
 }

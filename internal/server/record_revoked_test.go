@@ -18,7 +18,12 @@ import (
 func TestANodeIsAskedForItsRecordsBeforeItsRevocationIsHandedIn(t *testing.T) {
 	var w *wards
 	var inTime atomic.Bool
-	w = startRecorder(t, vfs.NewMem(), func(m disclosure.Member) { inTime.Store(m.Name == "n3" && w.requests.Load() == 0) })
+	w = startRecorder(t, vfs.NewMem(), func(c *disclosure.Config) {
+		c.Dial = func(m disclosure.Member) (api.AccessClient, func()) {
+			inTime.Store(m.Name == "n3" && w.requests.Load() == 0)
+			return noRecords{}, func() {}
+		}
+	})
 	c := w.grpc()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

@@ -6,7 +6,7 @@
 
 **The fix.** A node gives no entry until it has written the file `access/begun`, which it removes once its first batch is saved. A run that finds the file reports a loss.
 
-**Not chosen.** To wait for the first batch would keep every read waiting until all the records are loaded, at 8 s a GiB.
+**Not chosen then.** To wait for the first batch would have kept every read waiting until all the records were loaded, at 8 s a GiB. Since a start [reads few](bug-start-read-every-record.md), reads [do wait](bug-answered-before-the-run-was-known.md).
 
 **The test.** `TestANodeThatCannotBeginItsRecordsGivesNoOrder` and `TestARunThatSavedNoBatchShows`.
 
