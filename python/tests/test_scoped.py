@@ -67,29 +67,40 @@ class ScopedTest(unittest.TestCase):
 
     def test_no_others_are_believed_against_the_own_node_that_an_entry_is_owed(self) -> None:
         lacked = {"position": "3", "keyHash": base64.b64encode(hashlib.sha256(b"ann").digest()[:16]).decode()}
-        exchange = self.client._nodes._exchange
+        nodes = self.client._nodes
+        exchange, back_off = nodes._exchange, nodes.back_off
+        told: list[str] = []
+        rejected: list[str] = []
 
         def hiding(node, connection, method, request, *args):
             if node.name == self.scoped["node"] and method in ("Lookup", "ReadPage"):
                 with mock.patch("kestrel.nodes.failure_of", return_value={"lacked": lacked}), self.assertRaises(kestrel.Refused):
                     exchange(node, connection, method, {"no such field": 1}, *args)
+                told.append(method)
                 raise kestrel.nodes.TryAnother("no source gives an entry")
             answer = exchange(node, connection, method, request, *args)
+            if len(rejected) >= 3:  # the lie ends at a count, and not at a deadline that a busy machine could miss
+                return answer
             if answer.get("selection"):
                 answer["selection"]["packs"] = []
             return answer | {"selections": []}
 
-        with mock.patch.object(self.client._nodes, "_exchange", hiding):
-            def is_refused() -> bool:
-                try:
-                    self.client.lookup("ann", start=1, timeout=3)
-                except kestrel.Unavailable as error:
-                    return "knows to be owed" in str(error)
-                return False
+        def counting(node: kestrel.nodes.Node, fault: Exception) -> str:
+            if "knows to be owed" in str(fault):
+                rejected.append(node.name)
+            return back_off(node, fault)
 
-            wait_until(is_refused)
-            with self.assertRaises(kestrel.Unavailable):
-                self.client._await_page(kestrel.client.Page([], 3, None), 3)
+        with mock.patch.object(nodes, "_exchange", hiding), mock.patch.object(nodes, "back_off", counting):
+            wait_until(lambda: self.lookup("ann", start=1) is not None and told)  # a client may pass its node over, if that is slow
+            rejected.clear()
+            self.assertEqual(self.lookup("ann", start=1), [1, 3])
+            self.assertGreaterEqual(len(rejected), 3)
+            rejected.clear()
+            page = kestrel.client.Page([], 3, None)
+            while page.next == 3:
+                page = self.client._await_page(page, HANG_SECONDS)
+            self.assertEqual([r.position for r in page.receipts[:1]], [3])
+            self.assertGreaterEqual(len(rejected), 3)
         self.assertEqual(self.lookup("ann", start=1), [1, 3])
 
     def test_it_gets_what_it_is_owed_with_its_node_and_without(self) -> None:

@@ -83,3 +83,8 @@ A run of CI beside that hunt failed in the same way. The same tests passed when 
 **Cause.** A story that ends before its load did not wait for the load's clients to close.
 
 **Fix.** Removing a throwaway cluster first ends its loads, and waits for them. That also serves the demo and the attacks. `TestRemovingAClusterEndsItsLoadFirst` fails without it. No story's limit or workload changed.
+
+## A test that needed the last of many faults to be the right one
+
+`test_no_others_are_believed_against_the_own_node_that_an_entry_is_owed` was suspected, and was not seen to fail. It gave a lookup 3 s, and wanted the last problem to be the entry that was left out.
+If one round of the nodes takes longer than that, the last problem is a timeout. The lie now ends once the client has rejected three answers, and the lookup and the page must then be whole.
