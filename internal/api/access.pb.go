@@ -31,6 +31,7 @@ const (
 	// The last one is over.
 	Trouble_TROUBLE_NONE Trouble = 1
 	// It is scoped, and cannot get all that its hospital is owed.
+	// Or it is a replica, and has entries that it cannot copy, a problem with the archive, or a hung disk.
 	Trouble_TROUBLE_ENTRIES Trouble = 2
 	// It cannot save its records of access.
 	Trouble_TROUBLE_RECORDS Trouble = 3
