@@ -2,10 +2,14 @@ package server_test
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/ledger"
 )
 
 // Promise 75 forbids this refusal, and promise 74 forbids the answer.
@@ -28,4 +32,24 @@ func TestKnownBugAKeyThatMayOnlyWriteLearnsWhereAPatientHasAnEntry(t *testing.T)
 		t.Log(err)
 	}
 	knownbug.Expect(t, broken, "a position of bob's")
+}
+
+// North has never treated bob.
+func TestKnownBugOutlinesShowWhoTreatedAnyPatient(t *testing.T) {
+	w := startRecordingWards(t)
+	page, err := patiently(w.keyAt(w.url, "north", "reader,scoped"), api.LogClient.ReadPage, &api.ReadRequest{Spans: true, Outlined: &api.Filter{}})
+	w.must(err)
+	var span ledger.Span
+	w.must(ledger.Unmarshal(page.Span, &span))
+	isBob := func(key pack.Key) bool { return key.Hash == pack.HashKey("bob") }
+	var broken error
+	for _, b := range span.Blocks {
+		for i := range b.Packs {
+			summary, err := pack.SharedSummary(&b.Packs[i].Pack)
+			if w.must(err); slices.ContainsFunc(summary.Keys, isBob) {
+				broken = fmt.Errorf("north learns that %s treated bob, and %d records say so", b.Packs[i].Signer.Hospital, len(w.linesOf("ward", "bob")))
+			}
+		}
+	}
+	knownbug.Expect(t, broken, "north learns that south treated bob, and 0 records say so")
 }

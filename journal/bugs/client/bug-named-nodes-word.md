@@ -5,6 +5,8 @@ A fresh read with `--node` was listed beside it, wrongly. The client proves that
 
 **Plain JSON cannot be fixed.** Take a run in which the log ends at 5, and one in which it ends at 6 and the node lies. The node can send the same bytes in both.
 A caller that checks no signature must believe both or neither. One that sends `Head` a nonce and checks the answer, as Python does, is safe already.
+`TestKnownBugAFreshAnswerInPlainJSONCanBeReplayed` shows that two calls get the same bytes.
+The bridges' writes were listed beside it, wrongly: their lookups are proved fresh too (`TestALookupOnTheOwnNodesWordIsStillProvedFresh`).
 
 **Nor can `--node`, with what nodes sign today.** Take a run in which all three are up, and one in which n2 has just died and the named node lies. The other two are a quorum,
 so every commit and nonce that the client can ask for is the same in both. It would take a signed statement of health from each member, which is a new format and was not tried,

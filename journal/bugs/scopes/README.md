@@ -46,3 +46,4 @@ Scoped keys, and records of access. These causes recur:
 - [The report left out reads, and denied patients, whose gain was older than the index](bug-report-forgot-old-gains.md)
 - [The status said healthy while a scoped node could not get its entries](bug-healthy-with-a-stuck-scoped-node.md)
 - [What stays open in scopes and the records of access, and why](bug-what-stays-open.md)
+- [What the fixes cost a lookup](cost-to-a-lookup.md)

@@ -9,4 +9,5 @@
 **The test.** `TestNoOtherNodesAreBelievedAgainstTheOwnNodeThatAnEntryIsOwed`, `test_no_others_are_believed_against_the_own_node_that_an_entry_is_owed`, and `TestNothingIsDeliveredPastAnEntryThatEverySourceHides` for the node.
 
 **What is left.** A client that never hears from its node still takes two other hospitals' word: if the node is down, or if the sources keep it waiting for longer than the client does.
-That takes two lying hospitals, against which the threat model promises nothing.
+That takes two lying hospitals, against which the threat model promises nothing. `TestKnownBugTwoAcceptorsCanHideAnEntryWhileTheScopedNodeIsSilent` shows it.
+To believe no two acceptors would stop a hospital's lookups whenever its node is down, against promise 73.

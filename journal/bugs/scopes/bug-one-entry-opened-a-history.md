@@ -27,5 +27,6 @@ The refusal stays, since the leak is worse. `TestKnownBugALookupOfAHospitalsOwnP
 
 V18's own cause is gone. The old rule judged the gain by the node's head, so a lookup just after the first order was refused, and later answered.
 The refusal rests on what was owed at each entry's block, which no later entry can change. A lookup with a user, or from the gain on, is never refused.
+The script still shows, since each of its patients has an earlier order from another hospital. All ten lookups are refused, with or without its wait of 2 s. Asked from the hospital's own first order on, at once, none is.
 
 The check in `outside` excuses only that case: no user, and an entry in the asked range that is not owed. It counts every other refusal that it did at `0a5b7b2`.

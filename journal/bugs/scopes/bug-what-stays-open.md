@@ -1,6 +1,6 @@
 # What stays open in scopes and the records of access, and why
 
-A review of the documents and the journal listed each of these. Each has a `TestKnownBug…` that shows it. The fixes below were weighed by reasoning, and none was built.
+A review of the documents and the journal listed each of these. Each has a `TestKnownBug…` that shows it. Fixes for the first two [were built](#what-was-tried). The rest were weighed by reasoning.
 
 | What happens | Why it stays | Test |
 |---|---|---|
@@ -11,3 +11,18 @@ A review of the documents and the journal listed each of these. Each has a `Test
 | Visits are kept beyond the period and the retention (K93) | Operators may lengthen the period, and an old visit then grants entries again. A node that had dropped it would withhold orders, or refuse reads for the new period | `VisitsOutlastTheScopeAndTheRetention` |
 | A log that discarded before any node kept the sets refuses scoped reads for a period (K103) | Nothing is left that says whose patients were whose. A guess would leak orders or hide them. Logs that begin to discard today keep the sets | `ALogThatDiscardedBeforeItKeptTheSetsRefusesScopedReads` |
 | A hospital that gains patients too fast waits for its older patients' orders too (K104) | A read is promised to be in order, and to wait at that limit and skip nothing. Holding back only the new patients breaks that | `GainingTooFastHoldsUpOrdersOnOlderPatientsToo` |
+| A log that discards drops routine records beyond `max_bytes` (the rest of K2) | Its operators have chosen a bounded disk. To keep every record would let one reader fill it, and to refuse reads at the bound would let one reader stop them | `ALogThatDiscardsDropsRoutineRecordsForRoom` |
+| Outlines show every hospital who treated whom (K58) | A scoped node proves from the keys' hashes that nothing is hidden from it. They are in signed summaries, so keyed hashes and salted leaves are a new format | `OutlinesShowWhoTreatedAnyPatient` |
+| A pack's size confirms a guess at another system's order (K84) | Compressing each system apart is a new format of a body. Padding only takes more guesses, and not compressing would cost every link and disk what [compression](../../design/compression.md) saves | `APacksSizeConfirmsAGuessAtAnotherSystemsOrder` |
+
+## What was tried
+
+**A node that is cut off.** A build had every answer wait until a keeper had its record. The cut-off node then refused, so nothing was lost.
+But that breaks promise 82, by which a plain read needs no quorum: `TestANodeWhoseRevocationFailsNeedsNoKeeperLater` failed, and so did reads on a full disk.
+No other fix can list the record. A node that hears nothing cannot tell an outage from its revocation, so it answers in both or in neither. If it answers and its disk is then lost, no copy exists.
+If the disk survives, its batches could be listed as a revoked key's word. Keepers would have to store that they came after the revocation, which is a new format. The `missing` line meets promise 77.
+
+**The plain record.** A build kept each caller's earliest lines in `FILE.2`, in place of its latest. The expected failure then no longer showed, but a key that flooded both before and after its lookup still hid it.
+No choice of lines does better: a key can make more distinct lookups than `max_bytes` can name, and promise 234 lets the record neither grow nor hold up a call.
+The same build synced the draft before each answer. The median of 500 new lines went from 11 to 519 µs, and the 99th percentile from 0.1 to 4.3 ms, on three busy cores.
+Appends would pay that, and a disk that takes over 20 ms would still lose the line at a power cut. Neither change was kept.
