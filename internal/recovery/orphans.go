@@ -10,10 +10,12 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
@@ -94,8 +96,35 @@ func NewRemains(genesis *ledger.Genesis) *Orphans {
 	}
 }
 
+// A node that is behind has eraTries times eraPause to follow the log's era.
+const (
+	eraTries = 60
+	eraPause = 500 * time.Millisecond
+)
+
 // NewOrphans learns from the cluster which blocks were kept.
 func NewOrphans(ctx context.Context, c *client.Client, genesis *ledger.Genesis) (*Orphans, error) {
+	for range eraTries {
+		head, err := c.Head(ctx) // evidence is one node's, and may end in an earlier era. This also wakes a spare
+		if err != nil {
+			return nil, err
+		}
+		switch o, err := fromEvidence(ctx, c, genesis); {
+		case err != nil:
+			return nil, err
+		case head != nil && o.era < audit.Era(head):
+			await.Sleep(ctx, eraPause)
+		case o.era == 0:
+			return nil, errors.New("the log has not gone on from a recovery, so no branch is abandoned")
+		default:
+			return o, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: the node that was asked has no evidence of the log's era: name an acceptor with --node", client.ErrUnavailable)
+}
+
+// fromEvidence goes by the latest recovery that one node has.
+func fromEvidence(ctx context.Context, c *client.Client, genesis *ledger.Genesis) (*Orphans, error) {
 	o := NewRemains(genesis)
 	o.read = c.Read
 	if c.Scoped() {
@@ -120,7 +149,7 @@ func NewOrphans(ctx context.Context, c *client.Client, genesis *ledger.Genesis) 
 	if err != nil {
 		return nil, err
 	} else if latest == nil {
-		return nil, errors.New("the log has not gone on from a recovery, so no branch is abandoned")
+		return o, nil
 	}
 	// The walk stops early if the node is still copying history. That only makes List compare more entries.
 	o.keptFrom = latest.Base.Height + 1
