@@ -88,3 +88,21 @@ func TestKnownBugAScopedReadOfOnesOwnResourceCanNeedAUser(t *testing.T) {
 	b.get(path, userHeader+": nurse").is(200)
 	knownbug.Expect(t, b.get(path).unless(200), "the answer is 403")
 }
+
+func TestKnownBugALostVersionThatIsAppendedAgainUndoesACancellation(t *testing.T) {
+	l := new(fakeLog)
+	b := l.bridge(t, "north")
+	id := b.create(order("1")).id()
+	b.update(id, "on-hold").is(200)
+	b.update(id, "active", `If-Match: W/"2"`).is(200)
+	lost := l.entries[2].Payload
+	l.entries, l.era = l.entries[:1], 1
+	b = l.bridge(t, "north")
+	b.update(id, "cancelled").is(200)
+	l.add("north", "ann", string(lost))
+	var broken error
+	if status := b.get(medicationRequest + "/" + id).is(200).json().Text("status"); status != "cancelled" {
+		broken = fmt.Errorf("the order reads as %s", status)
+	}
+	knownbug.Expect(t, broken, "reads as active")
+}
