@@ -12,6 +12,7 @@ import (
 type disclosure struct {
 	Kind, Hospital, User, Purpose, Node string
 	OutOfScope                          bool `json:"out_of_scope"`
+	Count                               int  // of the records that it adds up, if they are several
 	Time, Until                         time.Time
 	During                              span // those two by the run's clock, for missing records
 }
@@ -64,10 +65,14 @@ func (j *judgement) judgeAccess() {
 	for _, hospital := range j.Scenario.Scoped {
 		owed[hospital] = j.owed(hospital)
 	}
+	unused := map[uint16][]disclosure{}
+	for patient, lines := range j.Disclosures {
+		unused[patient] = slices.Clone(lines)
+	}
 	for _, l := range slices.Concat(j.Lookups, j.Searches) {
 		made[l.Patient] = append(made[l.Patient], l)
-		if lines, asked := j.Disclosures[l.Patient]; asked && l.OK && !l.Filtered && len(l.Positions) > 0 {
-			j.judgeRecordOf(&l, owed[l.Hospital] != nil && beyond(owed[l.Hospital], l.Positions), lines)
+		if lines, asked := unused[l.Patient]; asked && l.OK && !l.Filtered && len(l.Positions) > 0 {
+			unused[l.Patient] = j.judgeRecordOf(&l, owed[l.Hospital] != nil && beyond(owed[l.Hospital], l.Positions), lines)
 		}
 	}
 	for patient, lines := range j.Disclosures {
@@ -94,18 +99,27 @@ func (line *disclosure) tellsOf(l *lookup) bool {
 	return line.Kind == "lookup" && line.Hospital == hospitalName(l.Hospital) && line.User == l.User && (l.User == "" || line.Purpose == purposeOf(l.User))
 }
 
-// judgeRecordOf demands a line for a lookup that gave entries. Missing records excuse only a lookup within its scope.
-func (j *judgement) judgeRecordOf(l *lookup, outOfScope bool, lines []disclosure) {
-	promise, accounts := 76, func(line disclosure) bool { return line.tellsOf(l) && line.OutOfScope }
-	if !outOfScope {
-		unknownNode := len(l.Sources) == 0 || l.Hospital < j.Scenario.Gateways
-		promise, accounts = 77, func(line disclosure) bool {
-			return line.tellsOf(l) ||
-				line.Kind == "missing" && (unknownNode || slices.Contains(l.Sources, line.Node)) && line.During.From <= l.Ended && l.Began <= line.During.To
-		}
+// judgeRecordOf demands a record of its own for a lookup that gave entries, and returns the lines without it. Missing records excuse only a lookup within its scope.
+func (j *judgement) judgeRecordOf(l *lookup, outOfScope bool, lines []disclosure) []disclosure {
+	promise := 77
+	if outOfScope {
+		promise = 76
 	}
-	if j.tried[promise]++; !slices.ContainsFunc(lines, accounts) {
+	j.tried[promise]++
+	unknownNode := len(l.Sources) == 0 || l.Hospital < j.Scenario.Gateways
+	if !outOfScope && !j.Scenario.NothingMissing && slices.ContainsFunc(lines, func(line disclosure) bool {
+		return line.Kind == "missing" && (unknownNode || slices.Contains(l.Sources, line.Node)) && line.During.From <= l.Ended && l.Began <= line.During.To
+	}) {
+		return lines
+	}
+	i := slices.IndexFunc(lines, func(line disclosure) bool { return line.tellsOf(l) && (line.OutOfScope || !outOfScope) })
+	if i < 0 {
 		j.breach(promise, "the records of %s lack the lookup by %s of %s, user %q, at %v, begun at %.3f s",
 			keyOf(l.Patient), l.Group, hospitalName(l.Hospital), l.User, l.Sources, seconds(l.Began))
+		return lines
 	}
+	if lines[i].Count--; lines[i].Count > 0 {
+		return lines
+	}
+	return slices.Delete(lines, i, i+1)
 }

@@ -85,6 +85,8 @@ var hospitalsSpoilers = []spoiler{
 	{76, "it has another purpose", func(h *history) { h.Disclosures[1][0].Purpose = "audit" }},
 	{77, "a routine lookup has no line", func(h *history) { h.dropLine(1) }},
 	{77, "the missing records are of another time", func(h *history) { h.Disclosures[1][3].During.From = 11e9 }},
+	{77, "two lookups have one record", func(h *history) { h.Lookups = append(h.Lookups, h.Lookups[2]) }},
+	{77, "records are missing, though no node failed", func(h *history) { h.Scenario.NothingMissing = true }},
 	{77, "a gain has no line", func(h *history) { h.dropLine(2) }},
 	{77, "a gain is made up", func(h *history) { h.addLine(disclosure{Kind: "gained", Hospital: hospitalName(2)}) }},
 	{77, "a lookup is made up", func(h *history) { h.addLine(disclosure{Kind: "lookup", Hospital: hospitalName(1), User: "v"}) }},

@@ -14,4 +14,5 @@ The failures had come from receipts that were saved after their client was close
 ## A second reading
 
 An independent check found the rival branch's tests stricter than before, and `TestForks` stricter on a double succession. But the steered histories, about 9%, count towards its floors on forks, which makes those slightly easier.
-In `outside/`, it found that one record satisfies promise 76 for all of a hospital's lookups of a patient that name no user, and that 74 allows such a lookup once the gaining entry is sent, and not yet committed. None of these has been mended.
+In `outside/`, it found that one record satisfies promise 76 for all of a hospital's lookups of a patient that name no user, and that 74 allows such a lookup once the gaining entry is sent, and not yet committed.
+Both are mended: a lookup out of scope has a user of its own, each lookup needs a record of its own, and the scenario `defaults` lets no `missing` line excuse one. `TestForks` is as it was.
