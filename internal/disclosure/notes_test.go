@@ -37,3 +37,23 @@ func TestAPowerCutLosesNoRoutineRecordAndCountsNoneTwice(t *testing.T) {
 		}
 	})
 }
+
+func TestLookupsThatShareABatchAreEachCounted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.node("n6")
+		for _, patient := range []string{"ann", "bob", "ann", "ann"} {
+			n.Note(lookup(patient, "dr-1"))
+		}
+		w.must(n.Sync(w.Context()))
+		w.rest()
+		var count uint64
+		for _, line := range w.report("n1") {
+			if line.User == "dr-1" {
+				count += line.Count
+			}
+		}
+		if count != 3 {
+			t.Errorf("three lookups are listed as %d", count)
+		}
+	})
+}

@@ -42,9 +42,5 @@ func (t *tally) noteAsked(at cursor, e *Event) {
 	if t.asked == nil {
 		t.asked = map[cursor]int{}
 	}
-	for _, key := range e.Keys {
-		if key == t.key {
-			t.asked[at]++
-		}
-	}
+	t.asked[at] += t.times(e)
 }

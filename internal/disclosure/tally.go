@@ -58,13 +58,26 @@ func (t *tally) add(b *batch, e *Event) {
 	}
 	line.UnixMs = min(line.UnixMs, e.Time)
 	line.LastUnixMs = max(line.LastUnixMs, e.Time)
-	line.Count++
+	line.Count += uint64(t.times(e)) //nolint:gosec // it counts keys
 	if b.OutOfScope {
 		t.noteAsked(at, e)
 	}
 	if len(t.lines) >= 2*maxLines {
 		t.cut()
 	}
+}
+
+// times returns how often an event gave the patient's entries. One system's lookups of one batch share an event, which has a key for each.
+func (t *tally) times(e *Event) (n int) {
+	if e.Kind != Lookup {
+		return 1
+	}
+	for _, key := range e.Keys {
+		if key == t.key {
+			n++
+		}
+	}
+	return n
 }
 
 // cut leaves all but the first maxLines for later pages.
