@@ -81,6 +81,9 @@ func (b *s3) retry(ctx context.Context, call func() error) error {
 	pause := b.firstPause
 	for try := 1; ; try++ {
 		err := call()
+		if silence, ok := errors.AsType[net.Error](err); ok && silence.Timeout() {
+			b.closeIdle() // a firewall that has forgotten one connection has probably forgotten all
+		}
 		if answerOf(err).Code == skewCode {
 			return fmt.Errorf("set this machine's clock, which must be within 15 minutes of the store's: %w", err)
 		} else if try == b.tries || ctx.Err() != nil || !isPassing(err) {

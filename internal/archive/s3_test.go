@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,8 +11,10 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 
@@ -88,6 +91,43 @@ func TestPassingErrorsAreWaitedOut(t *testing.T) {
 			s.wantBlock(s.reader(), s.log, 8)
 		})
 	}
+}
+
+func TestForgottenConnectionsCostOneTimeout(t *testing.T) {
+	const pooled = 4
+	var forgotten sync.Map
+	var filling atomic.Bool
+	var full sync.WaitGroup
+	s := newSample(t, serveS3(t, func(_ http.ResponseWriter, r *http.Request) bool {
+		if filling.Load() {
+			forgotten.Store(r.RemoteAddr, true)
+			full.Done()
+			full.Wait()
+		} else if _, silent := forgotten.Load(r.RemoteAddr); silent {
+			<-r.Context().Done()
+			return true
+		}
+		return false
+	}))
+	list := func(within time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), within)
+		defer cancel()
+		_, err := s.bucket.list(ctx, "", "", 1)
+		return err
+	}
+	full.Add(pooled)
+	filling.Store(true)
+	var calls sync.WaitGroup
+	for range pooled {
+		calls.Go(func() { check(t, list(time.Minute)) })
+	}
+	calls.Wait()
+	filling.Store(false)
+
+	if err := list(200 * time.Millisecond); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatal("a call on a forgotten connection gave:", err)
+	}
+	check(t, list(20*time.Second))
 }
 
 func TestAWrongClockOrKeyIsNoVerdictOnAnObjectOrAPolicy(t *testing.T) {
