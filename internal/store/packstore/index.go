@@ -91,7 +91,7 @@ type segment struct {
 	lowered bool   // some Keep has fallen since the segment's was worked out
 	dropped bool
 
-	unlisted []ledger.Hash // some packs that were so when the index left memory, and that it has not been told of since
+	unlisted []ledger.Hash // some packs that were so when the index left memory
 
 	due     bool        // see MarkDue
 	heights disk.Ranges // that may list its packs, if it is due

@@ -32,16 +32,14 @@ func (s *Store) Listed(b *ledger.Block) {
 			at := g.index[id]
 			at.Keep, at.unlisted = b.Height, false
 			g.index[id] = at
-			g.unlisted = slices.DeleteFunc(g.unlisted, func(other ledger.Hash) bool { return other == id })
 			g.High = max(g.High, b.Height)
 			g.lowered = true
-		} else {
-			s.listings.add(id, b.Height)
 		}
+		s.listings.add(id, b.Height)
 	}
 }
 
-// listings remembers, for a while, the heights that listed packs which are not here yet.
+// listings remembers, for a while, the heights that listed packs. That includes those that are here, since a pack can be dropped and put again.
 // A pack whose height is forgotten is merely kept until its last height.
 type listings struct {
 	newer, older map[ledger.Hash]ledger.Height
@@ -58,10 +56,10 @@ func (l *listings) noteBlock(height ledger.Height) {
 	l.complete.High = max(l.complete.High, height)
 }
 
-// ruleOut reports whether no block can have listed a pack without the index being told.
+// ruleOut reports whether no block can have listed a pack.
 func (l *listings) ruleOut(id ledger.Hash, last ledger.Height) bool {
 	heights := listable(disk.Range{Low: last, High: last})
-	return l.complete.Has(heights.Low) && l.complete.Has(heights.High) && max(l.newer[id], l.older[id]) == 0
+	return l.complete.Has(heights.Low) && l.complete.Has(heights.High) && l.of(id) == 0
 }
 
 func (l *listings) add(id ledger.Hash, height ledger.Height) {
@@ -75,12 +73,8 @@ func (l *listings) add(id ledger.Hash, height ledger.Height) {
 	l.newer[id] = height
 }
 
-func (l *listings) take(id ledger.Hash) (ledger.Height, bool) {
-	height := max(l.newer[id], l.older[id])
-	delete(l.newer, id)
-	delete(l.older, id)
-	return height, height > 0
-}
+// of returns the height that listed a pack, or 0 if none is remembered.
+func (l *listings) of(id ledger.Hash) ledger.Height { return max(l.newer[id], l.older[id]) }
 
 // MarkWhole reports whether each body of a committed block either is synced here or rides in
 // b, which must be the copy that the block store has. If so, Whole counts the block from now on.
@@ -204,11 +198,14 @@ func (s *Store) MarkDue(below ledger.Height) {
 	fresh := slices.DeleteFunc(slices.Clone(s.segments), func(g *segment) bool { return g.due || !s.passed(g, below) })
 	s.mu.Unlock()
 	for _, g := range fresh {
-		listing := disk.Range{High: math.MaxUint64} // without the index, only the buckets are known
+		listing := disk.Ranges{{Low: 1, High: math.MaxInt64}} // without the index, only the buckets are known
 		_ = s.withIndex(g, func(index) { listing = s.listingHeights(g) })
 		s.mu.Lock()
 		for _, b := range g.Buckets {
-			g.heights = g.heights.With(listable(b.heights()).Overlap(disk.Range{Low: listing.Low, High: min(listing.High, g.Keep)}))
+			for _, run := range listing {
+				run.High = min(run.High, g.Keep)
+				g.heights = g.heights.With(listable(b.heights()).Overlap(run))
+			}
 		}
 		g.due = true
 		s.mu.Unlock()
@@ -216,22 +213,38 @@ func (s *Store) MarkDue(below ledger.Height) {
 }
 
 // listingHeights returns heights outside which no block lists a pack of a segment whose index is in memory.
-// A pack that expired unlisted adds none, or the node would read back the thousands of blocks that could have listed it.
-func (s *Store) listingHeights(g *segment) disk.Range {
-	heights := disk.Range{Low: max(g.Keep, 1)}
+// A leader's segment can have a few packs that lie hours apart. So there is a run for each bucket's worth of heights, and not one for all.
+func (s *Store) listingHeights(g *segment) (heights disk.Ranges) {
+	runs := map[bucket]disk.Range{}
 	for _, x := range []index{g.index, g.unread} {
 		for id, at := range x {
-			unlisted := at.unlisted || slices.Contains(g.unlisted, id)
-			if unlisted && len(s.damaged) == 0 && s.listings.ruleOut(id, at.Keep) { // after damage it may be a second copy
-				continue
-			}
-			heights = disk.Range{Low: min(heights.Low, at.Keep), High: max(heights.High, at.Keep)}
-			if slices.Contains(g.Buckets, bucketOf(at.Keep)) { // it may be the pack's last height, and not that of its block
-				heights.Low = min(heights.Low, listable(disk.Range{Low: at.Keep, High: at.Keep}).Low)
+			run := s.mayList(g, id, at)
+			if other, ok := runs[bucketOf(run.High)]; ok && run.Len() > 0 {
+				runs[bucketOf(run.High)] = disk.Range{Low: min(run.Low, other.Low), High: max(run.High, other.High)}
+			} else if run.Len() > 0 {
+				runs[bucketOf(run.High)] = run
 			}
 		}
 	}
+	for _, run := range runs {
+		heights = heights.With(run)
+	}
 	return heights
+}
+
+// mayList returns the blocks that may list one of a segment's packs.
+// A pack that expired unlisted has none, or the node would read back the thousands of blocks that could have listed it.
+func (s *Store) mayList(g *segment, id ledger.Hash, at place) disk.Range {
+	keep := disk.Range{Low: at.Keep, High: at.Keep}
+	switch {
+	case s.listings.of(id) == at.Keep:
+		return keep
+	case (at.unlisted || slices.Contains(g.unlisted, id)) && s.listings.ruleOut(id, at.Keep):
+		return disk.Range{Low: 1}
+	case slices.Contains(g.Buckets, bucketOf(at.Keep)): // it may be the pack's last height, and not that of its block
+		return listable(keep)
+	}
+	return keep
 }
 
 // Due returns the blocks that may have a body in the segments that MarkDue has marked.
