@@ -25,9 +25,10 @@ type hospital struct {
 
 	mu         sync.Mutex
 	offered    int
-	receipts   []span // from when each entry was due to be sent
-	deliveries []span // from when each entry's block was made
-	copies     []int  // of some entries, how many acceptors had synced each when its receipt came
+	receipts   []span            // from when each entry was due to be sent
+	positions  []ledger.Position // of the receipts that noteReceipt has had
+	deliveries []span            // from when each entry's block was made
+	copies     []int             // of some entries, how many acceptors had synced each when its receipt came
 }
 
 // A span is counted from the cluster's start.
@@ -68,6 +69,7 @@ func (c *cluster) write(ctx context.Context, h *hospital, bytesPerSecond int, se
 func (c *cluster) noteReceipt(h *hospital, r *ledger.Receipt, from time.Duration, sampled bool) {
 	h.note(func() {
 		h.receipts = append(h.receipts, span{from, c.now()})
+		h.positions = append(h.positions, r.Position)
 		if r.Pack.Bytes > pack.MaxInlineBytes {
 			h.copies = append(h.copies, c.copiesOfPack(&r.Pack.PackHeader))
 		} else if sampled {

@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/ledger"
 )
 
 const (
@@ -147,14 +148,20 @@ func readOneHospital(c *cluster) {
 	v := c.visitOnly(h.member, h.Name) // only a named node is trusted to filter
 	before := c.tally()
 	fetchedBefore := c.rereads.by(h.Name)
-	var confirmed int
-	h.note(func() { confirmed = len(h.receipts) })
+	confirmed := map[ledger.Position]bool{}
+	h.note(func() {
+		for _, p := range h.positions {
+			confirmed[p] = true
+		}
+	})
 	returned := 0.0
-	for _, err := range v.client.Read(c.ctx, client.Query{Origin: "at-" + h.Name}) {
+	// Only a fresh read is sure to reach another client's last receipts.
+	for entry, err := range v.client.Read(c.ctx, client.Query{Origin: "at-" + h.Name, Fresh: true}) {
 		c.must(err)
+		delete(confirmed, entry.Position)
 		returned += entryBytes
 	}
-	c.atMost(delivery, "the confirmed entries that a filter left out", float64(confirmed)-returned/entryBytes, 0)
+	c.atMost(delivery, "the confirmed entries that a filter left out", float64(len(confirmed)), 0)
 	fetched := float64(c.rereads.by(h.Name) - fetchedBefore)
 	if fetched == 0 {
 		c.t.Error("the read did not reach the archive")
