@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -27,6 +28,24 @@ func (h *History) drop(ctx context.Context, below ledger.Height) {
 		_ = h.packs.DropDue(below, kept...) // each reports its own failure
 		_ = h.store.Drop(below, kept...)
 	}
+}
+
+// LacksBodies reports whether some blocks list packs, and this node is sure that it has the body of none.
+func (h *History) LacksBodies(blocks blockstore.Range) bool {
+	listed := false
+	for height := blocks.Low; height <= blocks.High; height++ {
+		b, err := h.store.ReadBlock(height)
+		if err != nil {
+			return false
+		}
+		for i := range b.Packs {
+			if l := &b.Packs[i]; l.Body != nil || !h.packs.Lacks(packstore.KeyOf(&l.PackHeader)) {
+				return false
+			}
+			listed = true
+		}
+	}
+	return listed && !h.packs.Damaged().Overlaps(blocks) // a body that the disk would not read may come back
 }
 
 // Copies returns the blocks of which this node may have a body that it has not let go.

@@ -40,3 +40,17 @@ func TestOnlyTheFilesThatCouldMendTheArchiveAreKept(t *testing.T) {
 		c.await("it drops the mended block", func() bool { return !has(150) })
 	})
 }
+
+func TestANodeLacksBodiesOnlyWhereItIsSureToHaveNone(t *testing.T) {
+	simulate(t, 50, func(c *historyCluster) {
+		n := c.start(0, Config{}).followOutlines(11, 40, false).followOutlines(41, 50, true)
+		n.packs.Put(&c.log.Block(30).Packs[0].Pack, nil)
+		for blocks, want := range map[blockstore.Range]bool{
+			{Low: 11, High: 29}: true, {Low: 11, High: 30}: false, {Low: 31, High: 40}: true, {Low: 31, High: 50}: false, {Low: 51, High: 52}: false,
+		} {
+			if n.LacksBodies(blocks) != want {
+				c.Errorf("it lacks the bodies of %v: %v", blocks, !want)
+			}
+		}
+	})
+}

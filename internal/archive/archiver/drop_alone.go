@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -20,6 +21,7 @@ type readsAlone struct {
 	inspectedAt   time.Time     // when it last listed all that was due
 	inspectedFrom ledger.Height // and where that began
 	read          disk.Ranges   // it has read these blocks back, or has noted their gaps
+	outlined      disk.Ranges   // of these it read only the outlines, since it had no body
 	lately        []dated       // its readings within freshFor, oldest first
 	going         disk.Ranges   // the blocks whose files were last due
 	asked         ledger.Height // the last block that was last due
@@ -65,7 +67,14 @@ func (s *readsAlone) forgetOld(blocks disk.Ranges) {
 func (k *Keeper) lookAlone(ctx context.Context, status *paxos.Status, g *grounds) {
 	s := &k.drops.alone
 	owed := k.owed(status, archive.Evidence).Overlap(g.due)
-	s.forgetStale(g.due, k.config.Going(g.due.High+1))
+	going := k.config.Going(g.due.High + 1)
+	s.outlined = s.outlined.Without(disk.Range{Low: 1, High: g.due.Low - 1})
+	for _, run := range common(s.outlined, going.Minus(s.going)) {
+		if !k.config.LacksBodies(run) { // one may have come since
+			s.read = s.read.Without(run)
+		}
+	}
+	s.forgetStale(g.due, going)
 	switch {
 	case g.undamagedThrough() < g.held[0].Low: // a reading would be old before it was of use, and mending needs the link
 		s.read, s.cleared = nil, 0
@@ -131,28 +140,23 @@ func (k *Keeper) readBack(ctx context.Context, status *paxos.Status, held disk.R
 		if len(rest) == 0 {
 			break
 		}
-		next, err := k.readToDropFrom(k.config.DropPace.Apply(ctx), status, rest[0])
+		r := &dropReading{keeper: k, step: step{purpose: forOwnDrop}, from: rest[0].Low, alone: !k.sharesChecks(status)}
+		next, err := r.read(k.config.DropPace.Apply(ctx), status, rest[0])
 		if err != nil {
 			return err
 		}
 		read := disk.Range{Low: rest[0].Low, High: next - 1}
 		s.read = s.read.With(read)
-		s.lately = append(s.lately, dated{state.Finding{Blocks: read}, time.Now()})
+		s.outlined = s.outlined.Without(read).Union(within(r.outlined, read))
+		at := cmp.Or(r.endedAt, time.Now())
+		s.lately = append(s.lately, dated{state.Finding{Blocks: read}, at})
 		if !k.gaps(status).Overlaps(read) {
 			k.mu.Lock()
-			k.readToDrop.add(state.Finding{Blocks: read}, time.Now())
+			for _, run := range r.outlined.Holes(read) { // replicas drop bodies on this word
+				k.readToDrop.add(state.Finding{Blocks: run}, at)
+			}
 			k.mu.Unlock()
 		}
 	}
 	return nil
-}
-
-// readToDropFrom reads several segments at once, but only one just above damage. Rot comes in runs, and a rotten segment wastes those read with it.
-func (k *Keeper) readToDropFrom(ctx context.Context, status *paxos.Status, heights disk.Range) (next ledger.Height, err error) {
-	justBelow := disk.Range{Low: 1, High: heights.Low - 1}.Top(ledger.MaxSpanBlocks + 1) // the caller passes over so many after damage
-	if !k.Damaged().Overlaps(justBelow) {
-		return k.readSome(ctx, status, heights)
-	}
-	next, _, err = k.readAt(ctx, k.reader, status, heights.Low)
-	return next, err
 }

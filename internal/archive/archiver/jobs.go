@@ -104,7 +104,7 @@ func (k *Keeper) readAsked(ctx context.Context) time.Duration {
 	if len(left) == 0 || status.Committed.Height < r.since {
 		return 0
 	}
-	if err := k.readForAll(ctx, status, left[0]); err != nil {
+	if err := k.readForAll(ctx, status, left[0], r.since); err != nil {
 		k.config.Logger.Debug("blocks could not be read back", "blocks", left[0], "err", err)
 		await.Sleep(ctx, choreEvery/4)
 		return 0

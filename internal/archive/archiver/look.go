@@ -26,11 +26,24 @@ func (k *Keeper) list(ctx context.Context, status *paxos.Status, heights disk.Ra
 	return err
 }
 
+// A verifier reads a segment, and fails unless it is sound. Several run at once.
+type verifier func(context.Context, archive.Name) error
+
+// verifyWhole is the plain verifier.
+func (k *Keeper) verifyWhole(ctx context.Context, n archive.Name) error {
+	_, err := k.reader.Get(ctx, n, archive.WithBodies)
+	return err
+}
+
 // readSome verifies the first few segments of some blocks, or notes a gap. It returns the next block to read.
 func (k *Keeper) readSome(ctx context.Context, status *paxos.Status, heights disk.Range) (next ledger.Height, err error) {
+	return k.readSomeWith(ctx, status, heights, k.verifyWhole)
+}
+
+func (k *Keeper) readSomeWith(ctx context.Context, status *paxos.Status, heights disk.Range, verify verifier) (next ledger.Height, err error) {
 	next = heights.Low
 	if k.depth(status, next) == archive.WithBodies {
-		next = k.reader.ReadBack(ctx, heights)
+		next = k.reader.ReadBackWith(ctx, heights, func(n archive.Name) error { return verify(ctx, n) })
 	}
 	if next == heights.Low {
 		next, _, err = k.readAt(ctx, k.reader, status, next)

@@ -20,6 +20,12 @@ var (
 	errNotTaken  = errors.New("write nothing off: nodes hold lost blocks, and the archive is failing to take them")
 )
 
+// After a pass that has closed no gap, mend rests this many times as long as that took, up to a bound.
+const (
+	vainRestFactor  = 2
+	longestVainRest = 5 * time.Second
+)
+
 // mend closes each gap that the archive no longer has, and uploads again what the nodes still hold of the others.
 // A node that is no acceptor mends too, since no acceptor may know of the gap that keeps it from dropping.
 func (k *Keeper) mend(ctx context.Context) time.Duration {
@@ -37,8 +43,13 @@ func (k *Keeper) mend(ctx context.Context) time.Duration {
 		s.since = time.Now()
 	}
 	var refusal error
+	tried := time.Now()
 	for _, gap := range slices.Backward(gaps) {
 		refusal = cmp.Or(k.mendDown(ctx, gap), refusal)
+	}
+	rest := choreEvery
+	if len(gaps.Minus(k.gaps(status))) == 0 { // it has fetched rotten objects in vain, and drops need the same link
+		rest = min(max(rest, vainRestFactor*time.Since(tried)), longestVainRest)
 	}
 	if refusal != nil || len(k.gaps(status)) == 0 {
 		k.report(unmended, refusal)
@@ -48,7 +59,7 @@ func (k *Keeper) mend(ctx context.Context) time.Duration {
 		s.sweepAt = time.Now().Add(min(max(leastSweepRest, restFactor*time.Since(began)), longestSweepRest))
 	}
 	s.lookedAt.Store(uint64(status.Committed.Height))
-	return choreEvery
+	return rest
 }
 
 // mendDown mends a gap from its top, whose blocks are the likeliest to be on nodes, until it meets one that is not.

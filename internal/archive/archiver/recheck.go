@@ -124,10 +124,12 @@ func (k *Keeper) hearCheck(status *paxos.Status, from ledger.Key, f state.Findin
 }
 
 // readForAll reads back the first few segments of some blocks, and tells the acceptors of those that are sound.
-func (k *Keeper) readForAll(ctx context.Context, status *paxos.Status, heights disk.Range) error {
+// No reading from before the log reached since will do.
+func (k *Keeper) readForAll(ctx context.Context, status *paxos.Status, heights disk.Range, since ledger.Height) error {
 	ctx, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
 	defer cancel()
-	next, err := k.readSome(k.paced(ctx), status, heights)
+	s := &step{purpose: forAll, since: since, after: status.Committed.Height}
+	next, err := k.readSomeWith(k.paced(ctx), status, heights, func(ctx context.Context, n archive.Name) error { return k.verifyOrBorrow(ctx, s, n) })
 	if err == nil {
 		err = k.checkReliable(ctx, status)
 	}
@@ -135,7 +137,7 @@ func (k *Keeper) readForAll(ctx context.Context, status *paxos.Status, heights d
 		return err
 	}
 	read := disk.Range{Low: heights.Low, High: next - 1}.Overlap(lotOf(heights.Low, segmentBlocks)).Overlap(trimmed(status))
-	sound := except(state.Findings{{Fact: state.Checked, Blocks: read, At: status.Committed.Height}}, k.gaps(status))
+	sound := except(state.Findings{{Fact: state.Checked, Blocks: read, At: s.after}}, k.gaps(status))
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for _, f := range sound {

@@ -390,7 +390,7 @@ func TestASegmentThatHasOnlyPartlyExpiredIsReadWhole(t *testing.T) {
 		c.membership.Custody.ExpiredBelow = 5
 		c.flipBit(c.objects(archive.Bodies)[0])
 		k := c.keeper(0)
-		c.must(k.readForAll(c.Context(), c.status(0), disk.Range{Low: 1, High: 10}))
+		c.must(k.readForAll(c.Context(), c.status(0), disk.Range{Low: 1, High: 10}, 0))
 		if read := k.read.since(0, time.Now()); read.Has(5) {
 			c.Errorf("the node vouches for %v", read)
 		}

@@ -85,3 +85,19 @@ func TestAMendersReadingEndsDamageThatWasRecordedDuringItsPass(t *testing.T) {
 		}
 	})
 }
+
+func TestMendingInVainLeavesMostOfTheLinkToDrops(t *testing.T) {
+	simulateAt(t, ledger.Protocol7, 3, 0, func(c *cluster) {
+		c.archiveByRounds(3)
+		c.flipBit(c.objects(archive.Bodies)[0])
+		c.bodiesDropped = c.top()
+		k := c.keeper(0)
+		c.must(k.noteGaps(c.Context(), c.status(0), archive.ErrDamaged, disk.Range{Low: 1, High: 3}))
+		onDownload(k, func() { time.Sleep(choreEvery) })
+		k.damage.sweepAt = time.Now().Add(time.Hour)
+		began := time.Now()
+		if rest, took := k.mend(c.Context()), time.Since(began); took == 0 || rest <= took || !k.Damaged().Has(1) {
+			c.Errorf("it tried for %v, left %v damaged, and rests for %v", took, k.Damaged(), rest)
+		}
+	})
+}

@@ -116,7 +116,7 @@ func TestAReadersOwnSettingsExcuseNoRot(t *testing.T) {
 				set(c)
 				k := c.keeper(0)
 				for h := range c.top() {
-					c.must(k.readForAll(c.Context(), c.status(0), disk.Range{Low: h + 1, High: c.top()}))
+					c.must(k.readForAll(c.Context(), c.status(0), disk.Range{Low: h + 1, High: c.top()}, 0))
 				}
 				if read := k.read.since(0, time.Now()); read.Has(3) || !read.Has(c.top()) {
 					c.Errorf("block 3 has rotted, and the node vouches for %v", read)

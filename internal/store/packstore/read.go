@@ -48,6 +48,15 @@ func (s *Store) Holds(k Key) bool {
 	return g != nil
 }
 
+// Lacks reports whether a pack's body is known not to be here. An index that cannot be read leaves that open.
+func (s *Store) Lacks(k Key) bool {
+	if s.unsynced(k.ID) != nil {
+		return false
+	}
+	g, _, err := s.find(k.ID, k.Last)
+	return g == nil && err == nil
+}
+
 // Body returns a pack's body, which must not be changed, or ErrMissing. It may not be synced yet.
 func (s *Store) Body(h *ledger.PackHeader) ([]byte, error) {
 	bodies, err := s.Read([]Key{KeyOf(h)}, 0)

@@ -33,10 +33,25 @@ Both times one node's link was full of downloads from the archive.
 **The story.** An independent reading found it looser than that of 0a5b7b2. It now bounds the leader's disk too.
 The story `lasting-refusal` requires that damaged blocks survive on the nodes, with no backup, for as long.
 
+## The leader fell behind with its drops
+
+In eight more runs the damage ended in time, but the leader passed its bound in two, with 49 and 62 MB against 48.
+A leader holds almost no bodies, so its retention covers 30 s of the story's log, where a follower's covers about 7. Damage makes it fetch bodies, and the rest come due at once.
+
+| Cause | Fix | The fullest disk after it, in MB | Test |
+|---|---|---|---|
+| It read back bodies that it never held: up to 90 MB on a link of 12 MB/s | A node reads only the evidence and the outlines of a segment of which it is sure to have no body | 39 to 47, in six runs | `TestANodeReadsBackTheBodiesOnlyOfSegmentsOfWhichItHasOne` |
+| Just above damage it still read each segment whole | The same rule there | 43, 57 and 63 | `TestJustAboveDamageTooANodeWithNoBodyReadsOnlyOutlines` |
+| A file with a few packs far apart made every block between them due. Their outlines had gone by then, so the leader read them again, whole | A file makes due only the blocks near its packs | 35 to 48, in four runs | `TestTheBlocksBetweenPacksThatLieFarApartAreNotDue` |
+| Menders fetched the same rotten objects again after a second. An acceptor's drops read 5 MB/s | After a pass that closes no gap, a mender rests twice as long as that took, up to 5 s | 32 to 45 in thirteen runs, and 49.6 in one | `TestMendingInVainLeavesMostOfTheLinkToDrops` |
+
+No body goes on a reading of outlines. One body, or an outline that cannot be read, has the segment read whole, and so has a body that comes later. An acceptor does not tell replicas of such a reading (`TestAReadingOfOutlinesLetsNoBodyGo`).
+
+**Rejected.** Reading only the node's own packs. A segment is mended whole, so a pack that is sound in a rotten object must stay too.
+
+**Cost.** A leader's drops no longer find rot in bodies that it could not have mended. A backup that is put back can be noticed 4 s later.
+
 ## What is left
 
-In eight runs the damage ended in time, and no follower or replica passed its bound. The leader passed it in two, with 49 and 62 MB, so `lasting-damage` stays out of CI.
-
-A leader holds almost no bodies, so its retention covers 30 s of the story's log, where a follower's covers about 7. Damage makes it fetch every body, and the rest come due at once.
-It reads back their bodies too, though it never held them: up to 90 MB on a link of 12 MB/s.
-It could read only the outlines of such blocks. That was not tried: it loosens the rule that guards every drop, and the excess is transient.
+The leader still passed its bound in one run of fourteen, so `lasting-damage` stays out of CI. That run was not traced. In the traced ones the leader, once behind, gained on the log only slowly, and dropped nothing until a step of two segments had ended.
+`lasting-refusal` has not had sixteen runs, so it is not in CI either.
