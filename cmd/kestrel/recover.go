@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -190,13 +191,17 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	}
 	if r.Plan != nil {
 		result["recovery"], result["era"] = r.File, r.Plan.Era()
-		history := r.Plan.History(r.Damage)
+		history := slices.Concat(r.Plan.History(r.Damage), r.Damage.Records)
 		result["history"] = append([]string{}, history...)
 		if len(r.Damage.OnlyIn) > 0 && len(r.Nodes) > 0 {
 			text += fmt.Sprintf("\nOLD ENTRIES ARE IN NO ARCHIVE THAT WAS GIVEN, AND NOT IN THE RECOVERY. Give one of the named nodes `--history %s`, "+
 				"even if its own folder is among those, and keep the folders until the log has been read from its start.", strings.Join(history, ","))
 		} else if r.Plan.Holder != "" && len(r.Nodes) > 0 {
 			text += fmt.Sprintf("\nThe history is in %s. If that is a copy, or its node is not among those named, give one of them that folder with --history.", r.Plan.Holder)
+		}
+		if len(r.Damage.Records) > 0 && len(r.Nodes) > 0 {
+			text += fmt.Sprintf("\nRECORDS OF ACCESS ARE IN %s TOO. Unless each is the data_dir of a named node, give one of those nodes `--history %s`.",
+				strings.Join(r.Damage.Records, ", "), strings.Join(history, ","))
 		}
 		text += fmt.Sprintf("\nWrote %s, which begins era %d and holds patient data. %s", r.File, r.Plan.Era(), next)
 	}

@@ -25,10 +25,10 @@ func Inherit(setAside, dataDir string, log ledger.Hash) error {
 
 // Copy gives a stopped node's data folder the records that it lacks of another's, which is not changed.
 func Copy(other, dataDir string, log ledger.Hash) error {
-	if files, err := os.ReadDir(filepath.Join(other, Folder)); errors.Is(err, fs.ErrNotExist) || err == nil && len(files) == 0 {
+	from := storeOfAnother(other, log)
+	if from == nil {
 		return nil
 	}
-	from := &store{folder: disk.Folder{FS: vfs.NewReadOnly(vfs.OS{}), Dir: other, Log: log}}
 	to := &store{folder: disk.Folder{FS: vfs.OS{}, Dir: dataDir, Log: log}, maxBytes: math.MaxInt64} // the node applies its bound
 	all, err := from.listing()
 	if err != nil {
@@ -46,4 +46,40 @@ func Copy(other, dataDir string, log ledger.Hash) error {
 		}
 	}
 	return nil
+}
+
+// storeOfAnother returns the store in a data folder that must not be changed, or nil if that has no records.
+func storeOfAnother(dir string, log ledger.Hash) *store {
+	if files, err := os.ReadDir(filepath.Join(dir, Folder)); errors.Is(err, fs.ErrNotExist) || err == nil && len(files) == 0 {
+		return nil
+	}
+	return &store{folder: disk.Folder{FS: vfs.NewReadOnly(vfs.OS{}), Dir: dir, Log: log}}
+}
+
+// Needed returns those of some data folders that have records which all before them lack, or whose records cannot be read.
+func Needed(log ledger.Hash, dirs []string) (needed []string) {
+	seen := map[seriesID]held{}
+	for _, dir := range dirs {
+		from := storeOfAnother(dir, log)
+		if from == nil {
+			continue
+		}
+		more := false
+		err := from.locked(func() error {
+			for id, in := range from.series {
+				if seen[id] == nil {
+					seen[id] = held{}
+				}
+				for run, numbers := range in.have {
+					more = more || len(numbers.Minus(seen[id][run])) > 0
+					seen[id][run] = seen[id][run].Union(numbers)
+				}
+			}
+			return nil
+		})
+		if more || err != nil {
+			needed = append(needed, dir)
+		}
+	}
+	return needed
 }

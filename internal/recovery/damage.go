@@ -33,6 +33,8 @@ type Damage struct {
 	Unlinked blockstore.Ranges
 	// OnlyIn is the folders that have blocks below KeepFrom, or packs of them, which the archive lacks. No plan carries those, so a node must be given the folders.
 	OnlyIn []string
+	// Records is the further folders that a node must be given, since they have records of access which the plan's history lacks.
+	Records []string
 	// Unlisted is the old blocks that there was no time to look for.
 	Unlisted blockstore.Range
 	// Unread is the old blocks that were not all read and verified, so that rot among them may have gone unnoticed. It includes Unlisted.

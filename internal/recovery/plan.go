@@ -16,6 +16,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/disclosure"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
@@ -86,6 +87,7 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	}
 	damage.Unverified, damage.Unsearched = s.unverified, s.unsearched
 	damage.Bundles = slices.Concat(s.held.damagedBundles(), s.Given.damagedBundles())
+	damage.Records = s.withOtherRecords(p.History(damage))
 	d := &Draft{Plan: *p, Membership: base.membership, Damage: damage, Forked: forked, lineage: s.lineage, eras: s.eras}
 	if err := s.findLosses(ctx, d); err != nil {
 		return nil, err
@@ -104,6 +106,20 @@ func (p *Plan) History(damage Damage) []string {
 		return damage.OnlyIn
 	}
 	return append([]string{p.Holder}, damage.OnlyIn...)
+}
+
+// withOtherRecords returns the folders that have records of access which some others lack. A scoped node's is no one's history.
+func (s *Survivors) withOtherRecords(history []string) []string {
+	dirs := slices.Clone(history)
+	for _, f := range s.allFolders() {
+		if f.excerpts == nil && !slices.Contains(dirs, f.dir) {
+			dirs = append(dirs, f.dir)
+		}
+	}
+	if len(dirs) == len(history) {
+		return nil
+	}
+	return slices.DeleteFunc(disclosure.Needed(s.lineage.ID(), dirs), func(dir string) bool { return slices.Contains(history, dir) })
 }
 
 // A Choice is what the consortium has decided.
