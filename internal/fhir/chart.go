@@ -157,21 +157,22 @@ const maxVersionLead, maxConditionalLead = 1 << 62, 3 << 62
 
 // dropStale takes an entry for no version unless its number is the highest yet. An old payload that
 // someone appends again would otherwise undo a cancellation. If the chart lacks its start, the highest is known
-// only from the first version that has a condition, as a bridge's has.
+// only from the first version that has a condition of its own era, as a bridge's has.
+//
+// A version that a restore lost can have a higher number than a cancellation in the new era, so it is stale if it would undo that.
 func (c *chart) dropStale(added []*entry) {
-	type name struct{ kind, id string }
-	last := map[name]*entry{}
+	last, spent := map[resourceName]*entry{}, c.spentNumbers()
 	for _, e := range added {
 		if e.version != nil {
-			last[name{e.kind, e.id}] = nil
+			last[e.name()] = nil
 		}
 	}
 	for _, e := range c.entries {
 		if e.version == nil {
 			continue
 		}
-		if _, wanted := last[name{e.kind, e.id}]; wanted {
-			last[name{e.kind, e.id}] = e
+		if _, wanted := last[e.name()]; wanted {
+			last[e.name()] = e
 		}
 	}
 	for _, e := range added {
@@ -179,7 +180,8 @@ func (c *chart) dropStale(added []*entry) {
 			continue
 		}
 		highest, highestStored, inDoubt := uint64(0), uint64(0), c.completeFrom > 0
-		if before := last[name{e.kind, e.id}]; before != nil {
+		before := last[e.name()]
+		if before != nil {
 			highest, highestStored, inDoubt = before.versionID.number, before.highestStored, before.inDoubt
 		}
 		e.highestStored = max(highestStored, e.versionID.number)
@@ -190,13 +192,35 @@ func (c *chart) dropStale(added []*entry) {
 				e.versionID.number = min(e.versionID.number, limit)
 			}
 		}
-		if number := e.versionID.number; number <= highest || number > limit {
+		if number := e.versionID.number; number <= max(highest, spent[e.name()]) || number > limit {
 			e.version, e.isStale = nil, true
 			continue
 		}
-		e.inDoubt = inDoubt && !e.hasCondition
-		last[name{e.kind, e.id}] = e
+		e.endedIn = 0
+		if !e.isOfItsEra && !inDoubt && before != nil && before.hasEnded {
+			e.endedIn = max(before.endedIn, before.versionID.era)
+		}
+		if !e.hasEnded && e.versionID.era < e.endedIn {
+			spent[e.name()] = e.versionID.number
+			e.spent = &spentNumber{e.name(), e.versionID.number}
+			e.version, e.isStale = nil, true
+			continue
+		}
+		e.inDoubt = inDoubt && !e.isOfItsEra
+		last[e.name()] = e
 	}
+}
+
+// spentNumbers returns each resource's highest number among the payloads that are stale only for their era.
+// A chart that begins later, and an earlier release, take such a payload for a version, so the next must go beyond it.
+func (c *chart) spentNumbers() map[resourceName]uint64 {
+	numbers := map[resourceName]uint64{}
+	for _, e := range c.entries {
+		if e.spent != nil {
+			numbers[e.spent.of] = e.spent.number
+		}
+	}
+	return numbers
 }
 
 func (c *chart) with(asOf ledger.Mark, added ...*entry) *chart {

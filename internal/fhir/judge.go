@@ -322,7 +322,7 @@ func (ch *change) judgeUpdate(c *chart, versions []*entry, resendWindow uint64) 
 			return verdict{}, err
 		}
 	}
-	number := versionID{c.asOf.Era, current.versionID.number + 1}
+	number := versionID{c.asOf.Era, max(current.versionID.number, c.spentNumbers()[current.name()]) + 1}
 	next := &version{kind: ch.kind, id: current.id, versionID: number, request: hash, createdBy: createdBy(versions), content: ch.content}
 	return verdict{next: next, replaced: current}, ch.checkChart(c)
 }

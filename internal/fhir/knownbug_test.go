@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/knownbug"
 )
 
@@ -58,12 +57,16 @@ func TestKnownBugAResourcesIDHoldsItsPatientsIdentifier(t *testing.T) {
 }
 
 func TestKnownBugOneWriterCanMakeAChartTooLarge(t *testing.T) {
-	count := maxChartBytes/new(entry).size() + 1
-	l := &fakeLog{entries: make([]client.Entry, 0, count)}
-	for range count {
+	const room = 1000 // entries
+	l := new(fakeLog)
+	b := l.bridge(t, "north")
+	// The cached size stands for the start of the flood, which would take the test over a gigabyte.
+	b.charts.put(chartName{key: "ann", toJudge: true}, &chart{bytes: maxChartBytes - room*new(entry).size()})
+	b.create(order("1")).is(201)
+	for range room {
 		l.add("south", "ann", "x")
 	}
-	knownbug.Expect(t, l.bridge(t, "north").create(order("1")).unless(201), "MiB of entries")
+	knownbug.Expect(t, b.create(order("2")).unless(201), "MiB of entries")
 }
 
 func TestKnownBugAFHIROrderWaitsForTheArchive(t *testing.T) {
@@ -87,22 +90,4 @@ func TestKnownBugAScopedReadOfOnesOwnResourceCanNeedAUser(t *testing.T) {
 	path := medicationRequest + "/" + b.create(order("1")).is(201).id()
 	b.get(path, userHeader+": nurse").is(200)
 	knownbug.Expect(t, b.get(path).unless(200), "the answer is 403")
-}
-
-func TestKnownBugALostVersionThatIsAppendedAgainUndoesACancellation(t *testing.T) {
-	l := new(fakeLog)
-	b := l.bridge(t, "north")
-	id := b.create(order("1")).id()
-	b.update(id, "on-hold").is(200)
-	b.update(id, "active", `If-Match: W/"2"`).is(200)
-	lost := l.entries[2].Payload
-	l.entries, l.era = l.entries[:1], 1
-	b = l.bridge(t, "north")
-	b.update(id, "cancelled").is(200)
-	l.add("north", "ann", string(lost))
-	var broken error
-	if status := b.get(medicationRequest + "/" + id).is(200).json().Text("status"); status != "cancelled" {
-		broken = fmt.Errorf("the order reads as %s", status)
-	}
-	knownbug.Expect(t, broken, "reads as active")
 }

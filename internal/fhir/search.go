@@ -108,7 +108,7 @@ func unshown(c *chart, p *paging) ([]r4.Object, error) {
 	for _, e := range c.entries {
 		switch {
 		case !p.sees(e):
-		case e.isStale && !e.hasCondition, e.inDoubt:
+		case e.isStale && !e.hasCondition, e.spent != nil, e.inDoubt:
 			copies = append(copies, e)
 		case e.isHL7:
 			messages = append(messages, e)

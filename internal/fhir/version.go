@@ -59,8 +59,14 @@ type entry struct {
 	isHL7    bool
 	// hasCondition is true of all that a bridge appends.
 	hasCondition bool
-	// isStale says that the payload is a version, and that its number is out of turn.
+	// isOfItsEra is true of all that a bridge appends too: the version's era is that of the entry's condition.
+	isOfItsEra bool
+	// isStale says that the payload is a version, and that it is out of turn.
 	isStale bool
+	// spent is set if the payload is stale only for its era. No later version may have its number.
+	spent *spentNumber
+	// endedIn is the latest era of the ended versions that lead up to this one with no open version between.
+	endedIn uint64
 	// inDoubt says that the version may be stale, by the entries before the chart's start.
 	inDoubt bool
 	// highestStored is the highest number in the payloads of the resource's versions up to this one.
@@ -68,6 +74,14 @@ type entry struct {
 	// followedBy is set only in a copy that [entry.seenAfter] makes.
 	followedBy *entry
 	*version   // nil unless it is a version of a resource
+}
+
+// A resourceName tells a resource from its patient's others.
+type resourceName struct{ kind, id string }
+
+type spentNumber struct {
+	of     resourceName
+	number uint64
 }
 
 // A version is one state of a resource. Its payload in the log is the whole resource, in JSON.
@@ -147,9 +161,11 @@ func (e *entry) size() int {
 
 // readEntry does not trust a payload: any hospital's writer can append any bytes under any key.
 func readEntry(e *client.Entry) *entry {
+	v := readVersion(e.Key, e.Payload)
 	return &entry{
 		position: e.Position, hospital: strings.Clone(e.Origin), time: e.Time, hasCondition: e.Condition != nil,
-		isHL7: hl7.Digest(e.Payload, false) != nil, version: readVersion(e.Key, e.Payload),
+		isOfItsEra: v != nil && e.Condition != nil && e.Condition.Era == v.versionID.era,
+		isHL7:      hl7.Digest(e.Payload, false) != nil, version: v,
 	}
 }
 
@@ -183,6 +199,8 @@ func readVersion(key string, payload []byte) *version {
 	}
 	return v
 }
+
+func (v *version) name() resourceName { return resourceName{v.kind, v.id} }
 
 func (v *version) path() string { return v.kind + "/" + v.id }
 

@@ -81,7 +81,7 @@ func (s *server) apply(ctx context.Context, ch *change, by reader) (_ *entry, ap
 		receipt, err := s.log.AppendIf(ctx, ch.key, c.asOf, v.next.payload())
 		if err == nil {
 			at := time.UnixMilli(int64(receipt.Commit.Proposals[0].Time))
-			e := &entry{position: receipt.Position, hospital: ch.hospital, time: at, version: v.next}
+			e := &entry{position: receipt.Position, hospital: ch.hospital, time: at, isOfItsEra: true, version: v.next}
 			s.charts.put(name, c.with(ledger.Mark{Era: c.asOf.Era, Position: e.position + 1}, e.withoutText()))
 			return e, true, nil
 		}

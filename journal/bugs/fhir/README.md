@@ -16,7 +16,7 @@ The FHIR bridge. These causes recur:
 - [A dispense that contained its own patient's order got 422](bug-two-servers-ids-were-compared.md)
 - [A dispense with an order's id hid the order's cancellation](bug-dispense-hid-an-orders-updates.md)
 - [A late resend made an active order beside its own cancellation](bug-late-resend-revived-an-order.md)
-- [A lost version that is appended again undoes a cancellation](bug-lost-version-undoes-a-cancellation.md)
+- [A lost version that is appended again undid a cancellation](bug-lost-version-undoes-a-cancellation.md)
 - [A page from another bridge skipped orders](bug-pages-skipped-orders.md)
 - [A read from the cache was not recorded as out of scope](bug-cached-read-was-not-recorded.md)
 - [A refused write landed once its rival had left the index](bug-refusal-outlived-its-rival.md)
