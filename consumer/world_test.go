@@ -135,6 +135,8 @@ type machine struct {
 	cutOff, deaf bool // from the log, and from the receiver
 	scoped       bool // its key is given only its hospital's entries
 	stop         func() error
+
+	readTakesMore time.Duration // for each entry, than at other machines
 }
 
 func (w *world) start(config Config) *machine { return w.startOn(&machine{world: w}, config) }
@@ -233,7 +235,7 @@ func (m *machine) ReadWithProgress(ctx context.Context, query client.Query, pass
 				}
 				return next < len(m.entries)
 			})
-			time.Sleep(m.readTakes)
+			time.Sleep(m.readTakes + m.readTakesMore)
 			if err == nil && (m.scoped && e.Origin != m.Hospital() || query.Key != "" && e.Key != query.Key) {
 				passed(e.Landmark())
 				continue
