@@ -49,7 +49,7 @@ func (s *server) holdReplacements(ctx context.Context, orders []order, answers [
 		if d := digestOf(o.message); d.cancels() { // an unfit message has no digest or key yet
 			key, _ := o.patient(s.Authority, s.IdentifierType)
 			c := missingCancellation{digest: d, key: key, patient: o.looseIDs()}
-			if answers[i].status == "AE" {
+			if answers[i].status == "AE" || o.digest == nil { // an unfit one gets AR while the log is away
 				c.owner = sync.OnceValues(func() (string, error) { return s.ownerOf(ctx, o.message, d) })
 			}
 			missing = append(missing, c)
@@ -63,32 +63,36 @@ type missingCancellation struct {
 	digest  *digest
 	key     string // empty if its PID-3 is at fault
 	patient []looseID
-	owner   func() (string, error) // nil unless it is refused; see ownerOf
+	owner   func() (string, error) // nil unless it is refused, or unfit; see ownerOf
 }
 
 // holdOf returns those cancellations that are of an order's patient. One with no key is hers by its identifiers or, if they do not tell, if it cancels an order of hers.
 // A refused one may have a wrong number too. So its identifiers tell that it is another's only if that patient has the order.
 func (s *server) holdOf(ctx context.Context, o order, missing []missingCancellation) (h hold, _ error) {
 	patient := o.looseIDs()
-	lookUp := sync.OnceValues(func() (*history, error) { return s.lookup(ctx, s.index, order{key: o.key}) })
+	lookUp := sync.OnceValues(func() (*history, error) {
+		ctx, cancel := s.timed(ctx)
+		defer cancel()
+		return s.lookup(ctx, s.index, order{key: o.key})
+	})
 	for _, c := range missing {
 		isHers, isAnothers := c.key == o.key, c.key != o.key
 		if c.key == "" {
 			isHers, isAnothers = compareIDs(c.patient, patient)
 		}
-		if isAnothers && c.owner != nil {
-			owner, err := c.owner()
-			if err != nil {
-				return nil, err
-			}
-			isAnothers = owner != "" && owner != o.key
-		}
-		if !isHers && !isAnothers {
+		if !isHers && (!isAnothers || c.owner != nil) {
 			history, err := lookUp()
 			if err != nil {
 				return nil, err
 			}
 			isHers = history.placesAnyOf(c.digest)
+		}
+		if isHers && isAnothers {
+			owner, err := c.owner()
+			if err != nil {
+				return nil, err
+			}
+			isHers = owner == "" || owner == o.key
 		}
 		if isHers && len(h) < maxAwaited {
 			h = append(h, *c.digest)
@@ -98,12 +102,12 @@ func (s *server) holdOf(ctx context.Context, o order, missing []missingCancellat
 }
 
 func (s *server) noteHold(ctx context.Context, o order, missing []missingCancellation) error {
-	ctx, cancel := s.timed(ctx)
-	defer cancel()
 	h, err := s.holdOf(ctx, o, missing)
 	if err != nil || len(h) == 0 {
 		return err
 	}
+	ctx, cancel := s.timed(ctx)
+	defer cancel()
 	_, err = s.notes.Add(ctx, o.noteName(), ledger.Position(s.end.Load()), bridge.Note{Kind: holdNote, Detail: ledger.Marshal(&h)})
 	if errors.Is(err, bridge.ErrNoteDiscarded) { // which holds the order too
 		return nil

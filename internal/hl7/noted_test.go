@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"example.com/kestrel/client"
@@ -237,4 +238,46 @@ func TestAReplacementWaitsForACancellationThatTheLogDidNotSettle(t *testing.T) {
 	l.bridge().wants(t, replacement, "AR")
 	l.bridge().wants(t, cancellation, "AA")
 	l.bridge().wants(t, replacement, "AA")
+}
+
+func TestAnOutageDoesNotFreeTheOrderBehindAnUnfitCancellationWithAWrongPatient(t *testing.T) {
+	s := wardBridge()
+	s.wants(t, onPatient("ann", "1", "ORC|NW|6"), "AA")
+	s.index = awayWard{s.index.(*ward)}
+	s.wants(t, batchOf(onPatient("bob", "3", "ORC|CA|6\rZKC|misspelt"), onPatient("ann", "4", "ORC|NW|8")), "") // it cannot tell whether to record a wait
+}
+
+type awayWard struct{ *ward }
+
+func (awayWard) Lookup(context.Context, string, client.LookupOptions) (*client.History, error) {
+	return nil, client.ErrUnavailable
+}
+
+func TestOthersCancellationsCostAnOrderNoLookupOfThem(t *testing.T) {
+	s := wardBridge()
+	s.wants(t, onPatient("ann", "1", "ORC|NW|6"), "AA")
+	s.wants(t, onPatient("bob", "2", "ORC|NW|5"), "AA")
+	lookupsOfBob := func(messages ...string) int64 {
+		counter := &countedWard{ward: s.index.(*ward)}
+		s.index = counter
+		defer func() { s.index = counter.ward }()
+		s.statuses(t, batchOf(messages...))
+		return counter.ofBob.Load()
+	}
+	alone := lookupsOfBob(onPatient("bob", "3", "ORC|CA|5\rZKC|misspelt"))
+	if both := lookupsOfBob(onPatient("bob", "4", "ORC|CA|5\rZKC|misspelt"), onPatient("ann", "5", "ORC|NW|8")); both != alone {
+		t.Errorf("he is looked up %d times with her order behind his cancellation, and %d times without", both, alone)
+	}
+}
+
+type countedWard struct {
+	*ward
+	ofBob atomic.Int64
+}
+
+func (w *countedWard) Lookup(ctx context.Context, key string, options client.LookupOptions) (*client.History, error) {
+	if key == "bob" {
+		w.ofBob.Add(1)
+	}
+	return w.ward.Lookup(ctx, key, options)
 }

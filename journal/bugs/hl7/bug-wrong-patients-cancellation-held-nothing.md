@@ -19,3 +19,9 @@ A well-formed cancellation is judged as its PID-3 says, while other patients' or
 To wait for each cancellation would take a batch's patients one at a time. It would not help if the condition held, or there was none:
 a cancellation that finds no order must be taken, since its order may be older than the window, or still on its way. Neither was built.
 `TestKnownBugAReplacementPassesASoundCancellationWithAWrongPatient` shows it.
+
+## What an independent check of the fix found
+
+- **G73, which the fix caused.** With 200 refused cancellations ahead of a new order, and 30 ms to the nodes, the bridge hung up at every resend. It looked each cancellation's patient up in turn, all within one timeout.
+  It now looks the order's own patient up first, and another only if she has an order that the message cancels. Each call has its own timeout. `TestOthersCancellationsCostAnOrderNoLookupOfThem`.
+- **G71.** While the log was away an unfit cancellation got `AR`, and so its wrong number was believed. It is now doubted as a refused one is. `TestAnOutageDoesNotFreeTheOrderBehindAnUnfitCancellationWithAWrongPatient`.
