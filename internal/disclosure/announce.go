@@ -87,6 +87,7 @@ func (r *Recorder) keepAnnouncing(ctx context.Context) {
 			r.offerRun(ctx)
 		}
 	}
+	_ = r.spread(ctx, hedgeAfter) // the one keeper may be lost with this node; keepSpreading goes on trying
 }
 
 // offerRun tries to give any one keeper this run's routine batches. It offers no other, so that no backlog or full series holds it up.

@@ -100,3 +100,27 @@ func TestKnownBugAtVersion6ARunThatNoKeeperHearsOfLeavesNoMissingLine(t *testing
 		knownbug.Expect(w.T, broken, "passes for whole")
 	})
 }
+
+func TestASecondKeeperHearsOfARunAtOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.restartUnseen("n6")
+		w.cut(false, "n1", "n2", "n3")
+		n := w.node("n6")
+		w.must(n.Announce(w.Context()))
+		time.Sleep(time.Millisecond)
+		synctest.Wait()
+		know := 0
+		for _, name := range []string{"n1", "n2", "n3"} {
+			s := w.node(name).store
+			w.must(s.locked(func() error {
+				if in := s.series[n.routine.id]; in != nil && n.showsRun(n.routine.id, in.have) {
+					know++
+				}
+				return nil
+			}))
+		}
+		if know < copies {
+			w.Errorf("%d keepers know of the run", know)
+		}
+	})
+}

@@ -21,3 +21,8 @@ Promise 82 lets a node's first read need a quorum. That now holds of the first t
 
 **What is left.** At protocol 6 the acceptors may be of `0161e2d`, which keeps no records, and a refusal would stop all reads during an upgrade.
 There the node still answers after a second: `TestKnownBugAtVersion6ARunThatNoKeeperHearsOfLeavesNoMissingLine`. So does a gateway-only node, which does not know the version. The acceptor that it asks has a record of its own.
+
+## What an independent check of the fix found
+
+**G72, which the fix caused.** Only one keeper, perhaps of the node's own hospital, heard of the run at its first answer, and the rest up to 10 s later. With those two lost together, no `missing` line showed.
+The node now goes straight on to tell two of other hospitals, as it did before. `TestASecondKeeperHearsOfARunAtOnce`.
