@@ -30,5 +30,6 @@ That is no rule of a block's validity, so no protocol changes. The script's repl
 
 ## What is left
 
-An acceptor that goes back to `0a5b7b2` is stuck until a checkpoint. By the code it can then cause the same loss, and so can old spares that self-healing seats:
+Self-healing passes over such a spare too (`TestSelfHealingPassesOverASpareThatWouldDiscardBlocksBelowADeclaredLoss`).
+An acceptor that goes back to `0a5b7b2` is stuck until a checkpoint. By the code it can then cause the same loss:
 `TestKnownBugALossIsDeclaredInAFormThatTheLastReleaseDoesNotKnow`. Only a change of format or protocol can keep an old program from its own folder, such as a recovery that also switches the log to 8.
