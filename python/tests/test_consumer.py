@@ -136,11 +136,12 @@ class ConsumerTest(unittest.TestCase):
             return await_page(before, timeout)
 
         self.enterContext(mock.patch.object(self.client, "_await_page", discarding))
-        with self.assertLogs("kestrel", "ERROR"):
+        with self.assertLogs("kestrel", "ERROR") as logs:
             self.start()
             self.append()
             self.sent = [(key, position) for key, position in self.sent if position >= end and shard_of(key, 4) != stuck]
             self.assert_all_in_order()
+        self.assertIn(f"--skip era{record.era}-before-{end}-discarded", "".join(logs.output))
         self.assertTrue(self.got)
         self.assertEqual(self.record().shards[stuck].first, waiting)
 

@@ -4,6 +4,7 @@ import base64
 import hashlib
 import itertools
 import json
+import math
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
@@ -71,6 +72,7 @@ class ScopedTest(unittest.TestCase):
         exchange, back_off = nodes._exchange, nodes.back_off
         told: list[str] = []
         rejected: list[str] = []
+        most_lies: float = 3
 
         def hiding(node, connection, method, request, *args):
             if node.name == self.scoped["node"] and method in ("Lookup", "ReadPage"):
@@ -79,16 +81,23 @@ class ScopedTest(unittest.TestCase):
                 told.append(method)
                 raise kestrel.nodes.TryAnother("no source gives an entry")
             answer = exchange(node, connection, method, request, *args)
-            if len(rejected) >= 3:  # the lie ends at a count, and not at a deadline that a busy machine could miss
+            if len(rejected) >= most_lies:  # the lie ends at a count, and not at a deadline that a busy machine could miss
                 return answer
             if answer.get("selection"):
                 answer["selection"]["packs"] = []
             return answer | {"selections": []}
 
         def counting(node: kestrel.nodes.Node, fault: Exception) -> str:
-            if "knows to be owed" in str(fault):
-                rejected.append(node.name)
-            return back_off(node, fault)
+            problem = back_off(node, fault)
+            if "knows to be owed" in problem:
+                rejected.append(problem)
+            return rejected[-1] if rejected else problem  # on a busy machine a timeout may follow, which must not hide it
+
+        def is_refused() -> bool:
+            rejected.clear()
+            with self.assertRaises(kestrel.Unavailable) as raised:
+                self.client.lookup("ann", start=1, timeout=3)
+            return "knows to be owed" in str(raised.exception)
 
         with mock.patch.object(nodes, "_exchange", hiding), mock.patch.object(nodes, "back_off", counting):
             wait_until(lambda: self.lookup("ann", start=1) is not None and told)  # a client may pass its node over, if that is slow
@@ -101,6 +110,10 @@ class ScopedTest(unittest.TestCase):
                 page = self.client._await_page(page, HANG_SECONDS)
             self.assertEqual([r.position for r in page.receipts[:1]], [3])
             self.assertGreaterEqual(len(rejected), 3)
+            most_lies = math.inf
+            wait_until(is_refused)
+            with self.assertRaises(kestrel.Unavailable):
+                self.client._await_page(kestrel.client.Page([], 3, None), 3)
         self.assertEqual(self.lookup("ann", start=1), [1, 3])
 
     def test_it_gets_what_it_is_owed_with_its_node_and_without(self) -> None:
