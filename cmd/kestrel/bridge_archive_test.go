@@ -157,12 +157,31 @@ func TestAResendGetsARWhileItsFirstCopyIsOutOfReach(t *testing.T) {
 	first := hl7Message("RDE^O11", "m1", "ann", "ORC|NW|1")
 	wantAck(t, c.inbound(c.ProfilePath()).insist(first), "\rZKR|0|")
 	c.awaitDigests("n1", "SECRET-ann", 1)
-	c.takeArchiveAway(archive)
-	check(t, c.Stop("n1")) // it may have that copy in memory
-	check(t, c.Start(deadline(t), "n1"))
-	c.awaitDigests("n1", "SECRET-ann", 1)
+	n1, err := c.Node("n1")
+	check(t, err)
+	height := c.metric(n1, "committed_height")
+	for try := 1; ; try++ { // a small order rides in its block, whose file can outlast the packs'
+		c.takeArchiveAway(archive)
+		check(t, c.Stop("n1")) // it may have that copy in memory
+		check(t, c.Start(deadline(t), "n1"))
+		c.awaitDigests("n1", "SECRET-ann", 1)
+		lowest := c.metric(n1, "lowest_block_height")
+		if lowest > height && kestrel(t, "", "read", "--raw", "--limit", "1", "--profile", c.ProfilePath(), "--timeout", "3s").stdout == "" {
+			break
+		} else if try == 3 {
+			t.Fatalf("n1 may still have the first copy: its blocks begin at %v", lowest)
+		}
+		check(t, os.Rename(archive+"-away", archive))
+	}
 
-	b := c.inbound(c.ProfilePath(), "--timeout", "3s")
+	var b *bridge
+	await(t, "a bridge has connected", func() bool { // the short timeout is meant for the lookups, but binds its start too
+		b = c.bridge(c.ProfilePath(), "--timeout", "3s", "--listen", ":0", "--authority", "NHS")
+		var started struct{ Listen string }
+		err := b.lines.Decode(&started)
+		b.address = started.Listen
+		return err == nil
+	})
 	for ack := ""; !strings.Contains(ack, "its first copy could not be read"); { // on a busy machine the lookup may run out of time first
 		ack = b.send(first)
 		wantAck(t, ack, "\rMSA|AR|")

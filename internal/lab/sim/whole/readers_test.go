@@ -154,6 +154,9 @@ func readOneHospital(c *cluster) {
 			confirmed[p] = true
 		}
 	})
+	if len(confirmed) == 0 {
+		c.t.Error("the hospital has no receipt to compare the read with")
+	}
 	returned := 0.0
 	// Only a fresh read is sure to reach another client's last receipts.
 	for entry, err := range v.client.Read(c.ctx, client.Query{Origin: "at-" + h.Name, Fresh: true}) {
