@@ -53,7 +53,7 @@ func storeOfAnother(dir string, log ledger.Hash) *store {
 	if files, err := os.ReadDir(filepath.Join(dir, Folder)); errors.Is(err, fs.ErrNotExist) || err == nil && len(files) == 0 {
 		return nil
 	}
-	return &store{folder: disk.Folder{FS: vfs.NewReadOnly(vfs.OS{}), Dir: dir, Log: log}}
+	return &store{folder: disk.Folder{FS: vfs.NewReadOnly(vfs.OS{}), Dir: dir, Log: log}, readOnly: true}
 }
 
 // Needed returns those of some data folders that have records which all before them lack, or whose records cannot be read.

@@ -38,6 +38,7 @@ var salt = disk.Salt([]byte("\x00access\x00"))
 type store struct {
 	folder   disk.Folder
 	maxBytes int64
+	readOnly bool        // it is another node's
 	keepsAll func() bool // as in [Config]
 
 	mu        await.Mutex
@@ -152,7 +153,7 @@ func (s *store) load() error {
 			s.unindexed++
 		}
 	}
-	if stale := len(index) > 0; (stale || s.unindexed >= maxUnindexed) && s.saveIndex() != nil {
+	if stale := len(index) > 0; !s.readOnly && (stale || s.unindexed >= maxUnindexed) && s.saveIndex() != nil {
 		return s.folder.Remove(indexFile) // the name of a file that was dropped may be used again
 	}
 	return nil

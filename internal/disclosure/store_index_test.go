@@ -1,6 +1,8 @@
 package disclosure
 
 import (
+	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -8,6 +10,7 @@ import (
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/disk/vfs"
+	"example.com/kestrel/ledger"
 )
 
 // A countingFS counts the openings of files of batches.
@@ -53,4 +56,20 @@ func TestAStartReadsFewFilesAndRotInTheRestIsMended(t *testing.T) {
 		w.start("n1", w.node("n1").disk)
 		w.want("n1", "n6 ehr dr-a")
 	})
+}
+
+func TestAFolderWhoseIndexIsStaleCanBeCopied(t *testing.T) {
+	log, other, dir := ledger.Hash{1}, t.TempDir(), t.TempDir()
+	if err := os.Mkdir(filepath.Join(other, Folder), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if err := disk.ReplaceItems(disk.Folder{FS: vfs.OS{}, Dir: other, Log: log}, indexFile, &indexed{name: "of a file that was dropped"}); err != nil {
+		t.Fatal(err)
+	}
+	if err := Copy(other, dir, log); err != nil {
+		t.Error(err)
+	}
+	if needed := Needed(log, []string{other}); len(needed) > 0 {
+		t.Error("a folder with no records is needed")
+	}
 }
