@@ -93,7 +93,7 @@ func (v *view) followReading(node ledger.Key, d departure) departure {
 	last := v.peers[node]
 	d.sharedFrom = min(d.sharedFrom, v.sharedFrom())
 	d.own.note(d.unreadFrom(last), v.now)
-	switch wanted := d.mayHold(last); {
+	switch wanted := d.mayHold(last, len(v.membership().Custody.Lost) > 0); {
 	case v.alive(node) && !v.cannotRead(node, d):
 		d.errand = Errand{}
 	case d.errand == Errand{} || wanted.From < d.errand.From:
@@ -117,14 +117,15 @@ func (d departure) unreadFrom(last *peer) ledger.Position {
 }
 
 // mayHold returns where the reading for a leaver must begin. What it said with a seat counts only if that was its last,
-// since a restart can raise its retention, and if nothing was amiss: a node keeps what it cannot read back, and says nothing of what it has below a hole.
-func (d departure) mayHold(last *peer) Errand {
+// since a restart can raise its retention, and if nothing was amiss: a node keeps what it cannot read back, and says nothing of what it has below a hole,
+// such as blocks that have been written off.
+func (d departure) mayHold(last *peer, writtenOff bool) Errand {
 	if last == nil || last.Committed >= d.knownBy {
 		return Errand{From: d.unreadFrom(last), FromBlock: math.MaxUint64}
 	}
 	h := last.Holding
 	amiss := h.ArchiveFault || h.Lacking > 0 || last.Facts != nil && last.Facts.Restocking > 0 || h.Oldest == math.MaxUint64
-	if amiss || last.Seat() != d.seat {
+	if amiss || writtenOff || last.Seat() != d.seat {
 		return Errand{}
 	}
 	return Errand{From: h.Oldest, FromBlock: h.From}

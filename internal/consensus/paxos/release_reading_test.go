@@ -9,6 +9,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/ledger"
 )
 
@@ -121,6 +122,10 @@ func TestTheLeaderReadsBackForALeaverThatCannot(t *testing.T) {
 		"it was last heard with an earlier seat": {hear: func(p parting) {
 			p.seat.Incarnation--
 			withSeat(Holding{Oldest: 500, From: 70})(p)
+		}},
+		"it may have blocks below some that are written off": {hear: func(p parting) {
+			withSeat(Holding{Oldest: 500, From: 70})(p)
+			p.view.membership().Custody.Lost = ranges.Ranges{{Low: 60, High: 69}}
 		}},
 		"it is revoked": {from: 100, fromBlock: 7, hear: func(p parting) {
 			withSeat(Holding{Oldest: 100, From: 7})(p)

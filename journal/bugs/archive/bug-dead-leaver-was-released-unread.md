@@ -11,8 +11,15 @@ The command said that it could be switched off, and once it was erased acknowled
 [Where it begins](../../../docs/design/storage.md#leavers-that-cannot-read) goes by the leaver's last heartbeat. It ends at the lowest position from which most acceptors have had their share since the departure.
 That end stays put on a busy log, since those acceptors read back whatever they drop. If no one gets on for 30 s, the status says so, and names the waiver. No message changes.
 
+**The first fix was not enough.** An independent check of it lost entries in three more ways, each with a hole in the leaver's copy that no count in its heartbeat showed:
+blocks that had been written off (F71), an absence and then a lower retention (F72), and one pause of 30 s under load (F73). The reading began above the hole.
+A heartbeat has no field for a node's lowest copy, and adding one would change the protocol. So a node with blocks beyond a hole says that it cannot tell from where it has its share, as after a restart.
+The leader knows of what is written off, and then believes no seated heartbeat. In all three cases it now reads from the start of the archive.
+Such a node also counts for no share until the hole has left its retention. If most acceptors have one, a leaver reads back all that it holds, and the status understates what is on the nodes.
+
 **Rejected.**
 
+- *Always reading from the start.* That is simpler, but every dead node of a large log would then need a waiver.
 - *A warning from the command.* That was the first answer. Whatever erases a machine at its release never reads it.
 - *Each witness reads.* Followers do not hear each other, so they cannot tell that a leaver is dead, or what it held. Every release would have read the whole archive several times.
 - *Believing any heartbeat from a seat.* A node keeps what it cannot read back, says nothing of what lies below a hole, and may since have restarted with a larger retention.
@@ -24,5 +31,5 @@ Meanwhile the cluster is not healthy, and a revoked leaver holds one of the mino
 **What is left.** The reading is the leader's word, as the leaver's own is the leaver's. A leader of `0a5b7b2` reads nothing.
 A revoked leaver [cannot mend what is found](../keys/bug-revocation-took-a-replicas-last-copy.md).
 
-**Tests.** `TestTheLeaderReadsBackForALeaverThatCannot`, `TestTheLeaderReadsAgainForALeaverThatOwnsUpToOlderEntries`, `TestAReadingThatNoOneGetsOnWithIsNotRoutine`,
+**Tests.** `TestAnAcceptorWithBlocksBelowAHoleCannotTellWhatItHolds`, `TestTheLeaderReadsBackForALeaverThatCannot`, `TestTheLeaderReadsAgainForALeaverThatOwnsUpToOlderEntries`, `TestAReadingThatNoOneGetsOnWithIsNotRoutine`,
 `TestAnErrandStopsAtDamageAmongItsBlocks` and `TestAnErrandsReadingIsForgottenWhileTheArchiveIsAway`.
