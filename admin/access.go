@@ -31,7 +31,7 @@ type Disclosure struct {
 	// Time and Until are of the first and the last that are added up here. For missing records they are the gap's ends, if it has them.
 	Time  time.Time `json:"time,omitzero"`
 	Until time.Time `json:"until,omitzero"`
-	Count uint64    `json:"count,omitempty"` // of the lookups, reads or receipts that are added up
+	Count uint64    `json:"count,omitempty"` // of the answers that are added up; a long lookup has one for each page
 
 	Detail string `json:"detail,omitempty"` // the node's role, or why its records are missing
 }

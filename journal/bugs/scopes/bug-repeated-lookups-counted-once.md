@@ -10,4 +10,6 @@
 
 **A wrong turn.** The checker first demanded a line for each lookup. Like lines of one day are added up, as the guide says, so it now takes each line's `count`.
 
+**Pages.** An independent check of the fix (H71) found that a lookup of 3,000 entries has a count of 12, as it had before. Each page is an answer of its own, and no record ties them together. The field's comment now says so.
+
 **Tests.** `TestLookupsThatShareABatchAreEachCounted`, and the scenario `defaults`. **Cost.** None.
