@@ -2,9 +2,9 @@ package history
 
 import (
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
-	"math"
 	"slices"
 	"testing"
 	"time"
