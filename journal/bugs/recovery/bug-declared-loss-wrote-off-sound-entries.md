@@ -46,3 +46,14 @@ So with an archive they are still written off: `TestKnownBugWithAnArchiveADeclar
 They are written off too if the missing block's outline is lost, since nothing can then be served up to a certificate.
 
 **Tests.** `TestWithNoArchiveOnlyTheMissingBlocksAreDeclaredLost` and `TestEntriesBetweenTwoDeclaredLossesOfACopiedHistoryAreKept`.
+
+## An archive that is added later
+
+That fix has a cost, which an independent check of the fixes to recovery (H72) found on real processes. A log with no archive declared one block lost, from a survivor that had filled its disk from peers.
+It was then given an archive, and was still unhealthy after 180 s. Every acceptor served the entries before the hole, but none uploaded them. The status called their blocks lost, and offered `lost=1-22@1`, which would write them off.
+
+**The cause.** An upload needs a span that ends on a certificate, and the copied span runs on into the lost block. Nodes mend a gap from its top, so in the test the certified blocks further down are not uploaded either.
+
+**It is open.** The fix stays, since the old bug lost sound entries, and here they can still be read. No fix of this was tried.
+`TestKnownBugAnArchiveAddedAfterADeclaredLossCallsSoundEntriesLost` shows it on the archivers alone, with a stand-in for the recovered history.
+`TestALaterArchiveGetsTheCertifiedBlocksBeforeADeclaredLoss` is its control: there the block before the hole has a certificate.

@@ -9,4 +9,4 @@
 **The test.** `TestALookupThatWasRefusedIsListedAsRefused`.
 
 **What is left.** An answer that is lost on its way is listed, since the node cannot know. A call that a gateway passes on has a line for each of the two nodes, and the acceptor's names the gateway.
-Both are true, and each is a different hospital's word, so they are not joined.
+Both are true, and each is a different hospital's word, so they are not joined: `TestKnownBugACallThatIsPassedOnIsListedTwice`.
