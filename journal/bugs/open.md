@@ -1,0 +1,142 @@
+# What was tried for each open bug
+
+This page gives a verdict for each row and bullet of [the known issues](../../docs/known-issues.md), and for the bugs that its prose names. It goes only by what the journal records.
+An attempt means that code was written or run. A test that shows a bug is no attempt to fix it.
+
+| Verdict | Meaning | Losses and wrong answers | All |
+|---|---|--:|--:|
+| tried, and failed | Code was written or run against what the row describes, and was not kept | 7 | 13 |
+| partly fixed | A fix in the product closed part of the bug, and the row is what it left | 19 | 45 |
+| no fix is possible, as shown | The journal argues that no fix exists, under the assumptions that it states. No machine has checked the argument | 5 | 7 |
+| only reasoned about | Cures were weighed, and none was built | 4 | 38 |
+| not tried | The journal records no attempt, and at most names a cure | 1 | 24 |
+| **In all** | | 36 | 127 |
+
+"Partly fixed" does not mean that the rest was attempted. Of those 19 losses and wrong answers, the rest was only reasoned about in 13, and not tried in 6.
+So for 24 of the 36, what is still open has had neither an attempt nor a proof that no fix exists.
+
+## Data can be lost, or an answer can be wrong
+
+| Bug | Verdict | The journal |
+|---|---|---|
+| Half an HL7 order can be stored | no fix is possible, as shown | [With that flag, a half and a whole have the same bytes](hl7/bug-stall-stored-half-an-order.md) |
+| A new HL7 order can pass its cancellation | partly fixed | [Fixed for a malformed cancellation](hl7/bug-wrong-patients-cancellation-held-nothing.md#what-is-left). The rest was only reasoned about |
+| An `Idempotency-Key` can serve a second patient | tried, and failed | [A second note was built, and a race got past it](fhir/bug-key-with-other-content.md#what-is-left) |
+| A dispense can contain another patient's order | partly fixed | [Ids of one server are compared](fhir/bug-two-servers-ids-were-compared.md). The rest was not tried |
+| Kafka can get an entry twice | partly fixed | [Fixed for a forgotten offset](sink/bug-kafka-forgot-the-place.md#what-is-left). The rest was not tried |
+| An old Python consumer can write over another's place | partly fixed | [Fixed in this release's package](client/bug-python-wrote-over-a-bridges-place.md#what-is-left). The rest was only reasoned about |
+| Images of whole disks can fork the log | no fix is possible, as shown | [An image looks like a power cut. Copied files are mostly caught; for a paused leader nothing was tried](consensus/bug-old-disks-of-an-earlier-group.md#what-is-left) |
+| Copies from before the first start can fork the log | only reasoned about | [A mark made by `node init` would stop sound first starts](consensus/bug-old-disks-of-an-earlier-group.md#what-is-left) |
+| Records of access can be lost | tried, and failed | [Waiting for a keeper broke promise 82](scopes/bug-what-stays-open.md#what-was-tried) |
+| A whole run's records can vanish | partly fixed | [Fixed from protocol 7](scopes/bug-answered-before-the-run-was-known.md). The rest was only reasoned about |
+| A log that discards drops routine records | only reasoned about | [One reader could fill the disk, or stop reads](scopes/bug-what-stays-open.md) |
+| The plain record loses lines | tried, and failed | [Other lines were kept, and synced. A flood still hid a lookup](scopes/bug-what-stays-open.md#what-was-tried) |
+| At protocol 6 an honest node can be named | partly fixed | [Fixed from protocol 7](consensus/bug-open-among-members.md). The rest was only reasoned about |
+| A replica can drop the last sound copy | partly fixed | [Fixed but for readings of the last 10 s](archive/bug-a-busy-replica-dropped-the-last-copy.md). The rest was only reasoned about |
+| The scrub reads little of a busy log's archive | tried, and failed | [A higher rate broke a fault test's limit, and read 22 blocks of 246](archive/bug-scrub-reads-little.md) |
+| A new node uses a copied index before it has checked it | partly fixed | [The copy is checked afterwards](storage/bug-copied-index-is-unchecked.md). The rest was only reasoned about |
+| A reader can skip entries that are left | tried, and failed | [Naming an earlier start broke promise 50](storage/bug-gone-skips-what-is-left.md) |
+| One node can leave an entry out of a lookup | partly fixed | [The Go and Python clients ask a second hospital](client/bug-lookup-taken-on-trust.md#the-clients-own-node). The rest was only reasoned about |
+| Two hospitals can hide an entry from a scoped client | partly fixed | [Fixed if its own node is heard](scopes/bug-client-took-two-words-against-its-own-node.md). The rest was only reasoned about |
+| A liar can make a JSON caller's fresh read stale | no fix is possible, as shown | [The caller checks no signature, and gets the same bytes](client/bug-named-nodes-word.md) |
+| A lost segment can cost the entries after it | partly fixed | [A restore passes one lost object, and saves what it gives up](recovery/bug-lost-outline-stops-a-restore.md#what-is-left). The rest was only reasoned about |
+| A node of `0a5b7b2` can lose the entries before a declared loss | partly fixed | [No such node is given a role. An early checkpoint was undone](recovery/bug-no-rollback-after-a-declared-loss.md). The rest was only reasoned about |
+| `kestrel orphans` can miss a declared loss | partly fixed | [Fixed if a folder shows the loss](recovery/bug-orphans-silent-on-a-declared-loss.md). The rest was only reasoned about |
+| A declared loss can take sound blocks with it | tried, and failed | [With an archive, the blocks that were spared were never uploaded](recovery/bug-declared-loss-wrote-off-sound-entries.md#blocks-under-one-certificate) |
+| The status can call sound entries lost | not tried | [Another fix caused it](recovery/bug-declared-loss-wrote-off-sound-entries.md#an-archive-that-is-added-later) |
+| JSON and HL7 callers keep no evidence | partly fixed | [Fixed for Python's callers](blame/bug-python-kept-no-commits.md). The rest was only reasoned about |
+| A lost segment can hide entries before it | no fix is possible, as shown | [Two logs can leave the same archive. Earlier rounds are now linked](archive/bug-lost-segment-hid-earlier-entries.md#what-is-left) |
+| Former founders' keys can feign a quorum | no fix is possible, as shown | [The client gets the same bytes as from a true quorum](status/bug-status-was-one-nodes-word.md#why-no-fix-is-possible-for-most-founders-keys) |
+| A machine that is resumed twice is convicted | tried, and failed | [Convicting only with a fork let liars go free](blame/bug-restored-node-named.md#what-cannot-be-closed) |
+| The status can miss a cut link | partly fixed | [Fixed if both ends report it](status/bug-status-missed-a-cut-between-followers.md). The rest was not tried |
+| The last copy of the sets of patients is believed | only reasoned about | [Another fix caused it. A hash in the log needs a new format](scopes/bug-last-copy-of-the-sets.md#what-is-left) |
+| A revocation can take the last sound copy | partly fixed | [Refused if the damage is known](keys/bug-revocation-took-a-replicas-last-copy.md). The rest was only reasoned about |
+| The status can blame a sound node | only reasoned about | [A second hospital would repeat the leader](status/bug-status-was-one-nodes-word.md) |
+| The status is healthy for the first 30 s of a replica's fault | partly fixed | [It used to stay healthy](storage/bug-healthy-beside-a-replicas-problems.md). The rest was not tried |
+| Old nodes can say that a dead newcomer took over | partly fixed | [Fixed in this release's nodes](status/bug-replace-said-a-dead-newcomer-took-over.md). The rest was not tried |
+| A release can take the last sound copy beside `0a5b7b2` | partly fixed | [Fixed in this release's nodes](archive/bug-dead-leaver-was-released-unread.md). The rest was not tried |
+
+## One key can do too much
+
+| Bug | Verdict | The journal |
+|---|---|---|
+| Refused entries can stop a consumer | only reasoned about | [Four options](sink/bug-refused-entries-stop-a-consumer.md) |
+| One refused message stops an HL7 feed | only reasoned about | [Row K64](hl7/bug-open-in-the-bridges.md) |
+| A flood of a patient's key keeps orders out | tried, and failed | [Pausing the flooder was built, and removed](hl7/bug-flood-kept-orders-out.md) |
+| Another's P-256 key can be certified | partly fixed | [Fixed for a key that is enrolled](keys/bug-twin-certified-under-another-name.md) |
+| New writer ids slow every hospital | only reasoned about | [The replicated state's rules would change](keys/bug-floods-by-one-writer.md) |
+| A local caller acts as the hospital | only reasoned about | [Four options](fhir/bug-any-caller-cancels-any-order.md) |
+| A FHIR id holds its patient's identifier | only reasoned about | [Row K74](hl7/bug-open-in-the-bridges.md) |
+| A writer can make a chart too large | only reasoned about | [Row K102](hl7/bug-open-in-the-bridges.md) |
+| A key that an earlier release narrowed keeps its rights | partly fixed | [This release refuses to narrow a key](keys/bug-narrowed-key-kept-its-rights.md) |
+| A cut-off node serves a revoked key | only reasoned about | [Row K65](consensus/bug-open-among-members.md) |
+| A key that may only write learns of entries | only reasoned about | [Row K61](scopes/bug-what-stays-open.md) |
+| Outlines show who treated a patient | only reasoned about | [Row K58](scopes/bug-what-stays-open.md) |
+| A pack's size confirms a guess | only reasoned about | [Row K84](scopes/bug-what-stays-open.md) |
+| Each source counts gains alone | only reasoned about | [Row K72](scopes/bug-what-stays-open.md) |
+| False objects hold up drops | partly fixed | [Fixed unless they keep coming](archive/bug-dropped-without-reading-back.md) |
+| A leader can backdate a request | partly fixed | [Fixed under an honest leader](keys/bug-request-outlives-certificate.md#what-is-left) |
+| A leader can starve a member that no witness watches | partly fixed | [Fixed for a member that is watched](consensus/bug-leader-starved-a-member.md) |
+| Before protocol 8, a revoked operator's asks count | partly fixed | [Fixed from 8](keys/bug-revoked-operators-asks-still-counted.md) |
+| Before 8, an ask can be erased and not taken back | partly fixed | [Fixed from 8](scopes/bug-ask-could-not-be-taken-back.md) |
+| Before 8, a removal cannot be cancelled | partly fixed | [Fixed from 8](consensus/bug-removal-could-not-be-cancelled.md) |
+| Before 8, a dead newcomer may not lapse | partly fixed | [Fixed from 8](consensus/bug-dead-newcomer-did-not-lapse.md) |
+
+## The log, a replacement or a client can wait
+
+| Bug | Verdict | The journal |
+|---|---|---|
+| Two hospitals can fill the common memory | not tried | [Only shown](../checks/check-stalls.md#left) |
+| A bridge with no digests needs the archive | partly fixed | [Fixed for a hospital with a node](../design/hl7-digests.md) |
+| An old HL7 resend waits for the archive | only reasoned about | [The cost of a fix](hl7/bug-unread-resend-was-acknowledged.md) |
+| A delivered mark waits for the archive | tried, and failed | [Fetching every body did not help a scoped key](hl7/bug-delivered-mark-waits-for-the-archive.md) |
+| A resend with no index waits for a remote archive | partly fixed | [The search reads ahead](archive/bug-resend-waited-for-each-segment.md#what-is-left) |
+| A FHIR order beyond the index cannot be read | partly fixed | [It can be cancelled](fhir/bug-old-order-could-not-be-cancelled.md) |
+| A FHIR order waits for the archive | only reasoned about | [Row K102](hl7/bug-open-in-the-bridges.md) |
+| A consumer delivers nothing while appends are slow | only reasoned about | [A longer lease would slow a failover](client/bug-sick-instance-kept-its-shards.md) |
+| A standby that lags takes over late | only reasoned about | [Three options](sink/bug-lagging-standby-takes-over-late.md) |
+| Starved nodes can lose their leader | partly fixed | [Timeouts stretch](../design/growing-timeouts.md#starved-cores) |
+| A late client dials every node again | tried, and failed | [Five changes were built, and taken out](../design/idle-clients.md) |
+| A lookup of one's own patient can be refused | no fix is possible, as shown | [Promises 74 and 75 conflict](scopes/bug-one-entry-opened-a-history.md#promise-75-is-broken-by-it) |
+| Two liars can make a replacement lapse | only reasoned about | [Row K107](consensus/bug-open-among-members.md) |
+| A leader can keep a command waiting | only reasoned about | [Row K113](consensus/bug-open-among-members.md) |
+| A log that discarded early refuses scoped reads | only reasoned about | [Row K103](scopes/bug-what-stays-open.md) |
+| Gaining too fast holds up older patients | only reasoned about | [Row K104](scopes/bug-what-stays-open.md) |
+| A lifted shut-out comes back | not tried | [It needs a new format](keys/bug-lifted-shut-out-comes-back.md) |
+| A node cannot free its full disk | not tried | [A fix is outlined](storage/bug-full-disk-stays-full.md) |
+| Inflated round numbers stall a bare majority | only reasoned about | [A cure needs a clock](consensus/bug-open-in-consensus.md) |
+| Wrong clocks and a restart stop the log | partly fixed | [Fixed if enough running nodes saw those clocks](consensus/bug-clocks-of-the-majority.md) |
+| A general restart with one disk lost waits for a person | no fix is possible, as shown | [Sound disks look like old ones](consensus/bug-slow-true-disk.md#why-no-fix-is-possible-for-a-true-disk-that-is-silent) |
+
+## Restrictions
+
+| Verdict | Bugs |
+|---|---|
+| tried, and failed | [An expired number in PID-3](hl7/bug-expired-number-was-a-second-patient.md). [A reader that ends early lacks charters](blame/bug-two-readers-across-an-anchor.md) |
+| partly fixed | [Room for 160,000 writers](../design/chunks-and-bounds.md). [`kestrel orphans` doubts a lossless recovery](recovery/bug-orphans-silent-on-a-declared-loss.md#the-fix-doubted-recoveries-that-lost-nothing). [A child order that is placed again](hl7/bug-child-order-passed-its-cancellation.md). [An instance without the cursor's files](hl7/bug-mark-covered-a-skipped-order.md). [Big5 and the like must be named](../design/hl7-text-forms.md#character-sets). [The wait for the disk before a commit is used](blame/bug-power-cut-loses-evidence.md). [A slow quorum reads as none](../design/status-patience.md) |
+| only reasoned about | [A lookup needs a second hospital](../design/one-nodes-word.md). [A merge is refused](hl7/bug-open-in-the-bridges.md). [No delivered mark covers a FHIR resource](hl7/bug-document-was-called-undelivered.md). [Plain readers are given records and notes](hl7/bug-open-in-the-bridges.md). [A call that is passed on is listed twice](scopes/bug-refused-lookup-listed-as-answered.md). [A subject with two names](../checks/check-fhir.md). [A scoped read of one's own resource needs a user](scopes/bug-one-entry-opened-a-history.md). [An uncached FHIR patient is slow](../design/fhir-bridge.md). [A recovery's 4 GiB and second copy](recovery/bug-last-resort-still-open.md). ["Gone" waits for a silent node](../design/gone-only-by-declaration.md) |
+| not tried | [A large refusal over gRPC has no proof](client/bug-empty-mark.md). [Training messages, fragments and ambiguous identifiers](../design/hl7-delivery.md). [A read from beyond the end needs a quorum](client/bug-paged-read-ends-early.md). [A cut-off gateway gives no evidence or metrics](keys/bug-released-key-reads-orders.md). The limit on one key's appends. The 5 s of `kestrel shut-out`. [Needless checks of the archive](../design/read-back-for-all.md#left) |
+
+The journal has nothing on those with no link.
+
+## Speed and size
+
+| Verdict | Bugs |
+|---|---|
+| tried, and failed | [A backlog on thin links](../design/readers-and-recovery.md) |
+| partly fixed | [Waits at a replacement with sixty hospitals](../design/rehearsal.md). [Four stories miss a target](../design/readers-and-recovery.md). [A late reader with no replica](../design/readers-and-recovery.md). [The archive is read back many times](../design/read-back-for-all.md) |
+| only reasoned about | [With no archive, a replacement slows with age](../design/replacement-at-any-age.md). [A release can take over 10 s](archive/bug-dead-leaver-was-released-unread.md). [An auditor's copy is never pruned](blame/bug-hung-node-slowed-every-turn.md). [Visits outlast the scope](scopes/bug-what-stays-open.md) |
+| not tried | [A load's first appends wait](../checks/changed-tests-5.md#still-looser-or-still-not-run-by-ci). [A replica with a whole reader still forwards](../checks/changed-tests-5.md#put-back-and-failing). [Many replicas are sent the log more than once](../checks/changed-tests-5.md#put-back-and-failing). [A pack is sent five times](../checks/changed-tests-5.md#put-back-and-failing). [A lone segment is uploaded again](../design/scarce-machines.md). Every charter stays in memory. A restore from a backup holds the log in memory. [`kestrel access` reads every record](scopes/bug-start-read-every-record.md) |
+
+The journal has nothing on those with no link.
+
+## Seen, and not shown by a test
+
+| Bug | Verdict | The journal |
+|---|---|---|
+| On starved cores, a replacement and an HL7 order waited | not tried | [Seen once each](../checks/fixes-tried-after-0a5b7b2.md) |
+| The leader falls behind with its drops | partly fixed | [Four causes were fixed](archive/bug-damage-outlasted-its-mending.md#the-leader-fell-behind-with-its-drops) |
+| An era from an old disk was slow to read | not tried | [A second run did not show it](recovery/bug-era-from-an-old-disk-was-slow.md) |
+| A shared folder needs one user id | not tried | Nothing |
+| The forecast of a newcomer's copying is rough | not tried | [Only seen](../checks/newcomer.md) |
+| A restart of all three gave no read | not tried | [Sixteen more restarts did not show it](../checks/check-archive-rule.md#findings) |
