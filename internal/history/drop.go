@@ -49,11 +49,9 @@ func (h *History) LacksBodies(blocks blockstore.Range) bool {
 }
 
 // Copies returns the blocks of which this node may have a body that it has not let go.
-func (h *History) Copies() blockstore.Ranges { return h.undropped().Union(h.packs.Due()) }
-
-func (h *History) undropped() blockstore.Ranges {
+func (h *History) Copies() blockstore.Ranges {
 	dropped := blockstore.Range{Low: 1, High: max(ledger.Height(h.droppedBelow.Load()), 1) - 1}
-	return h.store.Inventory().Held.Without(dropped).Union(h.whole())
+	return h.store.Inventory().Held.Without(dropped).Union(h.whole()).Union(h.packs.Due())
 }
 
 // Retained returns the blocks within the node's retention that it has whole, or has an acceptor's share of. It is cheap.

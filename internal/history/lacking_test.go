@@ -2,7 +2,6 @@ package history
 
 import (
 	"errors"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -127,22 +126,4 @@ func TestALeaverThatHasJustLostItsSeatMayHoldAnyEntry(t *testing.T) {
 			c.Errorf("it says that it has nothing before position %d", oldest)
 		}
 	})
-}
-
-func TestAnAcceptorWithBlocksBelowAHoleCannotTellWhatItHolds(t *testing.T) {
-	for _, writtenOff := range []bool{false, true} {
-		simulate(t, 40, func(c *historyCluster) {
-			c.log.State.Membership.Archive = ledger.Hash{1}
-			config := Config{RetainBytes: 1, Archiver: new(fakeArchiver)} // which lets nothing go
-			if writtenOff {
-				c.record(func(custody *state.Custody) { custody.Lost = disk.Ranges{{Low: 11, High: 19}} })
-			}
-			c.keepFrom.Store(40)
-			n := c.startSeated(1, config).followOutlines(1, 10, true).followOutlines(20, 40, true)
-			time.Sleep(time.Minute)
-			if oldest := n.Oldest(); (oldest == math.MaxUint64) == writtenOff {
-				c.Errorf("it says that it has entries from position %d; that the hole is written off is %v", oldest, writtenOff)
-			}
-		})
-	}
 }

@@ -102,16 +102,16 @@ func (k *Keeper) readOn(ctx context.Context, status *paxos.Status, errand paxos.
 
 // firstOfErrand returns the block at which an errand begins, or 0 if the store does not answer.
 func (k *Keeper) firstOfErrand(ctx context.Context, status *paxos.Status, errand paxos.Errand) ledger.Height {
-	if errand.From == 0 || errand.FromBlock <= 1 {
+	if errand.From == 0 {
 		return 1
 	}
 	keepFrom := status.Membership.KeepFrom
 	if p, err := k.config.Proposal(min(keepFrom, status.Committed.Height)); err == nil && p.First <= errand.From {
-		return min(p.Height, errand.FromBlock)
+		return p.Height
 	}
 	switch first, err := k.reader.Locate(ctx, errand.From, keepFrom-1); {
 	case err == nil:
-		return min(first, errand.FromBlock)
+		return first
 	case archive.Unusable(err) || isRefusal(err):
 		return 1
 	default:

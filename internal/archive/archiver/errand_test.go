@@ -39,19 +39,18 @@ func (c *cluster) startErrand(errand func() paxos.Errand, harm func()) func() le
 
 func TestAnErrandStopsAtDamageAmongItsBlocks(t *testing.T) {
 	for name, story := range map[string]struct {
-		fromPositionOf, fromBlock ledger.Height
-		stops                     bool
+		fromPositionOf ledger.Height
+		stops          bool
 	}{
-		"from the start":           {1, 0, true},
-		"from the block's entries": {3, math.MaxUint64, true},
-		"from the block":           {4, 3, true},
-		"from above it":            {4, 4, false},
+		"from the start":           {1, true},
+		"from the block's entries": {3, true},
+		"from above it":            {4, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulateAt(t, ledger.Protocol7, 3, 0, func(c *cluster) {
 				run := c.startErrand(
 					func() paxos.Errand {
-						return paxos.Errand{From: c.log.Block(story.fromPositionOf).First, FromBlock: story.fromBlock}
+						return paxos.Errand{From: c.log.Block(story.fromPositionOf).First}
 					},
 					func() { c.flipBit(c.objects(archive.Bodies)[2]) })
 				switch below, rotten := run(), c.log.Block(3).First; {

@@ -16,15 +16,11 @@ import (
 // leaverGrace is how long a leaver must make no headway for the leader's reading to count. Its own word is better, since it knows what it holds.
 const leaverGrace = 5 * time.Second
 
-// maxSeatSearch bounds the charters that are searched for a leaver's last seat.
-const maxSeatSearch = 16
-
-// An Errand has the leader's node read the archive back for a leaver, upwards from the lower of a position and a block.
+// An Errand has the leader's node read the archive back for a leaver, upwards from a position.
 type Errand struct {
-	Leaver    ledger.Key
-	At        ledger.Height // the log's height when it was given, so that no earlier reading counts
-	From      ledger.Position
-	FromBlock ledger.Height
+	Leaver ledger.Key
+	At     ledger.Height // the log's height when it was given, so that no earlier reading counts
+	From   ledger.Position
 }
 
 // Readings gives, for each errand, the position below which the node has found the archive sound.
@@ -37,7 +33,6 @@ func (c *Core) ObserveReadings(readings Readings) { c.readings = readings }
 type departure struct {
 	changed ledger.Height // the block that made it a leaver
 	knownBy ledger.Height // a leaver that has committed this block knows that it has no seat
-	seat    ledger.Seat   // its last as an acceptor; zero if none was found
 
 	// sharedFrom is the lowest position from which most acceptors have had their share since. Each reads back what it drops.
 	sharedFrom ledger.Position
@@ -70,7 +65,7 @@ func (v *view) noteDepartures(leavers []ledger.Key) {
 		d, ok := known[node]
 		if !ok || d.changed != leaver.Changed {
 			d = departure{changed: leaver.Changed, knownBy: max(leaver.Changed, v.chain.Charter().Base.Height+1), sharedFrom: math.MaxUint64}
-			d.seat, d.own.at = v.lastSeat(node), v.now
+			d.own.at = v.now
 		}
 		if v.departures == nil {
 			v.departures = map[ledger.Key]departure{}
@@ -79,26 +74,16 @@ func (v *view) noteDepartures(leavers []ledger.Key) {
 	}
 }
 
-func (v *view) lastSeat(node ledger.Key) ledger.Seat {
-	for charter, n := v.chain.Charter(), 0; charter != nil && n < maxSeatSearch; charter, n = v.Lineage.Charter(charter.Base.Charter), n+1 {
-		if seat, ok := charter.Acceptors.SeatOf(node); ok {
-			return seat
-		}
-	}
-	return ledger.Seat{}
-}
-
 // followReading notes how far a leaver has got, and gives this node an errand while the leaver is silent or gets no further.
 func (v *view) followReading(node ledger.Key, d departure) departure {
-	last := v.peers[node]
+	from := d.unreadFrom(v.peers[node])
 	d.sharedFrom = min(d.sharedFrom, v.sharedFrom())
-	d.own.note(d.unreadFrom(last), v.now)
-	switch wanted := d.mayHold(last, len(v.membership().Custody.Lost) > 0); {
+	d.own.note(from, v.now)
+	switch {
 	case v.alive(node) && !v.cannotRead(node, d):
 		d.errand = Errand{}
-	case d.errand == Errand{} || wanted.From < d.errand.From:
-		d.errand, d.ofLeader = wanted, frontier{at: v.now}
-		d.errand.Leaver, d.errand.At = node, v.chain.Height()
+	case d.errand == Errand{} || from < d.errand.From:
+		d.errand, d.ofLeader = Errand{Leaver: node, At: v.chain.Height(), From: from}, frontier{at: v.now}
 	}
 	d.ofLeader.note(v.readings[d.errand], v.now)
 	return d
@@ -109,26 +94,12 @@ func (v *view) cannotRead(node ledger.Key, d departure) bool {
 }
 
 // unreadFrom returns the first position of which a leaver may have the last sound copy, by its word as a leaver.
+// A seated heartbeat does not tell of what a node has below a hole, or has yet to drop.
 func (d departure) unreadFrom(last *peer) ledger.Position {
 	if last == nil || last.Committed < d.knownBy {
 		return 0
 	}
 	return last.Holding.unreadFrom()
-}
-
-// mayHold returns where the reading for a leaver must begin. What it said with a seat counts only if that was its last,
-// since a restart can raise its retention, and if nothing was amiss: a node keeps what it cannot read back, and says nothing of what it has below a hole,
-// such as blocks that have been written off.
-func (d departure) mayHold(last *peer, writtenOff bool) Errand {
-	if last == nil || last.Committed >= d.knownBy {
-		return Errand{From: d.unreadFrom(last), FromBlock: math.MaxUint64}
-	}
-	h := last.Holding
-	amiss := h.ArchiveFault || h.Lacking > 0 || last.Facts != nil && last.Facts.Restocking > 0 || h.Oldest == math.MaxUint64
-	if amiss || writtenOff || last.Seat() != d.seat {
-		return Errand{}
-	}
-	return Errand{From: h.Oldest, FromBlock: h.From}
 }
 
 // sharedFrom returns the position from which most acceptors have their share of every entry.

@@ -9,7 +9,6 @@ import (
 
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/ledgertest"
-	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/ledger"
 )
 
@@ -105,29 +104,24 @@ func TestTheLeaderReadsBackForALeaverThatCannot(t *testing.T) {
 		return func(p parting) { p.hearLeaver(p.chain.Charter().Base.Height, h) }
 	}
 	for name, story := range map[string]struct {
-		hear      func(parting)
-		lives     bool
-		from      ledger.Position
-		fromBlock ledger.Height
+		hear  func(parting)
+		lives bool
+		from  ledger.Position
 	}{
-		"it was never heard":                {hear: func(parting) {}, fromBlock: math.MaxUint64},
-		"it died with a seat":               {hear: withSeat(Holding{Oldest: 100, From: 7}), from: 100, fromBlock: 7},
+		"it was never heard":                {hear: func(parting) {}},
+		"it died with a seat":               {hear: withSeat(Holding{Oldest: 100, From: 7})},
 		"it died with a hole in its copy":   {hear: withSeat(Holding{Oldest: 900, From: 70, Lacking: 9})},
 		"it died as it restarted":           {hear: withSeat(Holding{Oldest: math.MaxUint64, From: 70})},
 		"it died cut off from the archive":  {hear: withSeat(Holding{Oldest: 500, From: 70, ArchiveFault: true})},
 		"it is heard, and its disk is hung": {hear: withSeat(Holding{Oldest: 500, From: 70, ArchiveFault: true}), lives: true},
 		"it died as it read": {
-			hear: func(p parting) { p.hearLeaver(p.chain.Height(), Holding{Oldest: 100}.WithReadBelow(200)) }, from: 200, fromBlock: math.MaxUint64,
+			hear: func(p parting) { p.hearLeaver(p.chain.Height(), Holding{Oldest: 100}.WithReadBelow(200)) }, from: 200,
 		},
 		"it was last heard with an earlier seat": {hear: func(p parting) {
 			p.seat.Incarnation--
 			withSeat(Holding{Oldest: 500, From: 70})(p)
 		}},
-		"it may have blocks below some that are written off": {hear: func(p parting) {
-			withSeat(Holding{Oldest: 500, From: 70})(p)
-			p.view.membership().Custody.Lost = ranges.Ranges{{Low: 60, High: 69}}
-		}},
-		"it is revoked": {from: 100, fromBlock: 7, hear: func(p parting) {
+		"it is revoked": {hear: func(p parting) {
 			withSeat(Holding{Oldest: 100, From: 7})(p)
 			p.view.membership().Revoked = []state.Revocation{{Key: p.leaver}}
 		}},
@@ -143,8 +137,8 @@ func TestTheLeaderReadsBackForALeaverThatCannot(t *testing.T) {
 					t.Fatal("its release is sought, though no one has read its oldest entries back")
 				}
 			}
-			if e := p.leaderReads(t, 499); e.From != story.from || e.FromBlock != story.fromBlock {
-				t.Errorf("the leader reads from position %d, or block %d", e.From, e.FromBlock)
+			if e := p.leaderReads(t, 499); e.From != story.from {
+				t.Errorf("the leader reads from position %d", e.From)
 			}
 			if p.seeksReleaseAfter(0) {
 				t.Fatal("its release is sought, though position 499 has not been read back")
@@ -164,7 +158,7 @@ func TestTheLeaderReadsBackForALeaverThatCannot(t *testing.T) {
 
 func TestTheLeaderReadsAgainForALeaverThatOwnsUpToOlderEntries(t *testing.T) {
 	p := newParting(t)
-	p.hearLeaver(p.chain.Charter().Base.Height, Holding{Oldest: 400, From: 70})
+	p.hearLeaver(p.chain.Height(), Holding{Oldest: 400}.WithReadBelow(0))
 	p.seeksReleaseAfter(time.Second)
 	p.leaderReads(t, 500)
 	if p.seeksReleaseAfter(time.Second) {

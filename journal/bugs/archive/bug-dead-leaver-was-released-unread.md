@@ -8,28 +8,28 @@ The command said that it could be switched off, and once it was erased acknowled
 **Cause.** Only the leaver read back what it alone held. If it could not, the leader either did without the reading or waited for ever.
 
 **Fix.** The leader's node reads for a leaver that is revoked, or has made no headway for 5 s. It stops at damage, so the leaver is kept, and mends the archive if it is started.
-[Where it begins](../../../docs/design/storage.md#leavers-that-cannot-read) goes by the leaver's last heartbeat. It ends at the lowest position from which most acceptors have had their share since the departure.
+[Where it begins](../../../docs/design/storage.md#leavers-that-cannot-read) goes by the node's word as a leaver, and is else the start of the archive. It ends at the lowest position from which most acceptors have had their share since the departure.
 That end stays put on a busy log, since those acceptors read back whatever they drop. If no one gets on for 30 s, the status says so, and names the waiver. No message changes.
 
-**The first fix was not enough.** An independent check of it lost entries in three more ways, each with a hole in the leaver's copy that no count in its heartbeat showed:
-blocks that had been written off (F71), an absence and then a lower retention (F72), and one pause of 30 s under load (F73). The reading began above the hole.
-A heartbeat has no field for a node's lowest copy, and adding one would change the protocol. So a node with blocks beyond a hole says that it cannot tell from where it has its share, as after a restart.
-The leader knows of what is written off, and then believes no seated heartbeat. In all three cases it now reads from the start of the archive.
-Such a node also counts for no share until the hole has left its retention. If most acceptors have one, a leaver reads back all that it holds, and the status understates what is on the nodes.
+**Two attempts believed a seated heartbeat, and both failed.**
+
+1. The reading began at the oldest block that the heartbeat named, if nothing was amiss. An independent check lost entries in three ways, each with a hole in the leaver's copy that no count showed:
+   blocks that had been written off (F71), an absence and then a lower retention (F72), and one pause of 30 s under load (F73).
+2. A node with blocks beyond a hole said that it could not tell what it held. Another check lost entries with no hole, from a node that lagged with its drops (L73).
+   And once two of three acceptors had been paused, a sound leaver read back its whole disk, which took 57 s and not 7 (L74).
+
+A heartbeat has no field for a node's lowest copy, and adding one would change the protocol. So both attempts are gone, and no seated heartbeat is believed.
 
 **Rejected.**
 
-- *Always reading from the start.* That is simpler, but every dead node of a large log would then need a waiver.
 - *A warning from the command.* That was the first answer. Whatever erases a machine at its release never reads it.
 - *Each witness reads.* Followers do not hear each other, so they cannot tell that a leaver is dead, or what it held. Every release would have read the whole archive several times.
-- *Believing any heartbeat from a seat.* A node keeps what it cannot read back, says nothing of what lies below a hole, and may since have restarted with a larger retention.
 
-**Cost.** See [the measurements](../../design/cost-of-a-release.md). Among equal retentions the reading is about what the log has grown since the leaver died.
-But it is the whole archive if the leader never heard the leaver, or last heard it restocking, restarting or cut off from the archive. Promise 69's 10 s is then missed on any large log, and a new leader begins again.
+**Cost.** See [the measurements](../../design/cost-of-a-release.md). For a node that dies in its seat the reading is the whole archive. Promise 69's 10 s is then missed on any large log, and a new leader begins again.
 Meanwhile the cluster is not healthy, and a revoked leaver holds one of the minority's places for revoked seats. A waiver ends the wait. No append waits, and nor does the newcomer's seat.
 
-**What is left.** The reading is the leader's word, as the leaver's own is the leaver's. A leader of `0a5b7b2` reads nothing.
+**What is left.** With a node's lowest copy in its heartbeat, the reading would be short. The reading is the leader's word, as the leaver's own is the leaver's. A leader of `0a5b7b2` reads nothing.
 A revoked leaver [cannot mend what is found](../keys/bug-revocation-took-a-replicas-last-copy.md).
 
-**Tests.** `TestAnAcceptorWithBlocksBelowAHoleCannotTellWhatItHolds`, `TestTheLeaderReadsBackForALeaverThatCannot`, `TestTheLeaderReadsAgainForALeaverThatOwnsUpToOlderEntries`, `TestAReadingThatNoOneGetsOnWithIsNotRoutine`,
+**Tests.** `TestTheLeaderReadsBackForALeaverThatCannot`, `TestTheLeaderReadsAgainForALeaverThatOwnsUpToOlderEntries`, `TestAReadingThatNoOneGetsOnWithIsNotRoutine`,
 `TestAnErrandStopsAtDamageAmongItsBlocks` and `TestAnErrandsReadingIsForgottenWhileTheArchiveIsAway`.
