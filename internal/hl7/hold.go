@@ -76,6 +76,9 @@ func (s *server) holdOf(ctx context.Context, o order, missing []missingCancellat
 		return s.lookup(ctx, s.index, order{key: o.key})
 	})
 	for _, c := range missing {
+		if c.key == o.key && c.digest.id == o.digest.id { // it would wait for itself
+			continue
+		}
 		isHers, isAnothers := c.key == o.key, c.key != o.key
 		if c.key == "" {
 			isHers, isAnothers = compareIDs(c.patient, patient)

@@ -281,3 +281,11 @@ func (w *countedWard) Lookup(ctx context.Context, key string, options client.Loo
 	}
 	return w.ward.Lookup(ctx, key, options)
 }
+
+func TestAChangeOfOrderThatIsRepeatedInABatchDoesNotWaitForItself(t *testing.T) {
+	s := wardBridge()
+	s.wants(t, onPatient("ann", "1", "ORC|NW|6"), "AA")
+	change := onPatient("ann", "3", "ORC|CA|6\rORC|NW|8")
+	s.wants(t, batchOf(onPatient("bob", "2", "ORC|NW|5\rZKC|misspelt"), change, change), "AE AR AR")
+	s.wants(t, change, "AA")
+}

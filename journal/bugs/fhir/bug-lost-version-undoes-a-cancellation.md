@@ -18,6 +18,7 @@
 
 **What stays.** A lost version still replaces an open version with a lower number, such as one that is on hold. A lost cancellation whose number is taken is still no version, and a search warns of it. Consumers deliver every entry. The runbook now says to send orphans through their bridge.
 
-**HL7.** The bridge answers `AE` to a lost `NW` that is sent again after a `CA` of the new era. Real processes did so before this fix too. An HL7 payload has no era, and nothing judges one that is appended by other means.
+**HL7.** The bridge answers `AE` to a lost `NW` that is sent again after a `CA` of the new era. Real processes did so before this fix too. But an independent check of this fix (L72) found that it takes a lost `XO`, and a lost `NW` whose order was entered again before it was cancelled, as it would a new one. The runbook had claimed more, and now says so.
+An HL7 payload has no era, and nothing judges one that is appended by other means.
 
 **Tests.** `TestALostVersionThatIsAppendedAgainUndoesNoCancellation` and `TestAChartThatLacksTheCancellationDoubtsALostVersion` fail without the fix. `TestOtherLostVersionsCountWhenTheyAreAppendedAgain` and `TestNoEraInAPayloadHidesABridgesUpdate` hold what must not change.
