@@ -20,6 +20,8 @@ All nodes ran on four cores of **a shared machine**, whose load average was 90 t
 
 ## Results
 
+These were taken while the leader still believed a dead leaver's last heartbeat. It no longer does, so the second step now reads the whole archive, as the third does. That step has not been measured again.
+
 | Blocks | The leaver | Seconds: `0a5b7b2` | Now | MB read: `0a5b7b2` | Now |
 |--:|---|--:|--:|--:|--:|
 | 3,000 | runs | 0.3, 0.4 | 0.4, 0.6 | 4, 4 | 4, 4 |
@@ -35,7 +37,6 @@ So the fifth row's reads may be mostly background, over a longer wait. They were
 ## What follows
 
 - A running leaver with the same retention as the rest costs nothing that these runs can show.
-- A leaver that is down costs the 5 s in which it may still speak, once the acceptors no longer hold the whole log.
-- **Promise 69 is missed** where the leader cannot tell what a dead leaver holds. It reads the whole archive, so the time grows with the log, and a large one needs a waiver or patience.
+- **Promise 69 is missed** for a leaver that died in its seat, once the acceptors no longer hold the whole log. The leader reads the whole archive, so the time grows with the log, and a large one needs a waiver or patience.
 
 The costs are kept, since the other choice lost acknowledged entries. A remote store, a log under load and a leaver that retains more than the rest were not measured.
