@@ -11,3 +11,8 @@
 **Cost.** An order that names its patient only by another server's id cannot be checked (`TestKnownBugAContainedOrderWithAnotherServersIDIsNotChecked`).
 
 **Test.** `TestOnlyOneServersIDsTellPatientsApart`.
+
+## An attempt at the rest
+
+A contained order was made to share an identifier or a reference with its dispense, or get 422. That refused the other patient's order in the test.
+It also refused the sound dispense that first showed this bug, and any whose order has only a `display`. Those come in plain use, and the wrong order only from a sender's own mistake, so it was not kept.
