@@ -29,7 +29,7 @@ So for 24 of the 36, what is still open has had neither an attempt nor a proof t
 | Copies from before the first start can fork the log | only reasoned about | [A mark made by `node init` would stop sound first starts](consensus/bug-old-disks-of-an-earlier-group.md#what-is-left) |
 | Records of access can be lost | tried, and failed | [Waiting for a keeper broke promise 82](scopes/bug-what-stays-open.md#what-was-tried) |
 | A whole run's records can vanish | partly fixed | [Fixed from protocol 7](scopes/bug-answered-before-the-run-was-known.md). The rest was only reasoned about |
-| A log that discards drops routine records | only reasoned about | [One reader could fill the disk, or stop reads](scopes/bug-what-stays-open.md) |
+| A log that discards drops routine records | tried, and failed | [Keeping all grew the store to ten times its bound, and refusing at the bound stopped a node's reads](scopes/bug-what-stays-open.md#what-was-tried) |
 | The plain record loses lines | tried, and failed | [Other lines were kept, and synced. A flood still hid a lookup](scopes/bug-what-stays-open.md#what-was-tried) |
 | At protocol 6 an honest node can be named | partly fixed | [Fixed from protocol 7](consensus/bug-open-among-members.md). The rest was only reasoned about |
 | A replica can drop the last sound copy | partly fixed | [Fixed but for readings of the last 10 s](archive/bug-a-busy-replica-dropped-the-last-copy.md). The rest was only reasoned about |

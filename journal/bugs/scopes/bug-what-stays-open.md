@@ -1,6 +1,6 @@
 # What stays open in scopes and the records of access, and why
 
-A review of the documents and the journal listed each of these. Each has a `TestKnownBug…` that shows it. Fixes for the first two [were built](#what-was-tried). The rest were weighed by reasoning.
+A review of the documents and the journal listed each of these. Each has a `TestKnownBug…` that shows it. Fixes for the first two, and for a log that discards, [were built](#what-was-tried). The rest were weighed by reasoning.
 
 | What happens | Why it stays | Test |
 |---|---|---|
@@ -26,3 +26,9 @@ If the disk survives, its batches could be listed as a revoked key's word. Keepe
 No choice of lines does better: a key can make more distinct lookups than `max_bytes` can name, and promise 234 lets the record neither grow nor hold up a call.
 The same build synced the draft before each answer. The median of 500 new lines went from 11 to 519 µs, and the 99th percentile from 0.1 to 4.3 ms, on three busy cores.
 Appends would pay that, and a disk that takes over 20 ms would still lose the line at a power cut. Neither change was kept.
+
+**A log that discards.** Two builds ran in the package's test world, where `max_bytes` is 1 MiB. One node answered a lookup, and then noted 64,000 more, each with its own user of 100 bytes. Unchanged, a keeper held 1.0 MB, and the first record was gone.
+The first build dropped nothing. The record was listed, and the expected failure no longer showed. But the keeper's store grew by 2.7 MB for each 16,000 lookups, to 10.8 MB. So one key could fill a disk that its operators chose to bound.
+The second also had a node refuse to answer once its own routine records reached `max_bytes`. After the flood that node refused another user's lookup, while another node still answered. The test's flood did not wait for answers, so this run says nothing of the bound.
+Since nothing is dropped, that refusal lasts until an operator raises `max_bytes`, and plain use would reach it too. Neither build was kept.
+To drop a record only once its entries are discarded was not built. It would end the growth in plain use, but a flood within the retention would still meet one of those two ends.
