@@ -48,6 +48,9 @@ func (h *History) LacksBodies(blocks blockstore.Range) bool {
 	return listed && !h.packs.Damaged().Overlaps(blocks) // a body that the disk would not read may come back
 }
 
+// Whole returns the blocks whose outlines and bodies are all here. It is cheap.
+func (h *History) Whole() blockstore.Ranges { return h.whole() }
+
 // Copies returns the blocks of which this node may have a body that it has not let go.
 func (h *History) Copies() blockstore.Ranges {
 	dropped := blockstore.Range{Low: 1, High: max(ledger.Height(h.droppedBelow.Load()), 1) - 1}

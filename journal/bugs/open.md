@@ -43,7 +43,7 @@ So for 24 of the 36, what is still open has had neither an attempt nor a proof t
 | A node of `0a5b7b2` can lose the entries before a declared loss | partly fixed | [No such node is given a role. An early checkpoint was undone](recovery/bug-no-rollback-after-a-declared-loss.md). The rest was only reasoned about |
 | `kestrel orphans` can miss a declared loss | partly fixed | [Fixed if a folder shows the loss](recovery/bug-orphans-silent-on-a-declared-loss.md). The rest was only reasoned about |
 | A declared loss can take sound blocks with it | tried, and failed | [With an archive, the blocks that were spared were never uploaded](recovery/bug-declared-loss-wrote-off-sound-entries.md#blocks-under-one-certificate) |
-| The status can call sound entries lost | not tried | [Another fix caused it](recovery/bug-declared-loss-wrote-off-sound-entries.md#an-archive-that-is-added-later) |
+| The status can call sound entries lost | partly fixed | [Fixed on a node that holds them](recovery/bug-declared-loss-wrote-off-sound-entries.md#an-archive-that-is-added-later). The rest was only reasoned about |
 | JSON and HL7 callers keep no evidence | partly fixed | [Fixed for Python's callers](blame/bug-python-kept-no-commits.md). The rest was only reasoned about |
 | A lost segment can hide entries before it | no fix is possible, as shown | [Two logs can leave the same archive. Earlier rounds are now linked](archive/bug-lost-segment-hid-earlier-entries.md#what-is-left) |
 | Former founders' keys can feign a quorum | no fix is possible, as shown | [The client gets the same bytes as from a true quorum](status/bug-status-was-one-nodes-word.md#why-no-fix-is-possible-for-most-founders-keys) |

@@ -54,6 +54,11 @@ It was then given an archive, and was still unhealthy after 180 s. Every accepto
 
 **The cause.** An upload needs a span that ends on a certificate, and the copied span runs on into the lost block. Nodes mend a gap from its top, so in the test the certified blocks further down are not uploaded either.
 
-**It is open.** The fix stays, since the old bug lost sound entries, and here they can still be read. No fix of this was tried.
-`TestKnownBugAnArchiveAddedAfterADeclaredLossCallsSoundEntriesLost` shows it on the archivers alone, with a stand-in for the recovered history.
+**Partly fixed.** A node no longer calls blocks lost that are whole on its own disk and run up to a declared loss, and it offers no `lost=` for them. Only the words changed: the gap still stops drops and releases.
+`TestANodeCallsNoBlockLostThatItHoldsBeforeADeclaredLoss` and `TestANodeStillReportsWhatItLacksBeforeADeclaredLoss` show that.
+In one run on real processes, the survivor never called them lost. A newcomer did, with a `lost=`, for 0.7 s, until it had copied them.
+
+**What is left.** A node that lacks the blocks still calls them lost. They are still not uploaded, so the log stays unhealthy, and in that run the leaver was not released. No upload was tried: blocks with no certificate need a new format.
+The status of that run also said that only the archive could be counted on for their positions.
+`TestKnownBugAnArchiveAddedAfterADeclaredLossCallsSoundEntriesLost` shows a node that lacks them, on the archivers alone, with a stand-in for the recovered history.
 `TestALaterArchiveGetsTheCertifiedBlocksBeforeADeclaredLoss` is its control: there the block before the hole has a certificate.
