@@ -52,7 +52,7 @@ So for 24 of the 36, what is still open has had neither an attempt nor a proof t
 | The last copy of the sets of patients is believed | only reasoned about | [Another fix caused it. A hash in the log needs a new format](scopes/bug-last-copy-of-the-sets.md#what-is-left) |
 | A revocation can take the last sound copy | partly fixed | [Refused if the damage is known](keys/bug-revocation-took-a-replicas-last-copy.md). The rest was only reasoned about |
 | The status can blame a sound node | only reasoned about | [A second hospital would repeat the leader](status/bug-status-was-one-nodes-word.md) |
-| The status is healthy for the first 30 s of a replica's fault | partly fixed | [It used to stay healthy](storage/bug-healthy-beside-a-replicas-problems.md). The rest was not tried |
+| The status is healthy for the first 30 s of a replica's fault | tried, and failed | [Telling at once left 1 s. It was not kept, since its cost under load was not measured](storage/bug-healthy-beside-a-replicas-problems.md#telling-at-once) |
 | Old nodes can say that a dead newcomer took over | partly fixed | [Fixed in this release's nodes](status/bug-replace-said-a-dead-newcomer-took-over.md). The rest was not tried |
 | A release can take the last sound copy beside `0a5b7b2` | partly fixed | [Fixed in this release's nodes](archive/bug-dead-leaver-was-released-unread.md). The rest was not tried |
 

@@ -12,3 +12,11 @@ A warning, such as of a certificate that will expire, counts for neither. To cou
 **Cost.** The status says so only after half a minute (`TestKnownBugTheStatusIsHealthyAtTheStartOfAReplicasFault`), which leaves a replica time to get over a fault of the cluster. Until one hospital mends or stops its replica, `status --wait` holds up every hospital's rolling upgrade.
 
 **Test.** `TestTheStatusIsNotHealthyWhileAReplicaHasALastingFault`.
+
+## Telling at once
+
+**Tried.** `troubleAfter` was set to 0. The expected failure then no longer showed, and `TestEveryKeeperKnowsOfATroubleWhileItLasts` still passed. So did the test above, on real processes, in 1.9 s.
+In simulated time a keeper knew of a fault after 1 s, since a node looks once a second. A fault of 2 s was reported for 1.9 s.
+
+**Not kept.** It shortens the wrong answer and does not end it. It also lets any passing trouble of a replica, a scoped node or a node's records make the whole log unhealthy.
+What that does to rolling upgrades and to the fault tests under load was not measured. Nothing that was run speaks against the change, so it is worth a full run of those.
