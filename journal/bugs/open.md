@@ -26,7 +26,7 @@ So for 24 of the 36, what is still open has had neither an attempt nor a proof t
 | Kafka can get an entry twice | tried, and failed | [Reading the topic back cured the plain case, but not once the broker had deleted the records. It was not kept](sink/bug-kafka-forgot-the-place.md#what-is-left) |
 | An old Python consumer can write over another's place | partly fixed | [Fixed in this release's package](client/bug-python-wrote-over-a-bridges-place.md#what-is-left). The rest was only reasoned about |
 | Images of whole disks can fork the log | no fix is possible, as shown | [An image looks like a power cut. Copied files are mostly caught; for a paused leader nothing was tried](consensus/bug-old-disks-of-an-earlier-group.md#what-is-left) |
-| Copies from before the first start can fork the log | only reasoned about | [A mark made by `node init` would stop sound first starts](consensus/bug-old-disks-of-an-earlier-group.md#what-is-left) |
+| Copies from before the first start can fork the log | tried, and failed | [A mark made by `node init` stopped the fork, and a sound first start too](consensus/bug-old-disks-of-an-earlier-group.md#a-birthmark-from-node-init) |
 | Records of access can be lost | tried, and failed | [Waiting for a keeper broke promise 82](scopes/bug-what-stays-open.md#what-was-tried) |
 | A whole run's records can vanish | partly fixed | [Fixed from protocol 7](scopes/bug-answered-before-the-run-was-known.md). The rest was only reasoned about |
 | A log that discards drops routine records | tried, and failed | [Keeping all grew the store to ten times its bound, and refusing at the bound stopped a node's reads](scopes/bug-what-stays-open.md#what-was-tried) |

@@ -68,8 +68,20 @@ The same holds where there is no birthmark to judge: a backup made before the no
 
 It holds too for copies of the founders' folders from before their first start (BM02), as real processes showed: `TestKnownBugCopiesFromBeforeTheFirstStartForkTheLog`.
 Such a folder may rightly be copied into place once, and its second copy is the same as its first. So a rule that stops the second makes the first wait for a person.
-`node init` could do that, by making a birthmark. It was not built: every log whose folders are made in one place and installed in another would fail to begin.
+`node init` could do that, by making a birthmark. That was [built, and not kept](#a-birthmark-from-node-init): a log whose folders are made in one place and installed in another then fails to begin.
 The deployment guide has such a flow. In Kubernetes the settings go into a secret, and the data folder is moved to a volume before the first start, so each birthmark would be a copy, on every founder.
 A mark that also held its path or its host's name could tell most moves from a restore. That is a new stored format, and would still pass a copy that is put back on that volume.
 
 By reading, a leader of the earlier group whose process has been paused since before the change can still seat the copies, since it needs no election.
+
+## A birthmark from `node init`
+
+`InitNode` was changed to make a birthmark beside the settings, and one in `data_dir`. A sole founder was then run alone for 15 s as a real process, once in each case.
+
+| The founder's folder | Without the change | With it |
+|---|---|---|
+| First start, where it was made | certifies a round | certifies a round |
+| A copy from before the first start, put back after the log grew to three | certifies a round: the bug | waits, and says that its files are copies |
+| First start, after it was moved by `cp -a` | certifies a round | waits in the same way |
+
+So it stops the fork, and stops a sound first start too, until an operator deletes the birthmarks. The change was undone, since it breaks the deployment guide's flow.
