@@ -5,15 +5,15 @@ An attempt means that code was written or run. A test that shows a bug is no att
 
 | Verdict | Meaning | Losses and wrong answers | All |
 |---|---|--:|--:|
-| tried, and failed | Code was written or run against what the row describes, and was not kept | 7 | 13 |
-| partly fixed | A fix in the product closed part of the bug, and the row is what it left | 19 | 45 |
+| tried, and failed | Code was written or run against what the row describes, and was not kept | 12 | 18 |
+| partly fixed | A fix in the product closed part of the bug, and the row is what it left | 17 | 43 |
 | no fix is possible, as shown | The journal argues that no fix exists, under the assumptions that it states. No machine has checked the argument | 5 | 7 |
-| only reasoned about | Cures were weighed, and none was built | 4 | 38 |
-| not tried | The journal records no attempt, and at most names a cure | 1 | 24 |
+| only reasoned about | Cures were weighed, and none was built | 2 | 36 |
+| not tried | The journal records no attempt, and at most names a cure | 0 | 23 |
 | **In all** | | 36 | 127 |
 
-"Partly fixed" does not mean that the rest was attempted. Of those 19 losses and wrong answers, the rest was only reasoned about in 13, and not tried in 6.
-So for 24 of the 36, what is still open has had neither an attempt nor a proof that no fix exists.
+"Partly fixed" does not mean that the rest was attempted. Of those 17 losses and wrong answers, the rest was only reasoned about in 14, and not tried in 3.
+So for 19 of the 36, what is still open has had neither an attempt nor a proof that no fix exists.
 
 ## Data can be lost, or an answer can be wrong
 
