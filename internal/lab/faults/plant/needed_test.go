@@ -52,7 +52,7 @@ var fixes = []fix{
 		slices.Concat(
 			edit("internal/consensus/paxos/witness.go", "return needsLeaver &&", "return false && needsLeaver &&"),
 			edit("internal/consensus/paxos/release.go", "return copying &&", "return false && copying &&"),
-			edit("internal/consensus/paxos/release_reading.go", "return sharers <", "return false && sharers <"),
+			edit("internal/consensus/paxos/release_reading.go", "if !v.membership().HasArchive() || v.membership().Waived(leaver) {", "if true {"),
 		),
 	},
 	{
