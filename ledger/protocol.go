@@ -16,8 +16,13 @@ const (
 	Protocol7 Protocol = 7
 	// Protocol8 records whose each open ask is, and where each leaver's roles have gone.
 	Protocol8 Protocol = 8
-	// LatestProtocol is the highest version that this program has. It has every one from the first.
-	LatestProtocol Protocol = 8
+	// Protocol9 lists the archive's stores in the log, and lets messages between nodes end in [Tagged] fields.
+	Protocol9 Protocol = 9
+	// LatestProtocol is the highest version that this program has. It opens and replays every one from the first.
+	LatestProtocol Protocol = 9
+
+	// LeastLiveProtocol is the lowest version that this program speaks to other nodes. Its leader lifts an older log to that version.
+	LeastLiveProtocol = Protocol8
 )
 
 // ErrOldProgram reports a protocol version that is later than this program's.

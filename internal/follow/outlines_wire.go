@@ -105,10 +105,10 @@ func decodeSpanFrame(frame []byte) (any, error) {
 	switch {
 	case len(frame) > 0 && frame[0] == spanAskFrame:
 		a := new(spanAsk)
-		return a, ledger.Unmarshal(frame[1:], a)
+		return a, ledger.UnmarshalMessage(frame[1:], a)
 	case isSpanReply(frame):
 		p := &spanReply{More: frame[0] == spanStreamFrame}
-		return p, ledger.Unmarshal(frame[1:], p)
+		return p, ledger.UnmarshalMessage(frame[1:], p)
 	default:
 		return nil, fmt.Errorf("%w: unknown kind", ledger.ErrMalformed)
 	}

@@ -151,7 +151,7 @@ func (w *Detector) era() uint64 { return w.config.Status().Membership.Generation
 // Receive handles a frame from another node's watch.
 func (w *Detector) Receive(from ledger.Key, frame []byte) error {
 	var m message
-	if err := ledger.Unmarshal(frame, &m); err != nil {
+	if err := ledger.UnmarshalMessage(frame, &m); err != nil {
 		return err
 	}
 	if m.Gossip == nil {

@@ -29,6 +29,31 @@ func (r *Membership) BeginningAt(p ledger.Protocol) *Membership {
 	return &next
 }
 
+// Lifted returns the membership at [ledger.LeastLiveProtocol], if it was below. A block does that by naming the version, after its changes.
+//
+// No operator need ask. Programs that speak an earlier version refuse such a block, so it is certified only
+// once a majority run programs that cannot go on without it.
+func (r *Membership) Lifted(certified *ledger.Charter) *Membership {
+	if r.Protocol >= ledger.LeastLiveProtocol {
+		return r
+	}
+	next := *r
+	next.Members = slices.Clone(r.Members)
+	next.switchTo(ledger.LeastLiveProtocol, certified)
+	next.showAsks()
+	return &next
+}
+
+// switchTo raises a log that is below version 8.
+func (r *Membership) switchTo(to ledger.Protocol, certified *ledger.Charter) {
+	r.Protocol = to
+	r.UpgradeAskedBy = ""
+	if to == ledger.Protocol8 {
+		r.recallDepartures(certified)
+		r.withdraw(everyOperator) // the log does not know whose the open asks are
+	}
+}
+
 // HasProtocol reports whether the member has signed that its program has the version. Every program has the first.
 func (m *Member) HasProtocol(p ledger.Protocol) bool {
 	return p <= max(m.Protocol, ledger.FirstProtocol)
@@ -48,12 +73,7 @@ func (r *Membership) upgrade(to ledger.Protocol, hospital string, certified *led
 	case refusal.Refused():
 		return refusal
 	case r.seconds(hospital, r.UpgradeAskedBy):
-		r.Protocol = to
-		r.UpgradeAskedBy = ""
-		if to == ledger.Protocol8 {
-			r.recallDepartures(certified)
-			r.withdraw(everyOperator) // the log does not know whose the open asks are
-		}
+		r.switchTo(to, certified)
 	default:
 		r.UpgradeAskedBy = hospital
 	}

@@ -140,3 +140,19 @@ func TestAnOldProgramCannotOpenTheBlockThatSwitches(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestABlockLiftsAnOldLogToTheLeastLiveVersionAndNoFurther(t *testing.T) {
+	c := firstClerk(t, 3, 0)
+	before := c.State.Clone()
+	plain := *c.Fork().Append("order")
+	for _, to := range []ledger.Protocol{ledger.Protocol7, ledger.Protocol9} {
+		plain.Protocol = to
+		c.wantRefused(before.Clone().Apply(&plain), "claims protocol version")
+	}
+	plain.Protocol = ledger.LeastLiveProtocol
+	lifted := before.Clone()
+	check(t, lifted.Apply(&plain))
+	if lifted.Membership.Protocol != ledger.LeastLiveProtocol || before.Membership.Protocol != first {
+		t.Errorf("the log went from %d to %d", before.Membership.Protocol, lifted.Membership.Protocol)
+	}
+}

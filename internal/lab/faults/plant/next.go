@@ -8,7 +8,7 @@ const NextVersion = "v0.0.0-next"
 // next is the program as a later release might be. It differs in each way that a protocol version may,
 // and each difference waits for the log's switch. docs/design/protocol.md, "Upgrades", has the rules that it follows.
 var next = []Edit{
-	{"ledger/protocol.go", "LatestProtocol Protocol = 8", "LatestProtocol Protocol = 9"},
+	{"ledger/protocol.go", "LatestProtocol Protocol = 9", "LatestProtocol Protocol = 10"},
 
 	// A message: heartbeats end in the sender's uptime. The status shows that the leader has heard it.
 	{"internal/consensus/paxos/message.go", "type Heartbeat struct {", "type Heartbeat struct {\nUptime uint64"},
@@ -21,7 +21,7 @@ var next = []Edit{
 		}`},
 	{"internal/consensus/paxos/heartbeat.go", "func (v *view) ownHeartbeat() *Heartbeat {", `func (v *view) ownHeartbeat() *Heartbeat {
 		p := v.firstHeartbeat()
-		if v.membership().Protocol >= 9 {
+		if v.membership().Protocol >= 10 {
 			p.Uptime = uint64(v.now) + 1
 		}
 		return p
@@ -31,13 +31,13 @@ var next = []Edit{
 
 	// An encoding: a block's control records have one more field.
 	{"internal/consensus/state/block.go", "ledger.Byte(c, &r.Protocol)", `ledger.Byte(c, &r.Protocol)
-		if r.Protocol >= 9 {
+		if r.Protocol >= 10 {
 			ledger.Uint64(c, new(uint64))
 		}`},
 
 	// A rule of the replicated state: acceptors are added in pairs.
 	{"internal/consensus/state/request.go", "func (r *Membership) add(names []string, at Place) Refusal {", `func (r *Membership) add(names []string, at Place) Refusal {
-		if r.Protocol >= 9 && len(names)%2 == 1 {
+		if r.Protocol >= 10 && len(names)%2 == 1 {
 			return refuse(200, "")
 		}`},
 	{"internal/consensus/state/actions.go", "var sentences = map[reason]string{", `var sentences = map[reason]string{
