@@ -32,7 +32,18 @@ const (
 	VerbWaive   Verb = "waive the copies of"        // OLD
 	VerbUpgrade Verb = "switch to protocol version" // NUMBER
 	VerbScope   Verb = "set the days of a scope to" // NUMBER
+
+	// From protocol version 9. None begins as an earlier verb does, since old blocks must be refused for the same reasons as before.
+	VerbAddStore      Verb = "archive to the store"        // NAME
+	VerbDropStore     Verb = "stop archiving to the store" // NAME
+	VerbWriteOffStore Verb = "write off the store"         // NAME
+	VerbCopies        Verb = "set the number of copies to" // NUMBER
 )
+
+var verbs = []Verb{
+	VerbReplace, VerbCancel, VerbAdd, VerbRemove, VerbRevoke, VerbWaive, VerbUpgrade, VerbScope,
+	VerbAddStore, VerbDropStore, VerbWriteOffStore, VerbCopies,
+}
 
 func (v Verb) command(args ...string) Command {
 	return Command(string(v) + " " + strings.Join(args, " "))
@@ -62,9 +73,21 @@ func Upgrading(to Protocol) Command { return VerbUpgrade.command(fmt.Sprint(to))
 // Scoping is the command of setting for how many days a patient stays a hospital's, after its last entry on the patient.
 func Scoping(days uint64) Command { return VerbScope.command(fmt.Sprint(days)) }
 
+// AddingStore is the command of listing another store of the archive, which is then filled from the rest.
+func AddingStore(name string) Command { return VerbAddStore.command(name) }
+
+// DroppingStore is the command of taking a store off the list, once the others have everything.
+func DroppingStore(name string) Command { return VerbDropStore.command(name) }
+
+// WritingOffStore is the command of taking a store off the list at once, since it is gone for good and cannot be compared with the others.
+func WritingOffStore(name string) Command { return VerbWriteOffStore.command(name) }
+
+// Copying is the command of setting how many stores must have a block before nodes may drop it.
+func Copying(copies int) Command { return VerbCopies.command(fmt.Sprint(copies)) }
+
 // Split returns the verb and at least one argument, or nothing if the command has no known verb.
 func (c Command) Split() (Verb, []string) {
-	for _, verb := range []Verb{VerbReplace, VerbCancel, VerbAdd, VerbRemove, VerbRevoke, VerbWaive, VerbUpgrade, VerbScope} {
+	for _, verb := range verbs {
 		if args, ok := strings.CutPrefix(string(c), string(verb)+" "); ok {
 			return verb, strings.Split(args, " ")
 		}

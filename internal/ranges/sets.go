@@ -16,6 +16,21 @@ func (rs Ranges) Minus(other Ranges) (rest Ranges) {
 	return rest
 }
 
+// Common returns the heights that are in both sets.
+func (rs Ranges) Common(other Ranges) (both Ranges) {
+	for len(rs) > 0 && len(other) > 0 {
+		if run := rs[0].Overlap(other[0]); run.Len() > 0 {
+			both = append(both, run)
+		}
+		if rs[0].High < other[0].High {
+			rs = rs[1:]
+		} else {
+			other = other[1:]
+		}
+	}
+	return both
+}
+
 // Count returns how many heights the set has.
 func (rs Ranges) Count() (heights uint64) {
 	for _, run := range rs {

@@ -151,6 +151,10 @@ const (
 	askedSince
 	noHeir
 	entangled
+	noStores
+	tooFewStores
+	tooManyStores
+	onlyCopy
 )
 
 var sentences = map[reason]string{
@@ -182,6 +186,11 @@ var sentences = map[reason]string{
 	askedSince: "an operator of @ has asked for something else since this was asked for: look at the status, and ask again",
 	noHeir:     "no member is known to have the roles of @: give it a seat with kestrel member replace, or kestrel member add",
 	entangled:  "if only that were undone, one hospital would have a majority. To undo the changes that count on it too: kestrel member replace @",
+
+	noStores:      "the log lists no stores yet: it takes the first from the settings that most acceptors share, so set history.archive in their node.toml",
+	tooFewStores:  "too few stores would be left for @ copies, and nodes could free no disk: first run kestrel archive add, or kestrel archive copies",
+	tooManyStores: "a log has at most @ stores: drop one first",
+	onlyCopy:      "some blocks are in no store but @: bring it back until they are copied, or write those blocks off first",
 }
 
 func refuse(why reason, subject string) Refusal { return Refusal{why, clip(subject)} }

@@ -6,14 +6,15 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A scope's period, a waiver and a switch of protocol each take operators of two hospitals. From protocol version 8 the log
+// A scope's period, a waiver, a switch of protocol and a change of the stores each take operators of two hospitals. From protocol version 8 the log
 // keeps each operator's ask by itself. So no ask displaces another hospital's, and an ask ends when its operator is deposed.
 
 // A matter is what an ask is for.
 type matter struct {
 	verb   ledger.Verb
 	leaver ledger.Key
-	number uint64 // the days, the version, or the block in which the leaver lost its roles
+	store  string
+	number uint64 // the days, the version, the copies, the block in which the leaver lost its roles, or a place in storeVerbs
 }
 
 // An ask awaits another hospital's. An operator has at most one for each verb and leaver.
@@ -24,17 +25,25 @@ type ask struct {
 }
 
 func (r *Membership) askOf(order Order, operator *ledger.Enrolment) ask {
-	a := ask{matter{verb: order.Verb, number: max(order.Days, uint64(order.Protocol))}, operator.Hospital, operator.Key}
+	a := ask{matter{verb: order.Verb, number: max(order.Days, uint64(order.Protocol), uint64(order.Copies))}, operator.Hospital, operator.Key}
+	if i := slices.Index(storeVerbs, order.Verb); i >= 0 {
+		a.matter = matter{verb: storeVerbs[0], store: order.Store, number: uint64(i)}
+	}
 	if m := r.Named(order.Leaver); order.Verb == ledger.VerbWaive && m != nil {
 		a.matter = waiverOf(m)
 	}
 	return a
 }
 
-func waiverOf(m *Member) matter { return matter{ledger.VerbWaive, m.Key(), uint64(m.Changed)} }
+func waiverOf(m *Member) matter {
+	return matter{verb: ledger.VerbWaive, leaver: m.Key(), number: uint64(m.Changed)}
+}
 
 // keepsAsks reports whether the order is decided by the rules of this file.
 func (r *Membership) keepsAsks(order Order) bool {
+	if isOfStores(order.Verb) {
+		return r.Protocol >= ledger.Protocol9
+	}
 	return r.Protocol >= ledger.Protocol8 && slices.Contains([]ledger.Verb{ledger.VerbScope, ledger.VerbUpgrade, ledger.VerbWaive}, order.Verb)
 }
 
@@ -45,15 +54,17 @@ func (r *Membership) holds(order Order) bool {
 		return order.Days == r.Scopes.Days()
 	case ledger.VerbUpgrade:
 		return order.Protocol == r.Protocol
-	default:
+	case ledger.VerbWaive:
 		m := r.Named(order.Leaver)
 		return m != nil && (m.Standing == Released || r.Waived(m))
+	default:
+		return r.storesAreAs(order)
 	}
 }
 
 // supersedes reports whether an ask takes an earlier one back: a hospital has one word on a matter, which is its last.
 func (a ask) supersedes(earlier ask) bool {
-	return a.hospital == earlier.hospital && a.verb == earlier.verb && a.leaver == earlier.leaver && a.number != earlier.number
+	return a.hospital == earlier.hospital && a.verb == earlier.verb && a.leaver == earlier.leaver && a.matter != earlier.matter
 }
 
 // hasAsked is [Membership.Satisfies] for an ask.
@@ -83,10 +94,12 @@ func (r *Membership) ask(order Order, request *ledger.AdminRequest, at ledger.He
 		r.Scopes.Periods = append(slices.Clip(r.Scopes.Periods), ScopePeriod{at, order.Days})
 	case order.Verb == ledger.VerbUpgrade:
 		r.Protocol = order.Protocol
+	case isOfStores(order.Verb):
+		r.obeyStoreOrder(order, at)
 	default:
 		r.Named(order.Leaver).WaivedBy = [2]string{first, a.hospital}
 	}
-	r.dropAsks(func(o ask) bool { return o.verb == a.verb && o.leaver == a.leaver })
+	r.dropAsks(func(o ask) bool { return o.verb == a.verb && o.leaver == a.leaver && o.store == a.store })
 	return Refusal{}
 }
 
@@ -100,6 +113,8 @@ func (r *Membership) checkAsk(order Order, request *ledger.AdminRequest) Refusal
 		return Refusal{}
 	case order.Verb == ledger.VerbUpgrade:
 		return r.checkUpgrade(order.Protocol)
+	case isOfStores(order.Verb):
+		return r.checkStoreOrder(order)
 	default:
 		return r.Scopes.checkRoom()
 	}
@@ -110,8 +125,12 @@ func (a *Actions) contradict(request *ledger.AdminRequest) bool {
 	verb, _ := request.Command.Split()
 	return slices.ContainsFunc(a.Latest, func(later Action) bool {
 		return later.Height > request.Seen && later.Hospital == request.Operator.Hospital &&
-			later.obeyed().Verb == verb && later.Command != string(request.Command)
+			sameMatter(later.obeyed().Verb, verb) && later.Command != string(request.Command)
 	})
+}
+
+func sameMatter(a, b ledger.Verb) bool {
+	return a == b || slices.Contains(storeVerbs, a) && slices.Contains(storeVerbs, b)
 }
 
 // dropAsks leaves the membership with a list of its own.
@@ -163,4 +182,7 @@ func (a *ask) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &a.number)
 	c.String(&a.hospital)
 	a.operator.Code(c)
+	if a.verb == storeVerbs[0] {
+		c.String(&a.store)
+	}
 }

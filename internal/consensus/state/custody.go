@@ -44,13 +44,21 @@ type Fact uint8
 
 // The numbers are part of the format.
 const (
+	// Checked, Damaged, Listed and Read are of a log that has yet to list its stores.
 	Checked Fact = 1 // they have been read back whole, or the archive does not owe them
 	Damaged Fact = 2 // the archive has no sound copy of them
-	Sealed  Fact = 3 // their headers are sealed, and two other hospitals have read those back, in a store that protects them
+	Sealed  Fact = 3 // enough stores that protect them have their headers, and other hospitals have read those back
 	Listed  Fact = 4 // the scrub has listed them
 	Read    Fact = 5 // the scrub has read them
 	Expired Fact = 6 // the operators let their entries go, by `discard` or `expire=`
 	Lost    Fact = 7 // the operators have written them off, by `lost=` or `from=`
+
+	// From protocol version 9. Each but the first names a store, and the marker that it was found with.
+	Configured Fact = 8  // the witness's own settings are the finding's; it has no blocks
+	Marked     Fact = 9  // the store's address leads to a place with this marker; it has no blocks
+	Stored     Fact = 10 // one hospital has put the blocks in the store and another has read them back, or the store does not owe them
+	Wanting    Fact = 11 // the store has no sound copy of the blocks
+	Stocked    Fact = 12 // the store has every object of the other stores that is no segment; it has no blocks
 )
 
 // A Finding is a fact about a run of blocks.
@@ -58,8 +66,12 @@ type Finding struct {
 	Fact   Fact
 	Blocks ranges.Range
 	// At is a height that the log had reached before anyone looked. It dates the finding with no clock.
-	// It is 0 for the facts that do not age: Sealed, Expired and Lost.
+	// It is 0 for the facts that do not age: Sealed, Expired, Lost and Configured.
 	At ledger.Height
+
+	Store    string
+	Marker   ledger.Hash
+	Settings StoreSettings // for Configured
 }
 
 // Findings is what one acceptor would witness.
@@ -67,9 +79,9 @@ type Findings []Finding
 
 // Cover reports whether the findings, taken together, say at least as much as one other.
 func (own Findings) Cover(f Finding) bool {
-	rest := ranges.Ranges{}.With(f.Blocks)
+	rest := ranges.Ranges{}.With(f.Blocks) // a finding with no blocks has the range from 0 to 0, which is not empty
 	for _, o := range own {
-		if o.Fact == f.Fact && o.At >= f.At {
+		if o.Fact == f.Fact && o.At >= f.At && o.Store == f.Store && o.Marker == f.Marker && o.Settings == f.Settings {
 			rest = rest.Without(o.Blocks)
 		}
 	}
@@ -78,6 +90,11 @@ func (own Findings) Cover(f Finding) bool {
 
 // IsNews reports whether the log could record a finding, and would gain by it.
 func (r *Membership) IsNews(f Finding) bool {
+	if f.Fact.ofStores() {
+		return r.isNewsOfStores(f)
+	} else if !r.ReadsBack() && f.Fact != Sealed && f.Fact != Expired && f.Fact != Lost {
+		return false
+	}
 	c := &r.Custody
 	trimmed := f.Blocks.Low > 0 && f.Blocks.Low <= f.Blocks.High && f.Blocks.High < r.KeepFrom
 	if r.Protocol < ledger.Protocol7 || !r.HasArchive() || !trimmed {
@@ -124,6 +141,10 @@ func (r *Membership) attest(f Finding, at ledger.Height) {
 	case Lost:
 		c.Lost = c.Lost.With(f.Blocks)
 		c.Damaged = boundGaps(c.Damaged.Without(f.Blocks))
+		r.forgetDamage(f.Blocks)
+		r.dropLeavingStores()
+	default:
+		r.attestStores(f, at)
 	}
 }
 
@@ -164,6 +185,14 @@ func (c *Custody) Code(codec *ledger.Codec) {
 
 func (f *Finding) Code(c *ledger.Codec) {
 	ledger.Byte(c, &f.Fact)
-	f.Blocks.Code(c)
+	if !f.Fact.ofStores() || f.Fact == Stored || f.Fact == Wanting {
+		f.Blocks.Code(c)
+	}
 	ledger.Uint64(c, &f.At)
+	if f.Fact == Configured {
+		f.Settings.Code(c)
+	} else if f.Fact.ofStores() {
+		c.String(&f.Store)
+		f.Marker.Code(c)
+	}
 }

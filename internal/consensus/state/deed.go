@@ -53,7 +53,7 @@ func (r *Membership) CheckDeed(d Deed, at Place) error {
 		return errors.New("it trims nothing, or blocks that its witnesses had not committed")
 	case d.Archive != (ledger.Hash{}) && (d.Kind != Trim || r.Archive != ledger.Hash{}):
 		return errors.New("only one trim may record the archive's marker")
-	case d.Kind == Attest && (!r.IsNews(d.Finding) || d.Finding.At > seen):
+	case d.Kind == Attest && (!r.IsNews(d.Finding) || d.Finding.At > seen || d.Finding.Blocks.High > seen && d.Finding.Fact == Stored):
 		return errors.New("its finding adds nothing, or is dated after its witnesses looked")
 	case d.Kind == Trim, d.Kind == Attest:
 		return nil

@@ -19,11 +19,14 @@ type Membership struct {
 	// KeepFrom is the lowest height whose entries acceptors must hold. Those
 	// below are in the archive, or discarded by the operators' choice.
 	KeepFrom ledger.Height
-	// Archive is the marker of the log's one archive, which has the blocks from ArchivedFrom
-	// to KeepFrom. The first trim that rests on an archive sets both, for good.
+	// Archive is the marker of the first store that a trim rested on. The archive has the blocks from ArchivedFrom
+	// to KeepFrom. That trim sets both, for good, whatever becomes of the store.
 	Archive      ledger.Hash
 	ArchivedFrom ledger.Height
 	Custody      Custody
+	// Stores is the archive's, from protocol version 9: see stores.go. Copies is how many must have a block before nodes may drop it.
+	Stores []Store
+	Copies uint8
 
 	// Protocol is the log's version. UpgradeAskedBy is the hospital whose operator has asked for the next, if one has.
 	Protocol       ledger.Protocol
@@ -137,7 +140,7 @@ func (r *Membership) LacksArchive(m *Member) bool { return r.expectsArchive() &&
 
 // expectsArchive reports whether the log has recorded an archive, or enough acceptors have an address for its first trim to record one.
 func (r *Membership) expectsArchive() bool {
-	if r.HasArchive() {
+	if r.HasArchive() || !r.ReadsBack() {
 		return true
 	}
 	lead := 0
@@ -201,5 +204,12 @@ func (r *Membership) Code(c *ledger.Codec) {
 	if r.Protocol >= ledger.Protocol8 {
 		ledger.List(c, &r.asks)
 		r.dip.Code(c)
+	}
+	if r.Protocol >= ledger.Protocol9 {
+		ledger.List(c, &r.Stores)
+		ledger.Byte(c, &r.Copies)
+		if len(r.Stores) > MaxStores || len(r.Stores) > 0 && r.Copies == 0 {
+			c.Reject("its stores are too many, or need no copies")
+		}
 	}
 }

@@ -72,11 +72,16 @@ type Order struct {
 	Leaver   string // whose copies are waived
 	Protocol ledger.Protocol
 	Days     uint64 // of a scope
+	Store    string
+	Copies   uint8
 }
 
 // Parse takes a command apart.
 func Parse(command ledger.Command) Order {
 	verb, args := command.Split()
+	if isOfStores(verb) {
+		return parseStoreOrder(verb, args)
+	}
 	order := Order{Verb: verb}
 	switch verb {
 	case ledger.VerbReplace:
@@ -147,7 +152,7 @@ func (r *Membership) Satisfies(request *ledger.AdminRequest) bool {
 		asked := order.Days == r.Scopes.AskedDays && r.Scopes.AskedBy == request.Operator.Hospital
 		return r.Protocol >= ledger.Protocol7 && (order.Days == r.Scopes.Days() || asked)
 	default:
-		return order.Verb != ""
+		return order.Verb != "" && !isOfStores(order.Verb)
 	}
 }
 
