@@ -177,6 +177,10 @@ func (e *Entries) Mendable() bool {
 	if !errors.Is(problem, ErrIncomplete) {
 		return problem != nil
 	}
-	coming, silent := e.patients.Shortfall()
+	v := e.patients.view.Load()
+	if v.high == 0 {
+		return true
+	}
+	coming, silent := v.shortfall(v.holeBelow(v.high))
 	return coming || len(silent) > 0
 }

@@ -76,7 +76,7 @@ func (p *Patients) Scopes(ctx context.Context, key pack.KeyHash) (all []Scope, d
 		if hole, ok := v.holeBelow(head.Height); ok {
 			doubt = hole.explain()
 		}
-		if coming, _ := v.shortfall(); coming {
+		if coming, _ := v.shortfall(v.holeBelow(v.high)); coming {
 			return doubt
 		}
 		return nil

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
@@ -159,4 +160,33 @@ func TestAHoleThatNobodyCanFillIsNoTroubleToMend(t *testing.T) {
 			t.Errorf("its problem is %v, and that it can be mended is %v", e.Problem(), e.Mendable())
 		}
 	})
+}
+
+// The sets of blocks 32 to 55 cannot be made while the test runs, as on an old log they take hours.
+func TestAfterAWriteOffAReleaseWaitsOnlyForTheSetsOfTheGap(t *testing.T) {
+	for name, founders := range map[string]int{"other nodes have them": 3, "no node has them": 0} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				w.discards = true
+				for _, hospital := range hospitals[:founders] {
+					w.add(hospital, hospital, false).start()
+				}
+				for range 60 {
+					w.commit(time.Second, w.listing("south", "ann"))
+					time.Sleep(time.Second)
+				}
+				w.changeMembership(func(m *state.Membership) {
+					w.lost, w.away = disk.Range{Low: 21, High: 30}, disk.Range{Low: 32, High: 55}
+					m.Custody.Lost = disk.Ranges{w.lost}
+				})
+				newcomers := []*node{w.add("spare", "west", false).start(), w.add("other", "west", false).start()}
+				for _, n := range newcomers {
+					_, _, lacksGap := n.awaitSets().patients.Load().view.Load().holeOver(disk.Ranges{w.lost})
+					if lacksGap != (founders == 0) {
+						t.Errorf("that %s lacks the sets of the gap is %v", n.self.Name, lacksGap)
+					}
+				}
+			})
+		})
+	}
 }

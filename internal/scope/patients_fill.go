@@ -74,10 +74,28 @@ func (f *filler) drop(damaged run) error {
 	return f.config.Folder.Remove(name)
 }
 
-// fillHole fills some of the highest hole that it can, and reports whether it got anywhere.
+// nextHole returns the hole to see to, and whether a release may be waiting for it. That is the highest hole, unless one
+// has blocks that are written off, and is yet to be filled or given up. Its top is then the highest block to read.
+func (f *filler) nextHole(v *view) (h hole, top ledger.Height, awaited, ok bool) {
+	if membership := f.config.Membership(); !oldestGo(membership) {
+		h, lost, ok := v.holeOver(membership.Custody.Lost)
+		if coming, silent := v.shortfall(h, ok); coming || len(silent) > 0 && time.Now().After(f.copyAt) {
+			return h, min(lost+1, h.high), true, true
+		}
+	}
+	h, ok = v.holeBelow(v.high)
+	return h, h.high, false, ok
+}
+
+// fillHole fills some of the next hole that it can, and reports whether it got anywhere.
 func (f *filler) fillHole(ctx context.Context, v *view) bool {
-	h, ok := v.holeBelow(v.high)
-	if ok && (h.entries > maxReadEntries || f.unreadable || v.gone[h.high]) && time.Now().After(f.copyAt) {
+	h, top, awaited, ok := f.nextHole(v)
+	if top < h.high { // a run just above the gap parts the hole in two
+		if f.note(ctx, f.read(ctx, top, top)) {
+			return true
+		}
+	}
+	if ok && (h.entries > maxReadEntries && !awaited || f.unreadable || v.gone[h.high]) && time.Now().After(f.copyAt) {
 		err := f.copyThrough(ctx, h)
 		if err == nil {
 			f.config.Logger.Info("copied the sets of patients", "through", h.high)
@@ -88,6 +106,10 @@ func (f *filler) fillHole(ctx context.Context, v *view) bool {
 			_ = f.narrowOrigins(ctx, h.high) // it is tried again with the copy
 		}
 		f.noteUncopied(err, v.gone[h.high])
+	}
+	if awaited && v.gone[h.high] { // the holes above it need not wait
+		h, ok = v.holeBelow(v.high)
+		awaited = false
 	}
 	for ok && v.gone[h.high] {
 		h, ok = v.holeBelow(h.low - 1)
@@ -115,7 +137,7 @@ func (f *filler) fillHole(ctx context.Context, v *view) bool {
 	}
 	if isGone(err) {
 		f.problem.Store(&err)
-	} else if f.note(ctx, err) && f.waiting.Load() == 0 {
+	} else if f.note(ctx, err) && f.waiting.Load() == 0 && !awaited {
 		await.Sleep(ctx, fillRest*min(time.Since(began), stepTime))
 	}
 	return true
@@ -124,7 +146,9 @@ func (f *filler) fillHole(ctx context.Context, v *view) bool {
 // noteUncopied says why a hole was not copied. If a release waits for the copy, it is soon tried again.
 func (f *filler) noteUncopied(err error, onlyWay bool) {
 	why, final := errors.AsType[noCopyError](err)
-	f.change(func(v *view) { v.uncopied = why })
+	if onlyWay {
+		f.change(func(v *view) { v.uncopied = why })
+	}
 	wait := copyAgainAfter
 	if onlyWay && (!final || len(why.silent) > 0) {
 		wait = pace.SlowestRetry

@@ -14,9 +14,11 @@ import (
 )
 
 // OutlinesAreGone reports whether the log has given up any outlines, so that the sets cannot be made again.
-func OutlinesAreGone(m *state.Membership) bool {
-	discarded := m.KeepFrom > 1 && (!m.HasArchive() || m.ArchivedFrom > 1)
-	return discarded || m.Custody.ExpiredBelow > 1 || len(m.Custody.Lost) > 0
+func OutlinesAreGone(m *state.Membership) bool { return oldestGo(m) || len(m.Custody.Lost) > 0 }
+
+// oldestGo reports whether the log has discarded its oldest outlines, or let them expire.
+func oldestGo(m *state.Membership) bool {
+	return m.KeepFrom > 1 && (!m.HasArchive() || m.ArchivedFrom > 1) || m.Custody.ExpiredBelow > 1
 }
 
 // open publishes what the disk has of this node's chain, and removes the rest.

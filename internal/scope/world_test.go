@@ -42,6 +42,8 @@ type world struct {
 	blocks     []*ledger.Block // whole; block 0 stands for genesis
 	moved      chan struct{}
 	goneBelow  ledger.Height
+	lost       disk.Range // written off
+	away       disk.Range // in a store that does not answer
 	membership *state.Membership
 	nodes      map[ledger.Key]*node
 }
@@ -115,7 +117,7 @@ func (w *world) grow(blocks int) {
 func (w *world) changeMembership(edit func(*state.Membership)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.membership = &state.Membership{Members: slices.Clone(w.membership.Members), Scopes: w.membership.Scopes, Generation: w.membership.Generation, KeepFrom: w.membership.KeepFrom}
+	w.membership = &state.Membership{Members: slices.Clone(w.membership.Members), Scopes: w.membership.Scopes, Generation: w.membership.Generation, KeepFrom: w.membership.KeepFrom, Custody: w.membership.Custody}
 	edit(w.membership)
 }
 
@@ -144,8 +146,16 @@ func (w *world) Outlines(_ context.Context, from ledger.Height, _ int) (*ledger.
 	if from < w.goneBelow {
 		return nil, &history.GoneError{First: w.blocks[w.goneBelow].First, Blocks: disk.Range{Low: 1, High: w.goneBelow - 1}}
 	}
+	if w.lost.Has(from) && from > 0 {
+		return nil, &history.GoneError{First: w.blocks[w.lost.High+1].First, Blocks: w.lost}
+	} else if w.away.Has(from) && from > 0 {
+		return nil, errDown
+	}
 	span := new(ledger.Span)
 	for _, b := range w.blocks[from:min(int(from)+8, len(w.blocks))] {
+		if b.Height > from && w.lost.Has(b.Height) {
+			break
+		}
 		span.Blocks = append(span.Blocks, b.Outline())
 	}
 	return span, nil
