@@ -1,7 +1,6 @@
 package history
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -18,29 +17,26 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// fakeArchiver releases the blocks below a height that the test sets.
+// fakeArchiver lets go of the blocks below a height that the test sets. It doubts block 100 if it is told to.
 type fakeArchiver struct {
-	below        atomic.Uint64
-	headersBelow atomic.Uint64
-	failing      atomic.Bool
-	whole        atomic.Bool
-	sound        atomic.Bool
+	below   atomic.Uint64
+	unsound atomic.Bool
+	seen    atomic.Pointer[archive.Inventory]
 }
 
-func (f *fakeArchiver) Failing() bool { return f.failing.Load() }
+func (f *fakeArchiver) Observe(inventory archive.Inventory) { f.seen.Store(&inventory) }
 
-func (f *fakeArchiver) ReleaseEvidence(_ context.Context, heights blockstore.Range) ledger.Height {
-	return min(heights.High+1, ledger.Height(f.headersBelow.Load()))
+func (*fakeArchiver) Failing() bool { return false }
+
+func (f *fakeArchiver) Doubted() blockstore.Ranges {
+	if f.unsound.Load() {
+		return blockstore.Ranges{{Low: 100, High: 100}}
+	}
+	return nil
 }
 
-func (f *fakeArchiver) Whole() bool { return f.whole.Load() }
-
-func (f *fakeArchiver) Sound() bool { return f.sound.Load() }
-
-func (*fakeArchiver) Damaged() blockstore.Ranges { return nil }
-
-func (f *fakeArchiver) Release(_ context.Context, heights blockstore.Range, _ ...blockstore.Range) ledger.Height {
-	return min(heights.High+1, ledger.Height(f.below.Load()))
+func (f *fakeArchiver) MayDrop(due blockstore.Ranges, _ bool) blockstore.Ranges {
+	return due.Without(blockstore.Range{Low: ledger.Height(f.below.Load()), High: maxHeight})
 }
 
 // archived returns the settings of a node whose archive has the blocks up to a height, in segments of ten.
@@ -109,19 +105,6 @@ func TestNothingIsDroppedThatTheArchiverDoesNotRelease(t *testing.T) {
 		}
 		config.Archiver.(*fakeArchiver).below.Store(50)
 		c.await("it drops blocks", func() bool { return n.Holding().From > 1 })
-	})
-}
-
-func TestOnlyAWholeArchiveStandsInForEvidence(t *testing.T) {
-	simulateAt(t, ledger.FirstProtocol, 30, func(c *historyCluster) {
-		config := c.archived("file://"+c.TempDir(), 0)
-		c.keepFrom.Store(21)
-		n := c.start(0, config).follow(21, 30)
-		if time.Sleep(time.Minute); n.covers(30) {
-			c.Fatalf("it says %+v", n.Holding())
-		}
-		config.Archiver.(*fakeArchiver).whole.Store(true)
-		n.awaitCovers(30)
 	})
 }
 
@@ -206,8 +189,8 @@ func TestBodiesWhoseOutlinesAreLostGoOnlyIfTheArchiverReleasesThem(t *testing.T)
 				c.keepFrom.Store(uint64(top))
 				time.Sleep(time.Minute)
 				rotten := &c.log.Block(8).Packs[0].PackHeader
-				if !n.packs.Has(rotten) || !n.Held().Has(8) {
-					c.Fatalf("the archive's copy of block 8 is rotten, and the node has let its own go: it holds %v", n.Held())
+				if !n.packs.Has(rotten) || !archiver.seen.Load().Due.Has(8) {
+					c.Fatalf("the archive's copy of block 8 is rotten, and the node has let its own go: it holds %v", n.copies())
 				}
 				archiver.mended.Store(true)
 				c.await("it drops the body", func() bool { return !n.packs.Has(rotten) })
@@ -223,11 +206,11 @@ type rottenArchiver struct {
 	mended atomic.Bool
 }
 
-func (r *rottenArchiver) Release(_ context.Context, heights blockstore.Range, _ ...blockstore.Range) ledger.Height {
-	if heights.Has(r.rotten) && !r.mended.Load() {
-		return r.rotten
+func (r *rottenArchiver) MayDrop(due blockstore.Ranges, _ bool) blockstore.Ranges {
+	if r.mended.Load() {
+		return due
 	}
-	return heights.High + 1
+	return due.Without(blockstore.Range{Low: r.rotten, High: r.rotten})
 }
 
 func TestANodeWithNoAddressForTheArchiveDropsNothing(t *testing.T) {

@@ -1,68 +1,64 @@
 package history
 
 import (
-	"context"
-
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/store/blockstore"
-	"example.com/kestrel/internal/store/packstore"
 	"example.com/kestrel/ledger"
 )
 
-// drop frees the files below a height, as far as the archive is shown to have their blocks.
-// Damage to the archive keeps only the files that could mend it.
-func (h *History) drop(ctx context.Context, below ledger.Height) {
+// The rule: a file leaves the disk only if all its blocks are below KeepFrom, none is short of copies in the log, and the archiver lets each go.
+// A drop reads nothing and waits for nothing. What the archiver does not let go yet is due again at the next look.
+
+// drop frees the files below a height, as far as the rule allows. Pressed says that the disk is short of room.
+func (h *History) drop(below ledger.Height, pressed bool) {
 	h.packs.MarkDue(below)
 	var kept blockstore.Ranges
-	if held := h.Held(); h.config.Archiver != nil && len(held) > 0 {
-		for _, run := range h.config.Archiver.Damaged() {
-			if held.Overlaps(run) {
-				run.High += ledger.MaxSpanBlocks // an upload runs on to the next certificate
-				kept = kept.With(run)
-			}
-		}
-		below = h.config.Archiver.Release(ctx, blockstore.Range{Low: held[0].Low, High: below - 1}, kept...)
+	if archiver := h.config.Archiver; archiver != nil {
+		due := h.due(below)
+		archiver.Observe(h.inventory(due))
+		kept = due.Minus(archiver.MayDrop(due, pressed)).Union(h.keptForMending())
 	}
 	if below > 1 {
 		h.notePeersLack(below)
-		h.droppedBelow.Store(uint64(below))
 		_ = h.packs.DropDue(below, kept...) // each reports its own failure
 		_ = h.store.Drop(below, kept...)
 	}
 }
 
-// LacksBodies reports whether some blocks list packs, and this node is sure that it has the body of none.
-func (h *History) LacksBodies(blocks blockstore.Range) bool {
-	listed := false
-	for height := blocks.Low; height <= blocks.High; height++ {
-		b, err := h.store.ReadBlock(height)
-		if err != nil {
-			return false
-		}
-		for i := range b.Packs {
-			if l := &b.Packs[i]; l.Body != nil || !h.packs.Lacks(packstore.KeyOf(&l.PackHeader)) {
-				return false
-			}
-			listed = true
-		}
+// due returns the blocks that would leave the disk, whole or in part, with the files that are below a height.
+func (h *History) due(below ledger.Height) blockstore.Ranges {
+	due := h.store.Due(below)
+	if n := len(due); n > 0 { // the block store then claims no lower outline, whichever file has it
+		due = due.Union(h.store.Inventory().Held.Without(blockstore.Range{Low: due[n-1].High + 1, High: maxHeight}))
 	}
-	return listed && !h.packs.Damaged().Overlaps(blocks) // a body that the disk would not read may come back
+	return due.Union(h.packs.Due()).Without(blockstore.Range{Low: below, High: maxHeight})
 }
 
-// Whole returns the blocks whose outlines and bodies are all here. It is cheap.
-func (h *History) Whole() blockstore.Ranges { return h.whole() }
-
-// Copies returns the blocks of which this node may have a body that it has not let go.
-func (h *History) Copies() blockstore.Ranges {
-	dropped := blockstore.Range{Low: 1, High: max(ledger.Height(h.droppedBelow.Load()), 1) - 1}
-	return h.store.Inventory().Held.Without(dropped).Union(h.whole()).Union(h.packs.Due())
-}
-
-// Retained returns the blocks within the node's retention that it has whole, or has an acceptor's share of. It is cheap.
-func (h *History) Retained() blockstore.Ranges {
-	status := h.config.Status()
-	blocks := h.whole()
-	if share := h.stock.share.Load(); share != nil {
-		blocks = h.withShare(share.after)
+// keptForMending returns the blocks that a store may need from this node.
+func (h *History) keptForMending() (kept blockstore.Ranges) {
+	for _, run := range h.config.Status().Membership.ShortOfCopies().Union(h.config.Archiver.Doubted()) {
+		run.High += ledger.MaxSpanBlocks // an upload runs on to the next certificate
+		kept = kept.With(run)
 	}
-	return blocks.Without(blockstore.Range{Low: 1, High: h.retained(status).Low - 1})
+	return kept
 }
+
+func (h *History) inventory(due blockstore.Ranges) archive.Inventory {
+	blocks := h.store.Inventory()
+	return archive.Inventory{Held: blocks.Held, Whole: h.whole(), Proven: blocks.Proven, Copies: h.copies(), Due: due}
+}
+
+// copies returns the blocks of which this node has the outline, or may have a body that is due to be dropped.
+func (h *History) copies() blockstore.Ranges { return h.store.Inventory().Held.Union(h.packs.Due()) }
+
+// doubted returns the blocks whose entries are owed, and may be in no store.
+func (h *History) doubted() blockstore.Ranges {
+	doubted := h.config.Status().Membership.InNoStore()
+	if h.config.Archiver != nil {
+		return doubted.Union(h.config.Archiver.Doubted())
+	}
+	return doubted
+}
+
+// LacksLastCopies reports whether some block may be in no store, and is not whole here. A leaver may then have its last copy. It is cheap.
+func (h *History) LacksLastCopies() bool { return h.Lacks(h.doubted()) }

@@ -59,7 +59,7 @@ func (h *History) RestockTime() time.Duration { return time.Duration(h.stock.tim
 
 // foretell works out RestockTime, which may read the disk.
 func (h *History) foretell(status *paxos.Status) {
-	holes := h.lacking(status, h.archiveFailing())
+	holes := h.lacking(status)
 	if len(holes) == 0 {
 		h.stock.forecast = nil
 		h.stock.timeLeft.Store(0)

@@ -38,8 +38,13 @@ func (h *History) forgoes(hole blockstore.Range) bool {
 		return false
 	}
 	rest := h.declaredLost().Holes(hole)
-	archived := h.cutOffKnown.Load() && h.config.Archiver != nil && h.config.Archiver.Sound()
+	archived := h.cutOffKnown.Load() && h.storesHaveAll()
 	return len(rest) == 0 || archived && rest[0].Low >= h.config.Status().Membership.ArchivedFrom
+}
+
+// storesHaveAll reports whether each block that the log has left to its stores is in one, as far as this node knows.
+func (h *History) storesHaveAll() bool {
+	return h.config.Archiver != nil && !h.config.Discard && len(h.doubted()) == 0
 }
 
 // excused reports whether a hole is no fault of this node. Only acceptors watch the archive, and only they are counted on.
@@ -95,7 +100,7 @@ func (h *History) findCutOff(ctx context.Context) time.Duration {
 	ctx = withFreshMemory(ctx) // the peer that gave this node a header may be gone
 	lost := h.declaredLost()
 	// While the archive lacks more, the search could name sound blocks that lie between two gaps.
-	sound := h.config.Archiver != nil && h.config.Archiver.Sound()
+	sound := h.storesHaveAll()
 	gapped := false
 	var settings []string
 	for _, hole := range h.store.Inventory().Proven.Holes(blockstore.Range{Low: h.evidenceFrom(), High: h.keepFrom() - 1}) {

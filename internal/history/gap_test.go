@@ -29,7 +29,6 @@ func (c *historyCluster) gapped(settings string, lost ...ledger.Height) Config {
 			c.must(os.Remove(name))
 		}
 	}
-	config.Archiver.(*fakeArchiver).sound.Store(true)
 	c.keepFrom.Store(121)
 	return config
 }
@@ -54,7 +53,7 @@ func TestANodeDoesWithoutOnlyTheEvidenceThatIsWrittenOff(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulateEach(t, 126, func(c *historyCluster) {
 				config := c.gapped(story.settings, 50)
-				config.Archiver.(*fakeArchiver).sound.Store(!story.unsound)
+				config.Archiver.(*fakeArchiver).unsound.Store(story.unsound)
 				c.log.State.Membership.ArchivedFrom = story.archivedFrom
 				n := c.start(0, config).follow(121, 126)
 				time.Sleep(timeout)
@@ -72,7 +71,7 @@ func TestANodeDoesWithoutOnlyTheEvidenceThatIsWrittenOff(t *testing.T) {
 func TestAReplicaIsContentWithAGapThatIsWrittenOff(t *testing.T) {
 	simulateEach(t, 126, func(c *historyCluster) {
 		config := c.gapped("?lost=31-50", 50)
-		config.Archiver.(*fakeArchiver).sound.Store(false) // it does not watch the archive
+		config.Archiver.(*fakeArchiver).unsound.Store(true) // it does not watch the archive
 		c.replica.Store(true)
 		n := c.start(4, config).follow(121, 126)
 		if time.Sleep(timeout); n.store.Unbroken().Low != 51 || len(n.Problems()) > 0 {

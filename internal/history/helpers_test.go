@@ -39,7 +39,8 @@ type historyCluster struct {
 	nodes    []*historyNode
 	keepFrom atomic.Uint64
 	custody  atomic.Pointer[state.Custody] // if set, what the log has recorded
-	replica  atomic.Bool                   // the last node is one
+	stores   atomic.Pointer[[]state.Store]
+	replica  atomic.Bool // the last node is one
 
 	mu      sync.Mutex
 	running map[ledger.Key]*historyNode
@@ -146,6 +147,9 @@ func (n *historyNode) status() *paxos.Status {
 	membership.KeepFrom = ledger.Height(n.cluster.keepFrom.Load())
 	if custody := n.cluster.custody.Load(); custody != nil {
 		membership.Custody = *custody
+	}
+	if stores := n.cluster.stores.Load(); stores != nil {
+		membership.Stores, membership.Copies = *stores, state.DefaultCopies
 	}
 	membership.Members = slices.Clone(membership.Members)
 	membership.Members[len(membership.Members)-1].Replica = n.cluster.replica.Load()

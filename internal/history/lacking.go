@@ -9,7 +9,7 @@ import (
 )
 
 // The packs of a round are on a majority of its seats. So an acceptor with a limit on retention makes do with its
-// share of the rounds in which it has had its seat, for as long as the archive is sound: any majority of those seats has every pack.
+// share of the rounds in which it has had its seat: any majority of those seats has every pack, and the stores have them too.
 
 // A share is the rounds of which an acceptor has its part.
 type share struct {
@@ -40,9 +40,9 @@ func (h *History) sharesAfter(status *paxos.Status) (after ledger.Height, seated
 }
 
 // wanted returns the blocks below KeepFrom that an acceptor should hold whole, even if its disk is sound.
-func (h *History) wanted(status *paxos.Status, archiveFailing bool) disk.Range {
+func (h *History) wanted(status *paxos.Status) disk.Range {
 	wanted := h.retained(status)
-	if after, seated := h.sharesAfter(status); seated && h.limited() && !archiveFailing {
+	if after, seated := h.sharesAfter(status); seated && h.limited() {
 		wanted.High = min(wanted.High, after)
 	}
 	return wanted
@@ -70,17 +70,22 @@ func (h *History) missing(blocks disk.Ranges) disk.Ranges {
 // Lacks reports whether any of some blocks is not whole here. It is cheap.
 func (h *History) Lacks(blocks disk.Ranges) bool { return len(h.missing(blocks)) > 0 }
 
-// Lacking counts the blocks below KeepFrom that an acceptor has yet to copy, of earlier rounds or after damage. It is cheap.
-func (h *History) Lacking(archiveFailing bool) uint64 {
-	return h.lacking(h.config.Status(), archiveFailing).Count()
+// Lacking counts the blocks below KeepFrom that an acceptor must copy before the cluster is healthy. It is cheap.
+func (h *History) Lacking() uint64 { return h.lacking(h.config.Status()).Count() }
+
+// lacking returns the blocks that damage has cost. Unless the node keeps only a cache, it adds those of the earlier rounds.
+func (h *History) lacking(status *paxos.Status) disk.Ranges {
+	owed := h.rotten(status)
+	if earlier := h.retained(status); !h.keepsCache(status) {
+		earlier.High = min(earlier.High, status.Charter.Base.Height)
+		owed = owed.With(earlier)
+	}
+	return h.missing(owed)
 }
 
-func (h *History) lacking(status *paxos.Status, archiveFailing bool) disk.Ranges {
-	earlier := h.wanted(status, archiveFailing)
-	if earlier.Len() > 0 {
-		earlier.High = min(earlier.High, status.Charter.Base.Height)
-	}
-	return h.missing(h.rotten(status).With(earlier))
+// keepsCache reports whether the node's copies below KeepFrom are a cache. The operator of a node with no limit wants every entry on it.
+func (h *History) keepsCache(status *paxos.Status) bool {
+	return h.limited() && status.Membership.HasArchive()
 }
 
 // LacksOnlyCopies reports whether the log has no archive, and this node lacks blocks that a write-off has passed. It is cheap.
@@ -88,9 +93,6 @@ func (h *History) LacksOnlyCopies() bool {
 	status := h.config.Status()
 	return !status.Membership.HasArchive() && (h.Lacks(disk.Ranges{}.With(h.retained(status))) || h.seeksLostOutlines())
 }
-
-// Rotten counts the blocks that the node is [History.Lacking] after damage to its disk. It is cheap.
-func (h *History) Rotten() uint64 { return h.missing(h.rotten(h.config.Status())).Count() }
 
 // Restocking counts the blocks within an acceptor's retention of which it has not even a share. It is cheap.
 // It counts those from KeepFrom up too, since KeepFrom may pass them before the count is used.

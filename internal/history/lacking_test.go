@@ -31,10 +31,10 @@ func TestAnAcceptorWithALimitFetchesARottenBodyAgain(t *testing.T) {
 		c.await("it has every entry", func() bool { return n.Restocking() == 0 && n.Oldest() == 0 })
 		c.must(os.Rename(dir, dir+".away"))
 		n.rot("packs/segments", []byte(mark(30)))
-		c.await("it owns up to the rot", func() bool { return n.Rotten() > 0 && n.Restocking() > 0 && n.Oldest() >= c.log.Block(30).End() })
+		c.await("it owns up to the rot", func() bool { return n.Lacking() > 0 && n.Restocking() > 0 && n.Oldest() >= c.log.Block(30).End() })
 		c.must(os.Rename(dir+".away", dir))
 		c.await("it has the body again", func() bool {
-			return n.packs.Has(&c.log.Block(30).Packs[0].PackHeader) && n.Rotten() == 0 && n.Oldest() == 0
+			return n.packs.Has(&c.log.Block(30).Packs[0].PackHeader) && n.Lacking() == 0 && n.Oldest() == 0
 		})
 	})
 }
@@ -97,15 +97,6 @@ func TestAShareCountsOnlyWhileAnyMajorityOfTheSeatsHasEveryPack(t *testing.T) {
 		}
 		if got := slices.Index(bases, sharesAfter()) - 1; got != story.from {
 			t.Errorf("after %s the share counts from round %d, want %d", name, got, story.from)
-		}
-	}
-}
-
-func TestALogIsQuietByTheRateAtWhichItsBodiesCame(t *testing.T) {
-	extents := []disk.Extent{{Bytes: 64 << 20, Written: 1000}, {Bytes: 36 << 20, Written: 1010}, {}}
-	for now, want := range map[int64]bool{1050: false, 1200: true} {
-		if got := isQuiet(extents, time.Unix(now, 0)); got != want {
-			t.Errorf("after %d s it is %v", now-1000, got)
 		}
 	}
 }

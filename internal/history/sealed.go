@@ -13,36 +13,53 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// The rule: a member owes the headers from EvidenceFrom, and no others. Only the log raises that, once the headers below are sealed
-// in the archive. So what a newcomer copies does not depend on the log's age, nor on how the archive is today.
+// The rule: a member owes the headers from EvidenceFrom, and no others. Only the log raises that, once enough stores have
+// the headers below. So what a newcomer copies does not depend on the log's age, nor on how the archive is today.
 
 // evidenceFrom returns the lowest height whose header this node owes. It is 1 before protocol version 7.
 func (h *History) evidenceFrom() ledger.Height {
 	return h.config.Status().Membership.Custody.EvidenceFrom
 }
 
-// dropEvidence frees the sealed headers that the node's retention has passed, by whole tiles.
+// dropEvidence frees the headers below EvidenceFrom that the node's retention has passed, by whole tiles.
+// Until the log lists its stores, nothing but a reading would show that they still have those. So a full node keeps them meanwhile.
 func (h *History) dropEvidence(ctx context.Context) time.Duration {
+	if !h.scoped() && h.config.Status().Membership.ReadsBack() {
+		return follow.IdleRest
+	}
 	below := min(h.evidenceFrom(), ledger.Height(h.stock.from.Load()))
-	if held := h.Held(); len(held) > 0 {
+	if held := h.copies(); len(held) > 0 {
 		below = min(below, held[0].Low)
 	}
 	due := blockstore.Range{Low: 1, High: archive.TileOf(below).Low - 1}
+	kept := h.keptEvidence()
 	for _, run := range h.store.Inventory().Runs() {
-		part := run.Overlap(due)
-		if part.Len() == 0 || !h.onOwnChain(ctx, run) {
+		parts := kept.Holes(run.Overlap(due))
+		if len(parts) == 0 || !h.onOwnChain(ctx, run) {
 			continue
 		}
-		released := part.High + 1
-		if !h.scoped() {
-			released = h.config.Archiver.ReleaseEvidence(ctx, part)
-		}
-		if released > part.Low {
-			part.High = min(part.High, released-1)
+		for _, part := range parts {
 			_ = h.store.DropEvidence(part) // it reports its own failure
 		}
 	}
 	return follow.IdleRest
+}
+
+// keptEvidence returns the tiles that have a header which too few stores may have.
+// Those of a gap that is written off are among them: the log does not record who has those, and they link the blocks before the gap.
+func (h *History) keptEvidence() (tiles blockstore.Ranges) {
+	if h.scoped() { // nobody counts on its copy
+		return nil
+	}
+	membership := h.config.Status().Membership
+	needed := membership.ShortOfCopies().Union(h.doubted()).Union(membership.Custody.Lost)
+	for _, store := range membership.Stores {
+		needed = needed.Union(store.Damaged) // the evidence of expired blocks is still owed
+	}
+	for _, run := range needed {
+		tiles = tiles.With(blockstore.Range{Low: archive.TileOf(run.Low).Low, High: archive.TileOf(run.High).High})
+	}
+	return tiles
 }
 
 // onOwnChain reports whether a run of this disk's headers is shown to be of the log.

@@ -64,14 +64,12 @@ func TestANewcomerOwesTheHeadersFromEvidenceFromAndNoOthers(t *testing.T) {
 	simulate(t, 100, func(c *historyCluster) {
 		dir := c.TempDir()
 		config := c.sealed(dir)
-		config.Archiver.(*fakeArchiver).whole.Store(true)
 		c.keepFrom.Store(91)
 		c.must(os.RemoveAll(dir))
 		n := c.start(0, config).follow(91, 100)
 		if time.Sleep(timeout); n.covers(100) {
 			c.Fatal("it does without headers that are not sealed")
 		}
-		config.Archiver.(*fakeArchiver).whole.Store(false)
 		c.start(1, config).follow(1, 100)
 		n.awaitCovers(100)
 		time.Sleep(timeout)
@@ -186,7 +184,7 @@ func TestOnlyTheLogDeclaresAGap(t *testing.T) {
 	}
 }
 
-func TestHeadersAreDroppedOnlyOnceSealedReleasedAndBeyondRetention(t *testing.T) {
+func TestHeadersAreDroppedOnlyOnceSealedInEnoughStoresAndBeyondRetention(t *testing.T) {
 	const tile, top = archive.TileBlocks, archive.TileBlocks + 60
 	simulate(t, 1, func(c *historyCluster) {
 		ghost := c.log.Fork()
@@ -212,17 +210,22 @@ func TestHeadersAreDroppedOnlyOnceSealedReleasedAndBeyondRetention(t *testing.T)
 		n := start(1, 1, evidenceOf(c.log, 1, tile))
 		skipped := start(3, 1, evidenceOf(c.log, 1, 2), evidenceOf(c.log, 8000, tile))
 		forked := start(4, 1, evidenceOf(ghost, 1, 2), evidenceOf(c.log, 8000, tile))
-		settle := func(evidenceFrom, released ledger.Height) {
-			archiver.headersBelow.Store(uint64(released))
+		settle := func(evidenceFrom ledger.Height) {
 			c.record(func(custody *state.Custody) { custody.EvidenceFrom = evidenceFrom })
 			time.Sleep(5 * time.Second)
 		}
 		all, rest := blockstore.Range{Low: 1, High: top}, blockstore.Range{Low: tile, High: top}
-		settle(1, tile)
+		settle(tile) // the log lists no stores yet
 		n.wantProven(all)
-		settle(tile, 0)
+		settle(1)
+		c.listStores(top)
+		settle(1)
 		n.wantProven(all)
-		settle(tile, tile)
+		c.listStores(top, blockstore.Range{Low: 7, High: 7})
+		settle(tile)
+		n.wantProven(all)
+		c.listStores(top)
+		settle(tile)
 		n.wantProven(rest)
 		keepsAll.wantProven(all)
 		skipped.wantProven(rest)
@@ -253,12 +256,21 @@ func TestASkipOverSealedBlocksNeedsTheArchiveOnlyOnce(t *testing.T) {
 	})
 }
 
-func TestRestockingIsAtLeisureOnlyWithALimitAndASoundArchiveFromVersion7(t *testing.T) {
-	simulateEach(t, 1, func(c *historyCluster) {
-		limited, unlimited := c.start(0, Config{RetainAge: time.Hour}), c.start(1, Config{})
-		want := c.log.Protocol >= ledger.Protocol7
-		if limited.RestocksAtLeisure(false) != want || limited.RestocksAtLeisure(true) || unlimited.RestocksAtLeisure(false) {
-			c.Errorf("it is otherwise at version %d", c.log.Protocol)
+func TestOnlyANodeWithNoLimitOwesTheBlocksThatTheStoresHave(t *testing.T) {
+	simulate(t, 70, func(c *historyCluster) {
+		dir := c.TempDir()
+		config := c.sealed(dir)
+		c.log.Open(c.log.ByYield(c.log.Seat(0), c.log.Charter().Acceptors))
+		c.listStores(70)
+		c.must(os.RemoveAll(dir))
+		unlimited := c.startSeated(0, config).follow(61, 70)
+		config.RetainAge = time.Hour
+		limited := c.startSeated(1, config).follow(61, 70)
+		if time.Sleep(timeout); unlimited.Lacking() != 60 || limited.Lacking() != 0 {
+			c.Errorf("with no limit a node lacks %d blocks, and with one %d", unlimited.Lacking(), limited.Lacking())
+		}
+		if unlimited.LacksLastCopies() || limited.LacksLastCopies() {
+			c.Error("a release would wait for blocks that both stores have")
 		}
 	})
 }

@@ -126,38 +126,6 @@ func (n *node) Acceptors() []follow.Contact {
 	return follow.VotingContacts(status.Membership, status.Charter)
 }
 
-// holding says what this node can be counted on for: the history knows of its outlines, and the body fetcher of its bodies.
-func (n *node) holding() paxos.Holding {
-	progress := n.replicator.BodyFetcher.Progress()
-	h := n.withArchive(n.replicator.History.Holding())
-	if n.replicator.History.RestocksAtLeisure(h.ArchiveFault) {
-		h.Lacking = n.replicator.History.Rotten()
-	}
-	h.Restocking = n.replicator.History.Restocking()
-	h.Inheriting = h.Inheriting || n.inheriting() || n.replicator.History.LacksOnlyCopies()
-	outlines := h.Through
-	h.Reach = n.replicator.BodyFetcher.Reach()
-	if outlines == 0 {
-		return h
-	}
-	h.From, h.Through = n.replicator.BodyFetcher.Whole()
-	h.Through = min(h.Through, outlines)
-	h.Synced = outlines
-	// A former acceptor keeps its old bodies, and fetches no new ones.
-	membership := n.Status().Membership
-	self := membership.Member(n.seat.Node)
-	if n.config.Archive == "" && h.Through >= membership.KeepFrom && (self == nil || self.Acceptor || !self.Matchmaker) {
-		h.Synced = h.Through
-	}
-	h.Due = min(progress.Due, outlines)
-	h.Behind = progress.Behind
-	h.CopyTime = progress.Left
-	if h.Lacking > 0 {
-		h.CopyTime += n.replicator.History.RestockTime() // they share the background rate
-	}
-	return h
-}
-
 func (n *node) fetchProblems() []string {
 	err := n.replicator.BodyFetcher.Progress().Stuck
 	if n.scoped() {

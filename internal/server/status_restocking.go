@@ -10,7 +10,7 @@ import (
 func restockingNotes(status *paxos.Status) (notes []string) {
 	for _, m := range status.Membership.Acceptors() {
 		if p := status.Peers[m.Key()]; p.Alive && p.Holding.Restocking > 0 && p.Holding.Lacking == 0 {
-			notes = append(notes, fmt.Sprintf("%s is restocking old blocks that the archive has; a later release may wait for that", m.Name()))
+			notes = append(notes, fmt.Sprintf("%s is restocking old blocks that the archive has", m.Name()))
 		}
 	}
 	return notes

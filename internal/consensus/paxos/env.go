@@ -38,7 +38,6 @@ type env struct {
 	complaints []string
 	unanswered []ledger.Key // see links.go
 	findings   state.Findings
-	readings   Readings
 	// complainsOfArchive may outlast holding.ArchiveFault, since the complaints are renewed less often.
 	complainsOfArchive bool
 }

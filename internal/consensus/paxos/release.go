@@ -35,7 +35,7 @@ func (r *reconciler) release() {
 	}
 	blocked := false
 	for _, node := range leavers {
-		if leaver := membership.Member(node); r.view.awaitsHeir(leaver) || r.view.awaitsReading(leaver) {
+		if r.view.awaitsReading(membership.Member(node)) {
 			continue
 		}
 		p := r.seek(state.Deed{Kind: state.Release, Node: node})
@@ -47,26 +47,6 @@ func (r *reconciler) release() {
 		// A silent matchmaker may hold a rival's booking of the old group. A new generation voids every such booking.
 		r.succeed(certified.Matchmakers().Nodes(), true)
 	}
-}
-
-// awaitsHeir reports whether a leaver may have older entries than any acceptor, while one that must have them is still copying.
-// Witnesses go by their own retentions, so a majority that retain little would let the last copy on a node go. Only the leader hears from all.
-func (v *view) awaitsHeir(leaver *state.Member) bool {
-	copying := false
-	for _, seat := range v.chain.Charter().Acceptors {
-		if !v.stays(seat.Node) {
-			continue
-		}
-		p := v.peer(seat.Node)
-		if p != nil && p.Holding.Oldest <= v.copiesFrom(leaver) {
-			return false
-		}
-		if last := v.peers[seat.Node]; p == nil && last != nil { // a copy can take days, and a silence does not end it
-			p = last.Heartbeat
-		}
-		copying = copying || p != nil && p.Holding.Lacking > 0 && p.Facts != nil && p.Facts.Restocking > 0
-	}
-	return copying && !v.membership().Waived(leaver)
 }
 
 // trim seeks witnesses for raising KeepFrom to what a majority of the acceptors say that they can do without.

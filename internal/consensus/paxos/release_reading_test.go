@@ -88,25 +88,13 @@ func TestALeaversHeartbeatDoesNotRepeatWhatItHeldWithASeat(t *testing.T) {
 	}
 }
 
-// leaderReads has the leader's node report its one errand as done below a position.
-func (p parting) leaderReads(t *testing.T, below ledger.Position) Errand {
-	t.Helper()
-	errands := p.view.errands()
-	if len(errands) != 1 {
-		t.Fatalf("the leader's errands are %v", errands)
-	}
-	p.ObserveReadings(Readings{errands[0]: below})
-	return errands[0]
-}
-
-func TestTheLeaderReadsBackForALeaverThatCannot(t *testing.T) {
+func TestALeaverThatCannotReadIsKeptOnlyUntilItIsWaivedOrStoresAreListed(t *testing.T) {
 	withSeat := func(h Holding) func(parting) {
 		return func(p parting) { p.hearLeaver(p.chain.Charter().Base.Height, h) }
 	}
 	for name, story := range map[string]struct {
 		hear  func(parting)
 		lives bool
-		from  ledger.Position
 	}{
 		"it was never heard":                {hear: func(parting) {}},
 		"it died with a seat":               {hear: withSeat(Holding{Oldest: 100, From: 7})},
@@ -115,7 +103,7 @@ func TestTheLeaderReadsBackForALeaverThatCannot(t *testing.T) {
 		"it died cut off from the archive":  {hear: withSeat(Holding{Oldest: 500, From: 70, ArchiveFault: true})},
 		"it is heard, and its disk is hung": {hear: withSeat(Holding{Oldest: 500, From: 70, ArchiveFault: true}), lives: true},
 		"it died as it read": {
-			hear: func(p parting) { p.hearLeaver(p.chain.Height(), Holding{Oldest: 100}.WithReadBelow(200)) }, from: 200,
+			hear: func(p parting) { p.hearLeaver(p.chain.Height(), Holding{Oldest: 100}.WithReadBelow(200)) },
 		},
 		"it was last heard with an earlier seat": {hear: func(p parting) {
 			p.seat.Incarnation--
@@ -137,39 +125,18 @@ func TestTheLeaderReadsBackForALeaverThatCannot(t *testing.T) {
 					t.Fatal("its release is sought, though no one has read its oldest entries back")
 				}
 			}
-			if e := p.leaderReads(t, 499); e.From != story.from {
-				t.Errorf("the leader reads from position %d", e.From)
+			membership := p.view.membership()
+			leaver := membership.Member(p.leaver)
+			leaver.WaivedBy = [2]string{"north", "south"}
+			if p.view.awaitsReading(leaver) {
+				t.Error("it is kept after two hospitals have waived its copies")
 			}
-			if p.seeksReleaseAfter(0) {
-				t.Fatal("its release is sought, though position 499 has not been read back")
-			}
-			p.leaderReads(t, 500)
-			for node, peer := range p.view.peers { // they have read back what they have dropped meanwhile
-				if node != p.leaver {
-					peer.Holding.Oldest = 600
-				}
-			}
+			leaver.WaivedBy = [2]string{}
+			membership.Stores, membership.Copies = []state.Store{{Name: state.MainStore}}, 1
 			if !p.seeksReleaseAfter(0) {
-				t.Error("it is kept after the leader has read its entries back")
+				t.Error("it is kept though the log lists its stores")
 			}
 		})
-	}
-}
-
-func TestTheLeaderReadsAgainForALeaverThatOwnsUpToOlderEntries(t *testing.T) {
-	p := newParting(t)
-	p.hearLeaver(p.chain.Height(), Holding{Oldest: 400}.WithReadBelow(0))
-	p.seeksReleaseAfter(time.Second)
-	p.leaderReads(t, 500)
-	if p.seeksReleaseAfter(time.Second) {
-		t.Fatal("its release is sought before it has had time to speak as a leaver")
-	}
-	p.hearLeaver(p.chain.Height(), Holding{Oldest: 100}.WithReadBelow(0))
-	if p.seeksReleaseAfter(time.Second) || p.seeksReleaseAfter(time.Minute) {
-		t.Fatal("its release is sought, though positions 100 to 399 have not been read back")
-	}
-	if e := p.leaderReads(t, 500); e.From != 100 || !p.seeksReleaseAfter(0) {
-		t.Errorf("it is kept, or the leader's reading from position %d is too short", e.From)
 	}
 }
 
@@ -189,11 +156,57 @@ func TestAReadingThatNoOneGetsOnWithIsNotRoutine(t *testing.T) {
 			t.Errorf("that it is trouble is %v, and the status says %q", r.troubled, r.problems)
 		}
 	}
-	p.seeksReleaseAfter(0)
-	says("until the leader has read", false)
-	p.seeksReleaseAfter(stuckFor)
-	says("neither n3 nor the leader", true)
-	p.leaderReads(t, 1)
-	p.seeksReleaseAfter(0)
-	says("until the leader has read", false)
+	reads := func(below ledger.Position, after time.Duration) {
+		p.view.now += after
+		p.hearLeaver(p.chain.Height(), Holding{Oldest: 100}.WithReadBelow(below))
+		p.seeksReleaseAfter(0)
+	}
+	reads(200, 0)
+	says("until it has read its oldest", false)
+	reads(200, stuckFor+time.Second)
+	says("n3 is down, revoked or stuck", true)
+	reads(201, 0)
+	says("until it has read its oldest", false)
+	p.seeksReleaseAfter(leaverGrace + time.Second)
+	says("n3 is down, revoked or stuck", true)
+}
+
+func TestAWitnessKeepsALeaverOnlyForBlocksThatMayBeInNoStore(t *testing.T) {
+	p := newParting(t)
+	release := state.Deed{Kind: state.Release, Node: p.leaver}
+	whole := Holding{From: 1, Through: p.chain.Height(), Evidence: true, Oldest: 500, Restocking: 9, Lacking: 9, ArchiveFault: true}
+	if p.Observe(whole, 0); !p.witness.findsTrue(release) {
+		t.Error("a release waits for restocking, or for a store that is away")
+	}
+	whole.Unsure = true
+	if p.Observe(whole, 0); p.witness.findsTrue(release) {
+		t.Error("a leaver may go with the last copy of a block")
+	}
+	if p.view.membership().Member(p.leaver).WaivedBy = [2]string{"north", "south"}; !p.witness.findsTrue(release) {
+		t.Error("it is kept after two hospitals have waived its copies")
+	}
+}
+
+// The newcomer has a limit, so it will never copy the leaver's oldest entries.
+func TestALeaverIsKeptUntilItHasReadBackWhatOnlyItHolds(t *testing.T) {
+	for _, protocol := range []ledger.Protocol{ledger.FirstProtocol, ledger.Protocol7} {
+		for readBelow, kept := range map[ledger.Position]bool{0: true, 499: true, 500: false} {
+			l := ledgertest.NewAt(protocol, 1, 3, 1)
+			l.Add(replacing(l, 3))
+			l.Reconcile()
+			l.Append("a")
+			v := newVictim(t, l)
+			v.view.membership().Archive = ledger.Hash{1}
+			v.Observe(Holding{Oldest: 500}, 0)
+			for i, h := range map[int]Holding{0: {Oldest: 500}, 2: Holding{Oldest: 100}.WithReadBelow(readBelow), 3: {Oldest: 700}} {
+				v.view.peers[l.Seat(i).Node] = &peer{Heartbeat: &Heartbeat{Committed: v.chain.Height(), Holding: h}, aliveUntil: time.Hour}
+			}
+			v.view.led = v.chain.Charter()
+			v.reconciler.beganAt = -drainFor
+			v.reconciler.release()
+			if sought := len(v.reconciler.petitions) > 0; sought == kept {
+				t.Errorf("version %d, read below %d: that the leader seeks the release is %v", protocol, readBelow, sought)
+			}
+		}
+	}
 }

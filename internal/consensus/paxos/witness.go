@@ -3,7 +3,6 @@ package paxos
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -58,10 +57,8 @@ func (w *witness) findsTrue(deed state.Deed) bool {
 	case deed.Kind == state.Attest:
 		return w.findings.Cover(deed.Finding)
 	case deed.Kind == state.Release:
-		if w.holding.Restocking > 0 {
-			w.view.sendHeartbeat(deed.Node) // its answer says how far back its copies go
-		}
-		return w.takesOver() && !w.holding.holdsUp(w.view, w.membership().Member(deed.Node))
+		// The leaver's copy of a block that is in no store may be the last.
+		return w.takesOver() && (!w.holding.Unsure || w.membership().Waived(w.membership().Member(deed.Node)))
 	default:
 		return w.findsFailed(deed.Node) && w.view.alive(deed.Spare)
 	}
@@ -72,23 +69,6 @@ func (w *witness) findsTrue(deed state.Deed) bool {
 func (w *witness) takesOver() bool {
 	last := w.chain.Charter().Base.Height
 	return w.stays(w.seat.Node) && !w.holding.Inheriting && w.holding.synced() > last && w.holding.Covers(w.membership(), last)
-}
-
-// holdsUp reports whether an acceptor must keep a leaver waiting, whose copy of an old block may be the last on any node.
-// Witnesses that each have their share of all that they retain have every such block between them.
-// While the archive is failing a share is not enough, and nor is the retention: the leaver may have kept more.
-func (h Holding) holdsUp(v *view, leaver *state.Member) bool {
-	leaverFrom := v.copiesFrom(leaver)
-	needsLeaver := h.Restocking > 0 && (leaverFrom == 0 || leaverFrom < h.Oldest) || h.Unsure || h.ArchiveFault && h.Lacking > 0
-	return needsLeaver && !v.membership().Waived(leaver)
-}
-
-// copiesFrom returns the first position that a leaver may have. Unless it says otherwise, it may have every entry.
-func (v *view) copiesFrom(leaver *state.Member) ledger.Position {
-	if p := v.peer(leaver.Key()); p != nil && p.Holding.Oldest != math.MaxUint64 {
-		return p.Holding.Oldest
-	}
-	return 0
 }
 
 // watchFor is how long an acceptor goes on watching a member after the leader last asked about it.
