@@ -1,19 +1,66 @@
 package ranges
 
+// The operations on two sets take time in proportion to their runs, and not to the product of those.
+
 // Union returns the heights that are in either set.
-func (rs Ranges) Union(other Ranges) Ranges {
-	for _, run := range other {
-		rs = rs.With(run)
+func (rs Ranges) Union(other Ranges) (both Ranges) {
+	if len(other) == 0 {
+		return rs
 	}
-	return rs
+	for len(rs)+len(other) > 0 {
+		if len(rs) == 0 || len(other) > 0 && other[0].Low < rs[0].Low {
+			rs, other = other, rs
+		}
+		next, last := rs[0], len(both)-1
+		rs = rs[1:]
+		switch {
+		case next.Len() == 0:
+		case last >= 0 && (next.Low <= both[last].High || next.Low-1 == both[last].High):
+			both[last].High = max(both[last].High, next.High)
+		default:
+			both = append(both, next)
+		}
+	}
+	return both
 }
 
 // Minus returns the heights that are not in the other set.
 func (rs Ranges) Minus(other Ranges) (rest Ranges) {
 	for _, run := range rs {
-		rest = append(rest, other.Holes(run)...)
+		for len(other) > 0 && other[0].High < run.Low {
+			other = other[1:]
+		}
+		left := run.Len() > 0
+		for _, cut := range other {
+			if !left || cut.Low > run.High {
+				break
+			} else if cut.Len() == 0 {
+				continue
+			}
+			if cut.Low > run.Low {
+				rest = append(rest, Range{run.Low, cut.Low - 1})
+			}
+			left = cut.High < run.High
+			run.Low = cut.High + 1
+		}
+		if left {
+			rest = append(rest, run)
+		}
 	}
 	return rest
+}
+
+// Common returns the heights that are in both sets.
+func (rs Ranges) Common(other Ranges) Ranges { return rs.Minus(rs.Minus(other)) }
+
+// Within returns the heights of the set that are in a range.
+func (rs Ranges) Within(heights Range) (part Ranges) {
+	for _, run := range rs {
+		if both := run.Overlap(heights); both.Low <= both.High {
+			part = append(part, both)
+		}
+	}
+	return part
 }
 
 // Count returns how many heights the set has.
