@@ -25,6 +25,8 @@ type Holding struct {
 	Held ranges.Ranges
 	// Due is the blocks that it would delete now, if the [Verdict] let it. For a leaver that has lost its seat, that is all of Held.
 	Due ranges.Ranges
+	// Proven is the blocks of which it has the header.
+	Proven ranges.Ranges
 }
 
 // Declared is what this node's settings give up. It is only what the node would witness. It replaces the last Declared.
@@ -40,6 +42,8 @@ type Looked struct {
 	Marker ledger.Hash // zero if the place answers and has no marker
 	Err    error       // the place does not answer, or a probe whose verdict is needed got none
 	Flaw   error       // why one node's keys could destroy it; nil if it passed the probe
+	// Evidenced is the blocks that the store does not owe, and whose evidence this node has read back there.
+	Evidenced ranges.Ranges
 }
 
 // Attested is all the blocks that pairs of signatures on this node's own chain cover, in one store. It replaces the last Attested of that store.

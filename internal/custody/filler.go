@@ -41,7 +41,7 @@ type filler struct {
 func (f *filler) tick(others []*store, settled ledger.Height, awaited ranges.Ranges) {
 	membership := f.log.Membership
 	runs := f.leads() || membership.ReadsBack() && f.witnesses()
-	if !runs || f.record.Marker == (ledger.Hash{}) || f.record.Leaving() || f.addressed() && !f.present() {
+	if !runs || f.record.Marker == (ledger.Hash{}) || f.record.Leaving() {
 		f.lots = nil
 		return
 	}
@@ -56,16 +56,14 @@ func (f *filler) tick(others []*store, settled ledger.Height, awaited ranges.Ran
 	if stocks && !slices.ContainsFunc(f.lots, func(l *lot) bool { return l.stocks }) {
 		f.lots = append(f.lots, &lot{stocks: true})
 	}
-	if len(wanted) > 0 {
-		f.choose(wanted, awaited, inAtLeast(1, others, func(s *store) bool { return s.present() || !s.addressed() }))
+	if len(wanted) == 0 && !stocks {
+		return
 	}
-	for _, l := range f.lots {
-		if l.stocks {
-			l.advance(f, nil, stockAt)
-		} else {
-			l.advance(f, wanted.Within(l.blocks), max(f.record.MarkedAt, f.record.DamagedAt))
-		}
-	}
+	p := plan{filler: f, wanted: wanted, fresh: wanted, stockAt: stockAt, free: f.window(), hopeless: hopelessWindow}
+	p.elsewhere = inAtLeast(1, others, func(s *store) bool { return s.present() || !s.addressed() })
+	p.goOn()
+	p.choose(awaited)
+	f.boundResting()
 }
 
 // wanted returns the blocks that the store lacks and that no uploader will give it.
@@ -94,53 +92,98 @@ func (f *filler) window() int {
 	return min(max(2*len(f.archivers.First()), leastWindow), largestWindow)
 }
 
-// choose fills the window. Half is for what nodes wait to drop, oldest first. The rest goes newest first,
-// since nodes still hold those blocks and may have to keep them. No lot's choice costs more than the runs of the sets.
-func (f *filler) choose(wanted, awaited, elsewhere ranges.Ranges) {
-	free, hopeless := f.window(), hopelessWindow
-	rest := wanted
-	for _, l := range f.lots {
-		if !l.stocks {
-			rest = rest.Minus(setOf(l.blocks))
+// A plan is one tick's sharing of the window. Its cost goes by the runs of its sets, and not by their blocks.
+type plan struct {
+	*filler
+	wanted    ranges.Ranges
+	fresh     ranges.Ranges // those of them that are in no lot of the table
+	elsewhere ranges.Ranges // what the other stores can give
+	stockAt   ledger.Height
+
+	free, hopeless int // places left in the window, and how many of those may go to lots that are not elsewhere
+}
+
+// goOn advances the lots that are under way, and then begins again those that have rested.
+func (p *plan) goOn() {
+	for _, l := range p.lots {
+		p.fresh = p.fresh.Minus(setOf(l.blocks))
+		if l.copier != nil {
+			l.advance(p.filler, p.wanted.Within(l.blocks), p.dateFor(l))
 		}
-		if !l.stocks && !l.resting(f.now) {
-			free--
-			if !elsewhere.Overlaps(l.blocks) {
-				hopeless--
-			}
+		if l.copier != nil || l.attempts == 0 && p.now < l.restUntil { // one that waits for an earlier acceptor keeps its place
+			p.count(l)
 		}
 	}
-	take := func(h ledger.Height) {
-		l := &lot{blocks: lotRange(lotNumber(h))}
-		if f.log.Membership.ReadsBack() { // the acceptors come one after another, so that the later ones find it mended
-			l.restUntil = f.now + time.Duration(slices.Index(f.archivers.Acceptors(), f.config.Self))*retryAfter
+	for _, l := range p.lots {
+		if l.copier == nil && p.now >= l.restUntil && (l.stocks || p.free > 0 && (p.hopeless > 0 || p.elsewhere.Overlaps(l.blocks))) {
+			p.begin(l)
 		}
-		f.lots = append(f.lots, l)
-		rest = rest.Minus(setOf(l.blocks))
-		free--
 	}
-	for urgent := (free + 1) / 2; urgent > 0 && len(rest.Common(awaited)) > 0; urgent-- {
-		take(rest.Common(awaited)[0].Low)
+}
+
+// dateFor returns the earliest date that the log would accept for a lot's finding.
+func (p *plan) dateFor(l *lot) ledger.Height {
+	if l.stocks {
+		return p.stockAt
 	}
-	for free > 0 && len(rest.Common(elsewhere)) > 0 {
-		take(top(rest.Common(elsewhere)))
+	return max(p.record.MarkedAt, p.record.DamagedAt)
+}
+
+func (p *plan) count(l *lot) {
+	if !l.stocks {
+		p.free--
 	}
-	for ; free > 0 && hopeless > 0 && len(rest) > 0; hopeless-- {
-		next := rest.Within(below(f.cursor))
+	if !l.stocks && !p.elsewhere.Overlaps(l.blocks) {
+		p.hopeless--
+	}
+}
+
+// begin closes the window if no archiver is fit for work.
+func (p *plan) begin(l *lot) {
+	if l.begin(p.filler, p.wanted.Within(l.blocks), p.dateFor(l)) {
+		p.count(l)
+	} else {
+		p.free = 0
+	}
+}
+
+// choose fills the window with fresh lots. Half of the places go to what nodes wait to drop, oldest first.
+// The rest go newest first, since nodes still hold those blocks and would have to keep them.
+func (p *plan) choose(awaited ranges.Ranges) {
+	for urgent := (p.free + 1) / 2; urgent > 0 && p.free > 0 && len(p.fresh.Common(awaited)) > 0; urgent-- {
+		p.take(p.fresh.Common(awaited)[0].Low)
+	}
+	for p.free > 0 && len(p.fresh.Common(p.elsewhere)) > 0 {
+		p.take(top(p.fresh.Common(p.elsewhere)))
+	}
+	for p.free > 0 && p.hopeless > 0 && len(p.fresh) > 0 {
+		next := p.fresh.Within(below(p.cursor))
 		if len(next) == 0 {
-			next = rest
+			next = p.fresh
 		}
-		f.cursor = lotRange(lotNumber(top(next))).Low
-		take(top(next))
+		p.cursor = p.take(top(next)).blocks.Low
 	}
-	f.boundResting()
+}
+
+// take adds the lot that has a block.
+func (p *plan) take(h ledger.Height) *lot {
+	l := &lot{blocks: lotRange(lotNumber(h))}
+	p.lots = append(p.lots, l)
+	p.fresh = p.fresh.Minus(setOf(l.blocks))
+	if place := slices.Index(p.archivers.Acceptors(), p.config.Self); place > 0 && p.log.Membership.ReadsBack() {
+		l.restUntil = p.now + time.Duration(place)*retryAfter // the acceptors come one after another, so that the later ones find it mended
+		p.count(l)
+	} else {
+		p.begin(l)
+	}
+	return l
 }
 
 // boundResting forgets the lots that have been in the table longest. They are chosen again in their turn.
 func (f *filler) boundResting() {
 	excess := len(f.lots) - maxResting - largestWindow
 	f.lots = slices.DeleteFunc(f.lots, func(l *lot) bool {
-		if excess > 0 && !l.stocks && l.resting(f.now) {
+		if excess > 0 && !l.stocks && l.copier == nil {
 			excess--
 			return true
 		}

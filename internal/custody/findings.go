@@ -90,11 +90,16 @@ func (m *Machine) sealFindings(listed []*store) state.Findings {
 	if membership.ReadsBack() || m.config.Discard {
 		return nil
 	}
-	safe := inAtLeast(membership.CopiesNeeded(), listed, func(s *store) bool {
-		return s.present() && !s.record.Leaving() && (s.sight.flaw == nil || m.config.Trusted != nil && m.config.Trusted(s.name))
-	})
+	var sets []ranges.Ranges
+	gone := membership.Custody.Lost.Minus(m.holding.Proven) // a header that is written off and is still here goes to the stores first
+	for _, s := range listed {
+		protected := s.sight.flaw == nil || m.config.Trusted != nil && m.config.Trusted(s.name)
+		if s.present() && protected && !s.record.Leaving() {
+			sets = append(sets, s.has().Union(s.sight.evidenced).Union(gone))
+		}
+	}
 	from := membership.Custody.EvidenceFrom
-	run, ok := safe.Union(membership.Custody.Lost).Within(below(membership.KeepFrom)).Around(from)
+	run, ok := atLeast(membership.CopiesNeeded(), sets).Within(below(membership.KeepFrom)).Around(from)
 	if end := (run.High + 1) / sealBlocks * sealBlocks; ok && end > from {
 		return state.Findings{{Fact: state.Sealed, Blocks: ranges.Range{Low: from, High: end - 1}}}
 	}

@@ -49,8 +49,6 @@ type shift struct {
 	finished                bool
 }
 
-func (l *lot) resting(now time.Duration) bool { return l.copier == nil && now < l.restUntil }
-
 // shift returns the one that the lot waits for, or nil.
 func (l *lot) shift() *shift {
 	if l.reader != nil {
@@ -59,10 +57,9 @@ func (l *lot) shift() *shift {
 	return l.copier
 }
 
-// advance takes the lot's blocks that are still wanted, and the date that its finding must bear.
+// advance is for a lot that is not resting. It takes the lot's blocks that are still wanted, and the date that its finding must bear.
 func (l *lot) advance(f *filler, wanted ranges.Ranges, at ledger.Height) {
 	switch s := l.shift(); {
-	case s == nil:
 	case s.job.At < at && (l.stocks || f.record.Damaged.Overlaps(s.job.Blocks)): // the log would refuse so old a finding
 		l.copier, l.reader = nil, nil
 	case s.finished && (f.now > s.heardAt+recordedWithin || !l.stocks && len(l.copied.Common(wanted)) == 0):
@@ -74,9 +71,6 @@ func (l *lot) advance(f *filler, wanted ranges.Ranges, at ledger.Height) {
 		l.overdue++
 		l.passOn(f, benchFor)
 	}
-	if l.copier == nil && !l.resting(f.now) {
-		l.begin(f, wanted, at)
-	}
 	for _, s := range []*shift{l.copier, l.reader} {
 		if s != nil && f.now >= s.askedAt+askEvery {
 			s.ask(f)
@@ -86,16 +80,17 @@ func (l *lot) advance(f *filler, wanted ranges.Ranges, at ledger.Height) {
 
 func (l *lot) turn() uint64 { return uint64(l.blocks.Low/lotBlocks) + uint64(l.attempts) } //nolint:gosec // not negative
 
-func (l *lot) begin(f *filler, wanted ranges.Ranges, at ledger.Height) {
+// begin reports whether some archiver is fit for the job.
+func (l *lot) begin(f *filler, wanted ranges.Ranges, at ledger.Height) bool {
 	job := Job{Kind: Stock, Store: f.name, Marker: f.record.Marker, At: at}
 	if !l.stocks {
 		job.Kind, job.Blocks = Copy, ranges.Range{Low: wanted[0].Low, High: top(wanted)}
 	}
-	if node, ok := f.pick(f.archivers.Order(l.turn())); ok {
+	node, ok := f.pick(f.archivers.Order(l.turn()))
+	if ok {
 		l.copier = newShift(f, node, job)
-	} else {
-		l.restUntil = f.now + shortestRest
 	}
+	return ok
 }
 
 // beginReading gives the copier's blocks to a partner of the copier. It fails the attempt if none is left.

@@ -78,7 +78,7 @@ func ParseReport(frame []byte) (Report, error) {
 		return Report{}, nil
 	case isOld && ledger.Unmarshal(frame, &old) == nil:
 		return Report{Kind: SuspectedOld, Job: Job{Store: state.MainStore, Marker: old.marker}, Blocks: ranges.Ranges{}.With(old.finding.Blocks)}, nil
-	case !isOld && len(frame) <= maxReportBytes && ledger.Unmarshal(frame, &r) == nil:
+	case !isOld && len(frame) <= maxReportBytes && ledger.UnmarshalMessage(frame, &r) == nil:
 		return r, nil
 	}
 	return Report{}, fmt.Errorf("a report on the archive: %w", ledger.ErrMalformed)
@@ -94,7 +94,6 @@ func (r *Report) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &r.Job.At)
 	r.Blocks.Code(c)
 	c.Bool(&r.Wrote)
-	new(ledger.Tagged).Code(c)
 	if c.Decoding() && (r.Kind == SuspectedOld || !isSet(r.Blocks)) {
 		c.Reject("its kind has another format, or its blocks are out of order")
 	}

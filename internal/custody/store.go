@@ -53,11 +53,12 @@ type sight struct {
 	err error         // of the last look
 
 	// The rest is of the last look that the place answered.
-	answered bool
-	marker   ledger.Hash
-	since    time.Duration // every look since then has been answered with that marker
-	flaw     error
-	last     ledger.Hash // the last marker that was not zero
+	answered  bool
+	marker    ledger.Hash
+	since     time.Duration // every look since then has been answered with that marker
+	flaw      error
+	evidenced ranges.Ranges
+	last      ledger.Hash // the last marker that was not zero
 }
 
 func newStore(n *node, name string) *store {
@@ -114,7 +115,7 @@ func (s *store) noteLook(look Looked) {
 		v.answered, v.marker = true, look.Marker
 	}
 	if look.Err == nil && look.Marker != (ledger.Hash{}) {
-		v.last, v.flaw = look.Marker, look.Flaw
+		v.last, v.flaw, v.evidenced = look.Marker, look.Flaw, look.Evidenced
 	}
 	v.at, v.err = s.now, look.Err
 	if s.archivers == nil {

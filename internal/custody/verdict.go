@@ -25,14 +25,15 @@ type Verdict struct {
 
 	// Short is the blocks that too few stores have, by the log or by what this node has seen. Its copies of them are no cache.
 	Short ranges.Ranges
-	// Unstored is those of them that no store has. A node may have the last copy.
-	Unstored ranges.Ranges
-	// Doubted is the blocks that no present and protected store has. A store that is only away counts here, and not in Unstored.
+	// Doubted is those of them that may be in no store, so that a node may have the last copy.
+	// Once the log lists its stores, a store that only fails to answer casts no doubt.
 	Doubted ranges.Ranges
 	// Unread is the due blocks that this node has yet to read back. It is empty once the log lists its stores.
 	Unread ranges.Ranges
 
 	Stores []StoreVerdict // in the log's order
+	// Away says that this node finds fewer stores present than a trim needs.
+	Away bool
 
 	// Problems says in sentences what is wrong with the archive. Caveats says what a sound archive does not protect against.
 	Problems, Caveats []string
@@ -63,11 +64,11 @@ func (v *Verdict) MayDrop(blocks ranges.Ranges, pressed bool) ranges.Ranges {
 // MayRelease returns why the stores cannot stand in for what a leaver has below KeepFrom, or nil.
 // Until the log lists its stores, the leaver must also have read back what it holds.
 func (v *Verdict) MayRelease() error {
-	switch n := len(v.Unstored); {
+	switch n := len(v.Doubted); {
 	case v.keepFrom == 0:
 		return errors.New("this node has yet to see the log")
 	case n > 0:
-		return fmt.Errorf("no store has %v (gaps in all: %d), so a leaver may have the last copy", v.Unstored[n-1], n)
+		return fmt.Errorf("no store has %v (gaps in all: %d), so a leaver may have the last copy", v.Doubted[n-1], n)
 	}
 	return nil
 }
@@ -82,13 +83,16 @@ func (m *Machine) Verdict(now time.Duration) *Verdict {
 	listed := m.listed()
 	v := &Verdict{Findings: m.findings(listed), keepFrom: membership.KeepFrom}
 	v.Dispensable, v.Archive = m.dispensable(listed)
+	present := 0
 	for _, s := range listed {
 		sv := StoreVerdict{Name: s.name, Reliable: s.reliable(), Has: s.has(), Missing: s.missing.Union(s.record.Damaged)}
 		if s.present() {
 			sv.Marker = s.sight.marker
+			present++
 		}
 		v.Stores = append(v.Stores, sv)
 	}
+	v.Away = present < min(len(listed), membership.CopiesNeeded())
 	if len(membership.ListedStores()) > 0 {
 		m.judgeCopies(v, listed)
 	}
@@ -101,12 +105,12 @@ func (m *Machine) judgeCopies(v *Verdict, listed []*store) {
 	owed, copies := m.owed(), m.log.Membership.CopiesNeeded()
 	standing := func(s *store) bool { return !s.replaced() && !s.exposed() }
 	v.Short = owed.Minus(inAtLeast(copies, listed, standing))
-	v.Unstored = owed.Minus(inAtLeast(1, listed, standing))
-	v.Doubted = owed.Minus(inAtLeast(1, listed, (*store).reliable))
+	v.Doubted = owed.Minus(inAtLeast(1, listed, standing))
 	v.kept = v.Short
 	v.spared = owed.Minus(inAtLeast(copies, listed, (*store).reliable))
 	if m.log.Membership.ReadsBack() {
 		v.kept = owed.Minus(listed[0].chores.readings()).Union(v.spared)
+		v.Doubted = v.spared
 		v.Unread = v.kept.Common(m.holding.Due)
 	}
 }

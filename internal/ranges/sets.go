@@ -51,7 +51,19 @@ func (rs Ranges) Minus(other Ranges) (rest Ranges) {
 }
 
 // Common returns the heights that are in both sets.
-func (rs Ranges) Common(other Ranges) Ranges { return rs.Minus(rs.Minus(other)) }
+func (rs Ranges) Common(other Ranges) (both Ranges) {
+	for len(rs) > 0 && len(other) > 0 {
+		if run := rs[0].Overlap(other[0]); run.Len() > 0 {
+			both = append(both, run)
+		}
+		if rs[0].High < other[0].High {
+			rs = rs[1:]
+		} else {
+			other = other[1:]
+		}
+	}
+	return both
+}
 
 // Within returns the heights of the set that are in a range.
 func (rs Ranges) Within(heights Range) (part Ranges) {
