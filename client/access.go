@@ -32,12 +32,12 @@ func (c *Client) Disclosures(ctx context.Context, key string) ([]Disclosure, err
 	}
 	ctx, dog, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
-	answers, err := c.askDisclosures(ctx, key, dog.feed)
+	answers, err := c.operator.askDisclosures(ctx, key, dog.feed)
 	return joinDisclosures(answers), err
 }
 
 // askDisclosures returns enough hospitals' answers. It does not use pick, because a search takes seconds when any member is silent.
-func (c *Client) askDisclosures(ctx context.Context, key string, progress func()) (map[string]*api.DisclosuresResponse, error) {
+func (c *operator) askDisclosures(ctx context.Context, key string, progress func()) (map[string]*api.DisclosuresResponse, error) {
 	attempts := ask.NewHedged[*node, *api.DisclosuresResponse]()
 	defer attempts.End()
 	answers := map[string]*api.DisclosuresResponse{}
@@ -82,7 +82,7 @@ func (c *Client) askDisclosures(ctx context.Context, key string, progress func()
 			case ctx.Err() == nil:
 				last = c.nodes.blame(reply.From, reply.Err)
 			}
-			if err := refused.believed(c); err != nil {
+			if err := refused.believed(c.core); err != nil {
 				return nil, err
 			}
 		}

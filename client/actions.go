@@ -11,6 +11,10 @@ import (
 // only the last. Like a status, it is one node's word. It needs an operator's credentials.
 // If old vouches may be missing, the list comes with a [VouchesError].
 func (c *Client) Actions(ctx context.Context) (actions []Action, forgotten uint64, _ error) {
+	return c.operator.actions(ctx)
+}
+
+func (c *operator) actions(ctx context.Context) (actions []Action, forgotten uint64, _ error) {
 	if err := c.mayOperate(); err != nil {
 		return nil, 0, err
 	}

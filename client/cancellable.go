@@ -10,13 +10,13 @@ import (
 )
 
 // cancellable guards other replacements, while a node of an earlier release could lead.
-func (c *Client) cancellable(name string) guard {
+func (c *operator) cancellable(name string) guard {
 	return func(ctx context.Context, _ ledger.Height) error {
-		status, err := c.Status(ctx)
+		status, err := c.statuses.status(ctx)
 		if err != nil || !health.CancelNeedsCheck(status, name) {
 			return err
 		}
-		actions, _, err := c.Actions(ctx)
+		actions, _, err := c.actions(ctx)
 		if _, onlyVouches := errors.AsType[*VouchesError](err); err != nil && !onlyVouches {
 			return err
 		}

@@ -43,7 +43,7 @@ func (w *Writer) AppendIf(ctx context.Context, key string, since ledger.Mark, pa
 
 // goOnAfter starts the writer again if err is what stopped it. Nothing was sent behind that entry, so no outcome is unknown.
 func (w *Writer) goOnAfter(err error) {
-	a := w.client.appender
+	a := w.client.sender.appender
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	a.mu.Lock()
@@ -65,8 +65,8 @@ func (w *Writer) SendIf(ctx context.Context, key string, since ledger.Mark, payl
 // GoPastConditions says that the writer's entries from now on do not depend on each other's conditions.
 // Each is then sent at once, and a refusal does not stop the writer.
 func (w *Writer) GoPastConditions() {
-	w.client.appender.mu.Lock()
-	defer w.client.appender.mu.Unlock()
+	w.client.sender.appender.mu.Lock()
+	defer w.client.sender.appender.mu.Unlock()
 	w.pastConditions = true
 }
 

@@ -76,7 +76,7 @@ func (n *node) inBackoff() bool {
 // A directory is the nodes that the client may use: those of its own hospital, the acceptors and
 // those that could become acceptors, and the one that the caller names. See members.go for whom it believes.
 type directory struct {
-	client    *Client
+	client    *core
 	cacheFile string
 	seeds     []string                 // addresses at which to look for members, and for nothing else
 	seedsFrom atomic.Int64             // where the next survey begins among them
@@ -93,7 +93,7 @@ type directory struct {
 	seatNames map[string]bool // of the charter's acceptors
 }
 
-func newDirectory(c *Client, profile *Profile) *directory {
+func newDirectory(c *core, profile *Profile) *directory {
 	d := &directory{
 		client: c, cacheFile: profile.CacheFile, seeds: profile.addresses(),
 		nodes: map[ledger.Key]*node{}, aliases: map[string]*node{}, barred: map[ledger.Key]map[string]bool{},

@@ -18,7 +18,7 @@ import (
 type guard func(ctx context.Context, seen ledger.Height) error
 
 // revocable guards the quorum and the copies. With force, the other members' own word overrides the leader's, and one copy will do.
-func (c *Client) revocable(key ledger.Key, force bool) guard {
+func (c *operator) revocable(key ledger.Key, force bool) guard {
 	return func(ctx context.Context, seen ledger.Height) error {
 		name, err := c.memberName(ctx, key, seen)
 		if name == "" {
@@ -34,7 +34,7 @@ func (c *Client) revocable(key ledger.Key, force bool) guard {
 
 // removable guards only the quorum, since a removed member is kept until its copy is not needed.
 // The leader's word cannot refuse, or it could prevent its own removal.
-func (c *Client) removable(names []string) guard {
+func (c *operator) removable(names []string) guard {
 	return func(ctx context.Context, seen ledger.Height) error {
 		check := func(s *Status) error { return health.CheckRemovable(s, names) }
 		if c.byLeadersWord(ctx, check) == nil {
@@ -45,7 +45,7 @@ func (c *Client) removable(names []string) guard {
 }
 
 // memberName returns the name of the member that has a key, or "" if none has. The client's own list may lack a newcomer.
-func (c *Client) memberName(ctx context.Context, key ledger.Key, seen ledger.Height) (name string, _ error) {
+func (c *operator) memberName(ctx context.Context, key ledger.Key, seen ledger.Height) (name string, _ error) {
 	for _, e := range c.Enrolments() {
 		if e.Key == key {
 			return e.Name, nil
@@ -53,7 +53,7 @@ func (c *Client) memberName(ctx context.Context, key ledger.Key, seen ledger.Hei
 	}
 	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
-	err := fanOut(ctx, c, hasSeat, func(ctx context.Context, n *node, tell func([]*api.Member)) error {
+	err := fanOut(ctx, c.core, hasSeat, func(ctx context.Context, n *node, tell func([]*api.Member)) error {
 		res, err := n.link().Members(ctx, &api.MembersRequest{Brief: true})
 		if err != nil {
 			return callError(err)
@@ -71,8 +71,8 @@ func (c *Client) memberName(ctx context.Context, key ledger.Key, seen ledger.Hei
 	return name, err
 }
 
-func (c *Client) byLeadersWord(ctx context.Context, check func(*Status) error) error {
-	status, err := c.Status(ctx)
+func (c *operator) byLeadersWord(ctx context.Context, check func(*Status) error) error {
+	status, err := c.statuses.status(ctx)
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func (c *Client) byLeadersWord(ctx context.Context, check func(*Status) error) e
 }
 
 // byOwnWords checks a status that is made of what each member that stays says of itself.
-func (c *Client) byOwnWords(ctx context.Context, seen ledger.Height, going []string, check func(*Status) error) error {
+func (c *operator) byOwnWords(ctx context.Context, seen ledger.Height, going []string, check func(*Status) error) error {
 	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
 	nodes := c.nodes.bestOfAll(func(n *node) bool { return hasSeat(n) && !slices.Contains(going, n.name()) })

@@ -14,7 +14,7 @@ func (c *Client) KnowsAsMember(name string) bool {
 func (c *Client) SurveyForAliases(ctx context.Context) int {
 	for _, address := range c.nodes.seeds {
 		from := c.newLink(ctx, address, "")
-		if _, err := c.askMembers(ctx, from); err == nil {
+		if _, err := c.discovery.askMembers(ctx, from); err == nil {
 			c.nodes.noteAlias(address, from.peer.Load().Key)
 		}
 	}
@@ -38,5 +38,5 @@ func (c *Client) HangLineageFolder() (undo func()) {
 
 // ReadWithNoTimeout is for a read that must succeed, by a client whose short timeout is meant for another call.
 func (c *Client) ReadWithNoTimeout(ctx context.Context, query Query) iter.Seq2[Entry, error] {
-	return c.read(ctx, query, func(Landmark) {}, 0)
+	return c.reading.read(ctx, query, func(Landmark) {}, 0)
 }

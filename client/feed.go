@@ -47,7 +47,7 @@ type feed struct {
 }
 
 // openFeed asks a node for some positions. A node that lags waits for them.
-func (c *Client) openFeed(ctx context.Context, n *node, asked pageRequest, waiting int) *feed {
+func (c *reading) openFeed(ctx context.Context, n *node, asked pageRequest, waiting int) *feed {
 	f := &feed{node: n, pages: make(chan answer[*page], waiting), opened: time.Now(), start: asked.from, stop: asked.stop, askedStop: asked.stop}
 	ctx, f.close = context.WithCancel(context.WithValue(ctx, countKey{}, &f.received))
 	c.log.Debug("reading", "node", n.name(), "from", asked.from)
@@ -82,7 +82,7 @@ func (f *feed) backedUp() bool { return len(f.checking) == cap(f.checking) }
 
 // receivePages verifies several responses at once, yet keeps their order: for each it
 // sends a channel, on which the page comes once it is verified.
-func (c *Client) receivePages(ctx context.Context, from link, asked pageRequest, f *feed) {
+func (c *reading) receivePages(ctx context.Context, from link, asked pageRequest, f *feed) {
 	defer close(f.checking)
 	queue := func(check func() (*page, error)) {
 		checked := make(chan answer[*page], 1)

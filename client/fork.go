@@ -102,7 +102,7 @@ func (v *verifier) forked(conflict *audit.Conflict, abandoned bool) error {
 
 // onFork saves the evidence with what is kept, and hands it to the cluster. If the log has been
 // recovered, that evidence takes the place of what is kept, so that the next process can go on.
-func (c *Client) onFork(e *ForkError) {
+func (c *evidenceKeeper) onFork(e *ForkError) {
 	e.File, _ = c.verifier.folder.Save("fork", e.Evidence) // the error holds the evidence too
 	if e.File != "" && e.Abandoned {
 		c.verifier.folder.Abandon()
@@ -111,7 +111,7 @@ func (c *Client) onFork(e *ForkError) {
 }
 
 // tell hands a report to several nodes, since any one may be the liar. It fails only if none takes it.
-func (c *Client) tell(ctx context.Context, report *api.ReportRequest) error {
+func (c *evidenceKeeper) tell(ctx context.Context, report *api.ReportRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, min(asideTimeout, cmp.Or(c.options.Timeout, asideTimeout)))
 	defer cancel()
 	nodes := c.nodes.best(anyNode)
@@ -151,7 +151,7 @@ func (c *Client) Report(ctx context.Context, proofs ledger.Verdict) error {
 		if len(report.Proofs) == 0 {
 			continue
 		}
-		if err := c.tell(ctx, report); err != nil && i > 0 {
+		if err := c.evidence.tell(ctx, report); err != nil && i > 0 {
 			return fmt.Errorf("the cluster has every proof of a lie, but not that of an old disk, which bars no key: %w", err)
 		} else if err != nil {
 			return err

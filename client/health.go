@@ -27,7 +27,7 @@ type report struct {
 
 // reports are the answers to one call for the status.
 type reports struct {
-	client   *Client
+	client   *statusReader
 	answered func() // is called at each
 	all      []*report
 }
@@ -46,7 +46,7 @@ func (rs *reports) health() *health.Reports {
 }
 
 // gatherStatus returns the best view, less whatever the others do not bear out.
-func (c *Client) gatherStatus(ctx context.Context, answered func()) (*api.StatusResponse, error) {
+func (c *statusReader) gatherStatus(ctx context.Context, answered func()) (*api.StatusResponse, error) {
 	rs := &reports{client: c, answered: answered}
 	if err := rs.gather(ctx); err != nil {
 		return nil, err
@@ -128,12 +128,12 @@ func (rs *reports) checkForks(ctx context.Context) {
 	}
 }
 
-func (c *Client) newReport(ctx context.Context, v view) *report {
+func (c *statusReader) newReport(ctx context.Context, v view) *report {
 	e := &v.node.info.Enrolment
 	r := &report{view: v, Report: health.Report{Name: v.node.name(), From: &enrol.Identity{Key: e.Key, Hospital: e.Hospital}, Status: v.value}}
 	var head ledger.Commit
 	if v.err == nil && !c.nodes.areAcceptors(v.value.GetAcceptors()) && ledger.Unmarshal(v.value.GetCommit(), &head) == nil && len(head.Proposals) > 0 {
-		c.learnCharter(ctx, v.node.link(), head.Proposals[len(head.Proposals)-1].Charter)
+		c.discovery.learnCharter(ctx, v.node.link(), head.Proposals[len(head.Proposals)-1].Charter)
 	}
 	if v.err == nil && v.value.GetFork() {
 		v.value.Fresh = false // a halted node commits nothing
@@ -150,7 +150,7 @@ func (c *Client) newReport(ctx context.Context, v view) *report {
 }
 
 // checkConvictions returns a status's proofs, up to the first that is bad or names no one new. So a liar cannot have many checked.
-func (c *Client) checkConvictions(s *api.StatusResponse) (proofs ledger.Verdict) {
+func (c *statusReader) checkConvictions(s *api.StatusResponse) (proofs ledger.Verdict) {
 	unproved := slices.Clone(s.GetConvicted())
 	for _, encoded := range s.GetProofs() {
 		p := new(ledger.Proof)
@@ -164,7 +164,7 @@ func (c *Client) checkConvictions(s *api.StatusResponse) (proofs ledger.Verdict)
 }
 
 // askProofOfFork requires two commits that conflict, both in the given era or a later one.
-func (c *Client) askProofOfFork(ctx context.Context, n *node, era uint64) error {
+func (c *statusReader) askProofOfFork(ctx context.Context, n *node, era uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	lineage := c.verifier.lineage.Branch()
@@ -203,7 +203,7 @@ func lackedBlocks(lineage *ledger.Lineage, exhibit []byte) (blocks []ledger.Head
 }
 
 // namedStatus returns the status of the node that the caller has named. That is its word, unless it only repeats an acceptor's cry of a fork.
-func (c *Client) namedStatus(ctx context.Context) (*api.StatusResponse, error) {
+func (c *statusReader) namedStatus(ctx context.Context) (*api.StatusResponse, error) {
 	views, err := c.views(ctx)
 	if err != nil {
 		return nil, err

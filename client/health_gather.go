@@ -98,13 +98,13 @@ func (rs *reports) gather(ctx context.Context) error {
 
 // askWhoIsSeated has two members list the others, and signals after each. A status can take a second,
 // so a newcomer that the client learnt of only from the first would double the wait.
-func (c *Client) askWhoIsSeated(ctx context.Context) <-chan struct{} {
+func (c *statusReader) askWhoIsSeated(ctx context.Context) <-chan struct{} {
 	const lists = 2
 	listed := make(chan struct{}, lists)
 	nodes := c.nodes.best(hasSeat)
 	for _, n := range nodes[:min(len(nodes), lists)] {
 		go func() {
-			if _, err := c.askMembers(ctx, n.link()); err == nil {
+			if _, err := c.discovery.askMembers(ctx, n.link()); err == nil {
 				listed <- struct{}{}
 			}
 		}()

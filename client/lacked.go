@@ -26,7 +26,7 @@ type lacked struct {
 	entries []*api.LackedEntry
 }
 
-func (c *Client) noteLacked(n *node, err error) {
+func (c *core) noteLacked(n *node, err error) {
 	failure, ok := errors.AsType[lackedError](err)
 	if !ok || !c.trusts(n) {
 		return
@@ -39,7 +39,7 @@ func (c *Client) noteLacked(n *node, err error) {
 }
 
 // checkLacked fails if an answer leaves out such an entry of the present era.
-func (c *Client) checkLacked(leavesOut func(ledger.Position, *api.LackedEntry) bool) error {
+func (c *core) checkLacked(leavesOut func(ledger.Position, *api.LackedEntry) bool) error {
 	c.lacked.mu.Lock()
 	defer c.lacked.mu.Unlock()
 	for _, e := range c.lacked.entries {
@@ -50,13 +50,13 @@ func (c *Client) checkLacked(leavesOut func(ledger.Position, *api.LackedEntry) b
 	return nil
 }
 
-func (c *Client) checkLackedInPage(p *page) error {
+func (c *core) checkLackedInPage(p *page) error {
 	return c.checkLacked(func(position ledger.Position, _ *api.LackedEntry) bool {
 		return slices.ContainsFunc(p.withheld, func(w pack.Outlined) bool { return w.Position == position }) && !hasPosition(p.entries, position)
 	})
 }
 
-func (c *Client) checkLackedInHistory(h *History, key, origin string) error {
+func (c *core) checkLackedInHistory(h *History, key, origin string) error {
 	return c.checkLacked(func(position ledger.Position, e *api.LackedEntry) bool {
 		hash := pack.HashKey(key)
 		asked := slices.Equal(e.GetKeyHash(), hash[:]) && (origin == "" || origin == e.GetOrigin())

@@ -384,7 +384,7 @@ func (d *directory) member(name string) (member *api.Member) {
 
 // Enrolments returns the root key's word on each member that nodes have lately listed.
 // Only an operator's client asks for them all.
-func (c *Client) Enrolments() (enrolments []ledger.Enrolment) {
+func (c *core) Enrolments() (enrolments []ledger.Enrolment) {
 	c.nodes.enrolled(func(*api.Member) bool { return true }, func(info *ledger.NodeInfo) bool {
 		enrolments = append(enrolments, info.Enrolment)
 		return true

@@ -51,7 +51,7 @@ func (p *pending) bookmark() Bookmark {
 func (p *pending) cost() int64 { return int64(len(p.entry.Payload) + pendingBytes) }
 
 func (p *pending) release() {
-	p.writer.client.appender.quota.Release(p.cost())
+	p.writer.client.sender.appender.quota.Release(p.cost())
 	p.writer.inFlight.Release(1)
 }
 

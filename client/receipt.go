@@ -15,7 +15,7 @@ func (c *Client) StandAlone(receipt *ledger.Receipt) (*ledger.Receipt, error) {
 	whole := *receipt
 	whole.Incomplete = nil
 	commit := &receipt.Commit
-	c.lookForAnchor(commit.Proposals[0].Charter)
+	c.evidence.lookForAnchor(commit.Proposals[0].Charter)
 	// Charters that the disk has lost are fetched again. The background copy mends the lineage too,
 	// so only the list itself can show that it is whole: the lineage may have changed since it was made.
 	fetched := map[ledger.Hash]bool{}
@@ -25,7 +25,7 @@ func (c *Client) StandAlone(receipt *ledger.Receipt) (*ledger.Receipt, error) {
 			return &whole, nil
 		}
 		missing, lost := lostCharter(lineage, commit)
-		if lost && c.refetch(missing) != nil {
+		if lost && c.evidence.refetch(missing) != nil {
 			break
 		} else if lost && !fetched[missing.Parent] {
 			fetched[missing.Parent] = true

@@ -25,7 +25,7 @@ const (
 //
 // A scoped read proves by the outlines that it has all of the hospital's own entries, and all that follow within a day on their keys.
 // That it has the rest is the word of the hospital's own node, which has proved it, or else of two other hospitals' nodes.
-func (c *Client) Scoped() bool { return c.credentials.Scoped }
+func (c *core) Scoped() bool { return c.credentials.Scoped }
 
 // A ScopeError is [ErrOutOfScope] with the position of an entry that is not owed.
 type ScopeError struct{ Position ledger.Position }
@@ -37,7 +37,7 @@ func (e *ScopeError) Error() string {
 }
 
 // mayRead says why no node would give the client entries, if none would.
-func (c *Client) mayRead() error {
+func (c *core) mayRead() error {
 	switch {
 	case !c.credentials.Reader:
 		return fmt.Errorf("%w: %s is not enrolled as a reader", ErrDenied, c.credentials.Name)
@@ -48,7 +48,7 @@ func (c *Client) mayRead() error {
 }
 
 // servesReads rules out the nodes that cannot show the client all that it is to read.
-func (c *Client) servesReads(n *node) bool {
+func (c *core) servesReads(n *node) bool {
 	if !c.Scoped() {
 		return !n.info.Scoped
 	}

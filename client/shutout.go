@@ -17,7 +17,7 @@ import (
 // restart does not. It asks the acceptors, the matchmakers, the spares and the operator's hospital's nodes, and fails only if none takes the order.
 // An operator's key, or that of a node with a seat, is never refused in this way. It needs an operator's credentials.
 func (c *Client) ShutOut(ctx context.Context, key ledger.Key, lasts time.Duration) (*ShutOut, error) {
-	if err := c.mayOperate(); err != nil {
+	if err := c.operator.mayOperate(); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)

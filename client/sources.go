@@ -263,7 +263,7 @@ func (r *reader) probe(ctx context.Context, f *feed) {
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, asideTimeout)
 		defer cancel()
-		probed := r.client.pickByEnd(ctx, suits, false)
+		probed := r.client.ends.pickByEnd(ctx, suits, false)
 		if probed.err != nil {
 			probed.node = nil
 		}
@@ -307,14 +307,14 @@ func (r *reader) failOver(ctx context.Context, failure error) error {
 	}
 	if hearsayError(failure) {
 		r.refused.add(f.node, failure)
-		if believed := r.refused.believed(r.client); believed != nil {
+		if believed := r.refused.believed(r.client.core); believed != nil {
 			return believed
 		}
 		r.lastFailure = r.refused.doubt()
 	} else {
 		r.lastFailure = r.client.nodes.blame(f.node, failure)
 	}
-	source := r.client.pickByEnd(ctx, func(n *node) bool { return r.refused.lacks(n) && r.client.servesReads(n) }, false)
+	source := r.client.ends.pickByEnd(ctx, func(n *node) bool { return r.refused.lacks(n) && r.client.servesReads(n) }, false)
 	if source.err != nil {
 		return noting(source.err, r.lastFailure)
 	}

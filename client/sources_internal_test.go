@@ -11,8 +11,8 @@ import (
 
 func TestFeedsThatOnlyDivideAThinLinkAreClosed(t *testing.T) {
 	for othersGot, want := range map[int64]int{100_000: 1, 2 * heavyBytes: 3} {
-		c := &Client{verifier: newVerifier(ledgertest.New(1, 3, 0).Genesis), credentials: new(enrol.Credentials)}
-		r := &reader{client: c, stop: noStop, sources: newSources()}
+		c := &core{verifier: newVerifier(ledgertest.New(1, 3, 0).Genesis), credentials: new(enrol.Credentials)}
+		r := &reader{client: &reading{core: c}, stop: noStop, sources: newSources()}
 		r.probing = make(chan answer[ledger.Position])
 		for range 3 {
 			f := &feed{stop: 256, askedStop: 2000, close: func() {}, carried: new(atomic.Int64), checking: make(chan chan answer[*page], 1)}

@@ -23,7 +23,7 @@ const (
 // A submission is one operator's command, on its way through every acceptor. It is never left to a named node alone,
 // which could call it done, keep it, and hand it in when it liked.
 type submission struct {
-	client    *Client
+	client    *operator
 	newcomers []string
 	report    func(Progress) // may be nil
 	guard     guard          // may be nil
@@ -101,7 +101,7 @@ func (s *submission) run(ctx context.Context, command ledger.Command) error {
 		go s.watchCopies(ctx)
 	}
 	var done answer[*api.SubmitResponse]
-	err = fanOut(ctx, c, s.suits, func(ctx context.Context, n *node, tell func(*api.SubmitResponse)) error {
+	err = fanOut(ctx, c.core, s.suits, func(ctx context.Context, n *node, tell func(*api.SubmitResponse)) error {
 		return c.submitTo(ctx, n, req, tell)
 	}, func(a answer[*api.SubmitResponse]) (bool, error) {
 		if a.err != nil {
@@ -137,7 +137,7 @@ func (s *submission) height(ctx context.Context) (ledger.Height, error) {
 	asking, enough := context.WithCancel(ctx)
 	defer enough()
 	heights := map[string]uint64{}
-	err := fanOut(asking, c, hasSeat, func(ctx context.Context, n *node, tell func(uint64)) error {
+	err := fanOut(asking, c.core, hasSeat, func(ctx context.Context, n *node, tell func(uint64)) error {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		res, err := n.link().admin.Actions(ctx, &api.ActionsRequest{OnlyHeight: true})
@@ -227,7 +227,7 @@ func (s *submission) hear(n *node, res *api.SubmitResponse) bool {
 }
 
 // submitTo submits a request to one node, and passes its reports on until it ends.
-func (c *Client) submitTo(ctx context.Context, n *node, req *api.SubmitRequest, tell func(*api.SubmitResponse)) error {
+func (c *operator) submitTo(ctx context.Context, n *node, req *api.SubmitRequest, tell func(*api.SubmitResponse)) error {
 	ctx, silence, cancel := c.watch(ctx, attemptTimeout)
 	defer cancel()
 	call, err := n.link().admin.Submit(ctx, req)
@@ -248,7 +248,7 @@ func (c *Client) submitTo(ctx context.Context, n *node, req *api.SubmitRequest, 
 // fanOut calls every node that suits, also those that come to later, and repeats each call until it succeeds.
 // It gives take all that the calls tell and their errors, one at a time, until take is done or fails, or ctx ends.
 func fanOut[T any](
-	ctx context.Context, c *Client, suits filter,
+	ctx context.Context, c *core, suits filter,
 	call func(ctx context.Context, n *node, tell func(T)) error, take func(answer[T]) (done bool, _ error),
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -293,7 +293,7 @@ func fanOut[T any](
 // without it a long copy would look like no progress.
 func (s *submission) watchCopies(ctx context.Context) {
 	for await.Sleep(ctx, refreshEvery) {
-		views, err := s.client.views(ctx)
+		views, err := s.client.statuses.views(ctx)
 		if err != nil || !health.Leads(views[0].value) {
 			continue
 		}

@@ -16,20 +16,20 @@ import (
 // if the latest verified charter seats it, or if acceptors list it (members.go). Its own list never counts.
 
 // hasWord reports whether a node is known to be a member. The node that the caller names is taken for one.
-func (c *Client) hasWord(n *node) bool { return c.options.Node != "" || n.member.Load() }
+func (c *core) hasWord(n *node) bool { return c.options.Node != "" || n.member.Load() }
 
 // believesAlone reports whether a node's refusal needs no second opinion.
-func (c *Client) believesAlone(n *node) bool {
+func (c *core) believesAlone(n *node) bool {
 	return c.options.Node != "" || c.hasWord(n) && n.info.Enrolment.Hospital == c.credentials.Hospital
 }
 
 // speaker says what a node's word is worth to this client.
-func (c *Client) speaker(n *node) ask.Speaker {
+func (c *core) speaker(n *node) ask.Speaker {
 	return ask.Speaker{Hospital: n.info.Enrolment.Hospital, Own: c.believesAlone(n), Sole: c.nodes.enoughHospitals() == 1}
 }
 
 // pickBelieved asks one node after another, until it has an answer from a node that is believed alone, or the same answer from two hospitals.
-func pickBelieved[T comparable](ctx context.Context, c *Client, try func(context.Context, *node) (T, error)) (none T, _ error) {
+func pickBelieved[T comparable](ctx context.Context, c *core, try func(context.Context, *node) (T, error)) (none T, _ error) {
 	var said []answer[T]
 	tally := ask.NewTally(ask.Equal[T])
 	mayAnswer := func(n *node) bool { return c.believesAlone(n) || c.hasOwnWord(n) }
@@ -76,7 +76,7 @@ func (r refusals) lacks(n *node) bool {
 }
 
 // agreed returns a refusal that enough hospitals have given, or nil.
-func (r refusals) agreed(c *Client) error {
+func (r refusals) agreed(c *core) error {
 	tally := ask.NewTally(commonRefusal)
 	for _, a := range r {
 		if !c.hasWord(a.node) {
@@ -92,7 +92,7 @@ func (r refusals) agreed(c *Client) error {
 }
 
 // believed returns a refusal that is enough to end the call, or nil.
-func (r refusals) believed(c *Client) error {
+func (r refusals) believed(c *core) error {
 	for _, a := range r {
 		if c.believesAlone(a.node) {
 			return a.err

@@ -95,9 +95,9 @@ func (c *Client) NewWriter(ctx context.Context) (*Writer, error) {
 	case <-ctx.Done():
 		return nil, ended(ctx, nil)
 	}
-	c.appender.wanted.Raise()
+	c.sender.appender.wanted.Raise()
 	if time.Since(c.datedAt) > refreshEvery {
-		if err := c.pickByEnd(ctx, anyNode, true).err; err != nil {
+		if err := c.ends.pickByEnd(ctx, anyNode, true).err; err != nil {
 			return nil, err
 		}
 		c.datedAt = time.Now()
@@ -132,7 +132,7 @@ func (c *Client) ResumeWriterAt(id string, at Bookmark) (*Writer, error) {
 	if next > math.MaxInt64 {
 		return nil, fmt.Errorf("%w: the sequence number must be below 2^63", ErrInvalid)
 	}
-	c.appender.wanted.Raise()
+	c.sender.appender.wanted.Raise()
 	return &Writer{client: c, id: id, inFlight: semaphore.NewWeighted(MaxInFlight), at: at, resumeAt: at, joined: next == 1}, nil
 }
 
@@ -198,14 +198,14 @@ func (w *Writer) send(ctx context.Context, entry ledger.Entry, done func(*ledger
 	if w.inFlight.Acquire(ctx, 1) != nil {
 		return ended(ctx, nil)
 	}
-	if w.client.appender.quota.Acquire(ctx, p.cost()) != nil {
+	if w.client.sender.appender.quota.Acquire(ctx, p.cost()) != nil {
 		w.inFlight.Release(1)
 		return ended(ctx, nil)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	p.encode(w.at)
-	if err := w.client.appender.enqueue(p); err != nil {
+	if err := w.client.sender.appender.enqueue(p); err != nil {
 		p.release()
 		return err
 	}
@@ -220,7 +220,7 @@ func (w *Writer) Flush(ctx context.Context) error {
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, context.Cause(ctx))
 	}
 	w.inFlight.Release(MaxInFlight)
-	a := w.client.appender
+	a := w.client.sender.appender
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return w.stopped
@@ -248,8 +248,8 @@ func (w *Writer) Resume(ctx context.Context, done func(*ledger.Receipt, error)) 
 }
 
 func (w *Writer) hasUnknown() bool {
-	w.client.appender.mu.Lock()
-	defer w.client.appender.mu.Unlock()
+	w.client.sender.appender.mu.Lock()
+	defer w.client.sender.appender.mu.Unlock()
 	return len(w.unknown) > 0
 }
 
@@ -283,7 +283,7 @@ func (w *Writer) resume(ctx context.Context, done func(*ledger.Receipt, error)) 
 
 // restart queues the entries of unknown outcome before any other can be accepted.
 func (w *Writer) restart(ctx context.Context, done func(*ledger.Receipt, error)) error {
-	a := w.client.appender
+	a := w.client.sender.appender
 	a.mu.Lock()
 	unknown := w.unknown
 	restarts := w.restarts
@@ -331,7 +331,7 @@ func (c *Client) LastSequence(ctx context.Context, id string) (Bookmark, error) 
 	}
 	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
-	return pickBelieved(ctx, c, func(ctx context.Context, n *node) (Bookmark, error) {
+	return pickBelieved(ctx, c.core, func(ctx context.Context, n *node) (Bookmark, error) {
 		response, err := n.link().LastSequence(ctx, &api.LastSequenceRequest{Writer: id})
 		if err != nil {
 			return Bookmark{}, callError(err)

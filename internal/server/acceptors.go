@@ -21,7 +21,7 @@ import (
 
 // This file is the way from the node's packer to the acceptors, which may include the node's own holder.
 
-func (s *server) newPacker(config *Config) *packer.Packer {
+func (s *appendServer) newPacker(config *Config) *packer.Packer {
 	c := config.Packer
 	c.Log = s.lineage.ID()
 	c.Signer = *s.credentials.Signer()
@@ -29,18 +29,18 @@ func (s *server) newPacker(config *Config) *packer.Packer {
 	c.Acceptors = s.acceptors
 	c.Dial = func(ctx context.Context, to packer.Contact) packer.Conn {
 		if to.Local {
-			return ownAcceptor{s.holder.Local(s.passBarrier, s.credentials.Hospital), s}
+			return ownAcceptor{s.holder.Local(s.freshness.passBarrier, s.credentials.Hospital), s.commits}
 		}
-		return s.dialAcceptor(ctx, config, to)
+		return s.commits.dialAcceptor(ctx, config, to)
 	}
 	c.OneWordWillDo = s.oneHospitalVotes
-	c.Sync = func() error { return s.keptFolder.Append(context.Background()) }
+	c.Sync = func() error { return s.commits.keptFolder.Append(context.Background()) }
 	c.Recovery = s.lineage.Recovery
 	return packer.New(c)
 }
 
 // acceptors lists the acceptors that the membership wants, and those that are still in office.
-func (s *server) acceptors() (contacts []packer.Contact) {
+func (s *appendServer) acceptors() (contacts []packer.Contact) {
 	status := s.node.Status()
 	add := func(key ledger.Key, address string) {
 		contact := packer.Contact{Key: key, Address: address, Local: key == status.Seat.Node && !s.gatewayOnly}
@@ -65,7 +65,7 @@ func (s *server) acceptors() (contacts []packer.Contact) {
 
 // dialAcceptor returns a connection whose sockets are closed when ctx ends. Only closing them frees a stream whose node has stopped reading.
 // It notes the hospital whose node answers first, and lets no other's answer after that.
-func (s *server) dialAcceptor(ctx context.Context, config *Config, to packer.Contact) remoteAcceptor {
+func (s *commitKeeper) dialAcceptor(ctx context.Context, config *Config, to packer.Contact) remoteAcceptor {
 	address := to.Address
 	hospital := new(atomic.Pointer[string])
 	transport := newTransport(config, to.Key)
@@ -92,7 +92,7 @@ func (s *server) dialAcceptor(ctx context.Context, config *Config, to packer.Con
 // An ownAcceptor is the node's own holder, whose commits are true but may not be synced yet.
 type ownAcceptor struct {
 	packer.Conn
-	server *server
+	server *commitKeeper
 }
 
 func (a ownAcceptor) Check(_ context.Context, commit *ledger.Commit) error {
@@ -100,7 +100,7 @@ func (a ownAcceptor) Check(_ context.Context, commit *ledger.Commit) error {
 }
 
 type remoteAcceptor struct {
-	server *server
+	server *commitKeeper
 	api.LogClient
 	hospital  *atomic.Pointer[string]
 	transport *http.Transport

@@ -14,16 +14,16 @@ import (
 // vouchTimesTimeout keeps an archive that is away from holding up the list.
 const vouchTimesTimeout = time.Second
 
-func (s *server) Actions(ctx context.Context, req *api.ActionsRequest) (*api.ActionsResponse, error) {
+func (s *adminServer) Actions(ctx context.Context, req *api.ActionsRequest) (*api.ActionsResponse, error) {
 	res := new(api.ActionsResponse)
 	if req.OnlyHeight {
-		return res, s.outlast(func() error {
+		return res, s.activity.outlast(func() error {
 			res.Height = uint64(s.node.Status().Committed.Height)
 			return nil
 		})
 	}
-	return res, s.useChain(ctx, func(ctx context.Context) error {
-		status, err := s.freshStatus(ctx)
+	return res, s.activity.useChain(ctx, func(ctx context.Context) error {
+		status, err := s.freshness.freshStatus(ctx)
 		if err != nil {
 			return err
 		}

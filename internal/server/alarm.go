@@ -5,14 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/singleflight"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/forkdetector"
 	"example.com/kestrel/internal/packer/packstream"
+	"example.com/kestrel/internal/peer/budget"
 	"example.com/kestrel/ledger"
 )
 
@@ -29,10 +32,23 @@ type ForkDetector interface {
 
 var errForked = errors.New("the log has forked, and this node serves no appends or reads until operators have recovered it: see `kestrel status`")
 
-func (s *server) halted() bool { return s.forkDetector.Alarm().Fork != nil }
+// The rights say whose a call is, and whether that key may still call.
+type rights struct {
+	*host
+	activity *activity
+
+	shutOuts    *budget.ShutOuts
+	savedOrders savedOrders
+	orderCalls  sync.Map           // each operator's last call to shut a key out, by the operator's key
+	vetted      sync.Map           // certificates that nodes have shown, by the hashes of their signed parts
+	confirming  singleflight.Group // by key
+	confirmedAt sync.Map           // when an acceptor last took each key
+}
+
+func (s *host) halted() bool { return s.forkDetector.Alarm().Fork != nil }
 
 // barred reports whether a key is refused. One hospital's revocation holds only against its own keys, and not against an operator.
-func (s *server) barred(id enrol.Identity) bool {
+func (s *rights) barred(id enrol.Identity) bool {
 	membership := s.node.Status().Membership
 	if id.Operator {
 		return membership.Deposed(id.Key)
@@ -42,7 +58,7 @@ func (s *server) barred(id enrol.Identity) bool {
 
 // onlyOperates reports whether a call needs a right that its caller has lost. An operator's key that its own hospital
 // has revoked stays an operator's until a second hospital agrees, but is no reader's or writer's: no block lists its packs.
-func (s *server) onlyOperates(c *call) bool {
+func (s *rights) onlyOperates(c *call) bool {
 	if !c.caller.Operator || !s.node.Status().Membership.Revokes(c.caller.Key, c.caller.Hospital) {
 		return false
 	}
@@ -52,7 +68,7 @@ func (s *server) onlyOperates(c *call) bool {
 }
 
 // checkKey is asked at each call and each write, so that a revocation or a release reaches calls that are open.
-func (s *server) checkKey(ctx context.Context) error {
+func (s *rights) checkKey(ctx context.Context) error {
 	if c := callOf(ctx); c.passedOn() && s.barred(c.sender) { // no refusal of the caller, whom another node may serve
 		return wire(fmt.Errorf("the key of the node %s is revoked: use another node", c.sender.Name))
 	} else if s.barred(c.caller) || s.onlyOperates(c) {
@@ -71,7 +87,7 @@ var leftToTheReleased = []string{api.LogHeadProcedure, api.LogLineageProcedure, 
 
 // checkReleased leaves a released key only its own node, and the calls with which that node checks its last receipts,
 // finds the acceptors, and hands them its last records of access.
-func (s *server) checkReleased(c *call) error {
+func (s *rights) checkReleased(c *call) error {
 	exempt := slices.Contains(leftToTheReleased, c.path) || c.caller.Key == s.credentials.Key
 	switch {
 	case !c.caller.Node || exempt || !s.node.Status().Membership.Released(c.caller.Key):
@@ -82,8 +98,8 @@ func (s *server) checkReleased(c *call) error {
 	return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s has been released, and its key may no longer make this call", c.caller.Name))
 }
 
-func (s *server) Report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {
-	turn := s.allowance(ctx, reports) // the fork detector judges one at a time, and word of a fork waits behind them
+func (s *headServer) Report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {
+	turn := s.quotas.allowance(ctx, reports) // the fork detector judges one at a time, and word of a fork waits behind them
 	if err := turn.await(ctx); err != nil {
 		return nil, wire(err)
 	}
@@ -107,7 +123,7 @@ func (s *server) Report(ctx context.Context, req *api.ReportRequest) (*api.Repor
 }
 
 // addAlarm completes a status with what the node has proof of, and whom it refuses.
-func (s *server) addAlarm(res *api.StatusResponse, membership *state.Membership) {
+func (s *statusServer) addAlarm(res *api.StatusResponse, membership *state.Membership) {
 	alarm := s.forkDetector.Alarm()
 	res.Problems = append(alarm.Problems(membership), res.Problems...)
 	for _, f := range alarm.Findings(membership) {

@@ -25,9 +25,9 @@ func TestAStatusProvesItsConvictions(t *testing.T) {
 		for _, r := range attack.Receipts {
 			a.AddReceipt(r)
 		}
-		s := &server{forkDetector: alarmed{alarm: &forkdetector.Alarm{
+		s := &statusServer{host: &host{forkDetector: alarmed{alarm: &forkdetector.Alarm{
 			Fork: &audit.Conflict{&attack.Receipts[0].Commit, &attack.Receipts[1].Commit}, Verdict: a.Report().Verdict,
-		}}}
+		}}}}
 		res := new(api.StatusResponse)
 		s.addAlarm(res, new(state.Membership))
 		unproved := slices.Clone(res.GetConvicted())

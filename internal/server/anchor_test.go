@@ -46,7 +46,7 @@ func TestANodeThatPassesOnACommitFetchesTheChartersBelowAnAnchor(t *testing.T) {
 	l.Anchor()
 	commit := l.Commit(1, l.Head().Height)
 	lineage := ledger.NewLineage(l.Genesis)
-	s := &server{lineage: lineage, node: learner{lineage: lineage}}
+	s := &commitKeeper{host: &host{lineage: lineage, node: learner{lineage: lineage}}}
 	if err := s.fetchLineage(t.Context(), teacher{lineage: l.Lineage}, commit); err != nil {
 		t.Fatal(err)
 	}

@@ -12,7 +12,7 @@ func TestANodeGivesNoReceiptWithALineageThatDoesNotVerify(t *testing.T) {
 	l.Append("before the anchor")
 	l.Open(l.ByYield(l.Seat(1), l.Group(0, 1, 2)))
 	l.Append("after it")
-	s := &server{lineage: ledger.NewLineage(l.Genesis)}
+	s := &host{lineage: ledger.NewLineage(l.Genesis)}
 	if err := s.lineage.Add(l.Anchor()); err != nil {
 		t.Fatal(err)
 	}

@@ -17,7 +17,7 @@ func (n relayedOrNot) Status() *paxos.Status { return &paxos.Status{Relayed: n.r
 
 func TestOnlyANodeWithNoSeatLeavesTheSyncToAClientThatAsks(t *testing.T) {
 	asks := http.Header{api.SyncsHeader: {"1"}}
-	replica, acceptor := &server{node: relayedOrNot{relayed: true}}, &server{node: relayedOrNot{}}
+	replica, acceptor := &appendServer{host: &host{node: relayedOrNot{relayed: true}}}, &appendServer{host: &host{node: relayedOrNot{}}}
 	switch {
 	case !replica.leavesSyncToClient(asks):
 		t.Error("a commit is synced twice")

@@ -11,7 +11,7 @@ import (
 )
 
 // answerHits adds a brief for each hit that the caller and the index allow, and reads the other entries from the log.
-func (s *server) answerHits(ctx context.Context, req *api.LookupRequest, era uint64, hits []index.Hit, res *api.LookupResponse) error {
+func (s *lookupServer) answerHits(ctx context.Context, req *api.LookupRequest, era uint64, hits []index.Hit, res *api.LookupResponse) error {
 	var known []index.Brief
 	if c := callOf(ctx); req.Briefs != api.Briefs_BRIEFS_UNSPECIFIED && !c.passedOn() && c.caller.Hospital == s.credentials.Hospital {
 		known = s.index.Briefs(era, hits)
@@ -49,7 +49,7 @@ func (s *server) answerHits(ctx context.Context, req *api.LookupRequest, era uin
 }
 
 // mayGiveDigest reports whether the caller is sure to be owed an entry that the index has a digest of. A digest is drawn from the payload.
-func (s *server) mayGiveDigest(ctx context.Context, origin string) bool {
+func (s *lookupServer) mayGiveDigest(ctx context.Context, origin string) bool {
 	id := caller(ctx)
 	return !id.Scoped || s.held != nil || origin == id.Hospital
 }

@@ -30,7 +30,7 @@ func (c *Clock) Problem() string {
 }
 
 // watchClock judges a replica's clock, until ctx ends.
-func (s *server) watchClock(ctx context.Context, clock *Clock) {
+func (s *freshness) watchClock(ctx context.Context, clock *Clock) {
 	if clock == nil || s.gatewayOnly {
 		return
 	}

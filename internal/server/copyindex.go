@@ -25,22 +25,22 @@ func (f forwarder) CopyIndex(ctx context.Context, req *api.CopyIndexRequest) (re
 	} else if f.index == nil {
 		return nil, wire(errNoLog)
 	}
-	return copyPage(ctx, f.server, f.index.CopyIndex, req)
+	return copyPage(ctx, f.pacer, f.index.CopyIndex, req)
 }
 
 func (f forwarder) CopyPatients(ctx context.Context, req *api.CopyPatientsRequest) (*api.CopyPatientsResponse, error) {
 	if f.gatewayOnly || f.scopes == nil {
 		return nil, wire(errNoScopes)
 	}
-	return copyPage(ctx, f.server, f.scopes.CopyPatients, req)
+	return copyPage(ctx, f.pacer, f.scopes.CopyPatients, req)
 }
 
 // copyPage reads a page of a table for another node, at that node's cost.
-func copyPage[Req any, Res proto.Message](ctx context.Context, s *server, read func(context.Context, Req) (Res, error), req Req) (res Res, err error) {
+func copyPage[Req any, Res proto.Message](ctx context.Context, s *readPacer, read func(context.Context, Req) (Res, error), req Req) (res Res, err error) {
 	err = s.reading(ctx, func(ctx context.Context) error {
 		if res, err = read(ctx, req); err != nil {
 			return err
-		} else if s.meters.readBytes.spend(ctx, proto.Size(res)) != nil {
+		} else if s.quotas.meters.readBytes.spend(ctx, proto.Size(res)) != nil {
 			return errBusy
 		}
 		return nil

@@ -14,7 +14,7 @@ import (
 
 // serveDuplex takes over the request's connection for an append stream. End cancels the request's context.
 // The node reads only the message that it has quota for, so there are no unread bytes to count.
-func (s *server) serveDuplex(mux *http.ServeMux, w http.ResponseWriter, r *http.Request, quota frameQuota, end context.CancelCauseFunc) error {
+func (s *gate) serveDuplex(mux *http.ServeMux, w http.ResponseWriter, r *http.Request, quota frameQuota, end context.CancelCauseFunc) error {
 	ctx := r.Context()
 	s.connLimiter.duplexes.Add(1)
 	defer s.connLimiter.duplexes.Done()

@@ -47,11 +47,11 @@ func (f forwarder) Entries(ctx context.Context, req *api.EntriesRequest) (res *a
 	} else if err := checkWanted(req.Blocks); err != nil {
 		return nil, wire(err)
 	}
-	err = f.useChain(ctx, func(ctx context.Context) error {
+	err = f.activity.useChain(ctx, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, logTimeout)
 		defer cancel()
-		return f.allowance(ctx, heldPages).during(ctx, func() error {
-			res, err = f.entries(ctx, req.Blocks)
+		return f.quotas.allowance(ctx, heldPages).during(ctx, func() error {
+			res, err = f.reads.entries(ctx, req.Blocks)
 			return err
 		})
 	})
@@ -75,7 +75,7 @@ func checkWanted(blocks []*api.BlockPositions) error {
 }
 
 // entries waits for the first block, and a moment for the last. It fails only if it has no entry to give.
-func (s *server) entries(ctx context.Context, wanted []*api.BlockPositions) (*api.ProvedEntries, error) {
+func (s *readServer) entries(ctx context.Context, wanted []*api.BlockPositions) (*api.ProvedEntries, error) {
 	if _, err := s.awaitHeight(ctx, ledger.Height(wanted[0].Height)); err != nil {
 		return nil, err
 	}
@@ -101,11 +101,11 @@ func (s *server) entries(ctx context.Context, wanted []*api.BlockPositions) (*ap
 	if size < pageBytes {
 		return res, nil
 	}
-	return res, s.awaitLink(ctx, proto.Size(res)) // the caller is catching up, so appends come first
+	return res, s.pacer.awaitLink(ctx, proto.Size(res)) // the caller is catching up, so appends come first
 }
 
 // entriesOf returns the first of one block's entries. The error says why no more.
-func (s *server) entriesOf(ctx context.Context, wanted *api.BlockPositions) ([]pack.Proved, error) {
+func (s *readServer) entriesOf(ctx context.Context, wanted *api.BlockPositions) ([]pack.Proved, error) {
 	positions := make([]ledger.Position, len(wanted.Positions))
 	for i, p := range wanted.Positions {
 		positions[i] = ledger.Position(p)
@@ -113,7 +113,7 @@ func (s *server) entriesOf(ctx context.Context, wanted *api.BlockPositions) ([]p
 	span, err := s.readBlock(ctx, ledger.Height(wanted.Height), holding(positions))
 	if err != nil {
 		return nil, err
-	} else if s.meters.readBytes.spend(ctx, spanCost(span)) != nil {
+	} else if s.quotas.meters.readBytes.spend(ctx, spanCost(span)) != nil {
 		return nil, errOverRate
 	}
 	b := span.Blocks[0]

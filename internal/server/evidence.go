@@ -22,15 +22,15 @@ const (
 	exportChunkBytes = 256 << 10
 )
 
-func (s *server) Evidence(ctx context.Context, req *api.EvidenceRequest, client *connect.ServerStream[api.EvidenceResponse]) error {
-	if err := s.askUpstreamOfKey(ctx); err != nil {
+func (s *adminServer) Evidence(ctx context.Context, req *api.EvidenceRequest, client *connect.ServerStream[api.EvidenceResponse]) error {
+	if err := s.rights.askUpstreamOfKey(ctx); err != nil {
 		return err
 	}
 	part, err := selectionOf(req.GetPart())
 	if err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	turn := s.allowance(ctx, exports)
+	turn := s.quotas.allowance(ctx, exports)
 	if err := turn.await(ctx); err != nil {
 		return wire(err)
 	}
@@ -47,7 +47,7 @@ func (s *server) Evidence(ctx context.Context, req *api.EvidenceRequest, client 
 		}
 	}
 	out := bufio.NewWriterSize(bundleStream{client}, exportChunkBytes)
-	_, err = out.Write(kept.Bundle(s.kept.All()))
+	_, err = out.Write(kept.Bundle(s.commits.kept.All()))
 	return wire(cmp.Or(err, s.evidence(out, part), out.Flush()))
 }
 

@@ -49,7 +49,7 @@ var Choice = dealt
 
 // Reach waits, as a replica's fresh read does, for a block that another node has proved fresh.
 func Reach(ctx context.Context, g *holder.Holder, log Log, block *ledger.Header) error {
-	_, err := (&server{holder: g, blocks: log}).reach(ctx, block)
+	_, err := (&freshness{host: &host{holder: g, blocks: log}}).reach(ctx, block)
 	return err
 }
 

@@ -19,22 +19,44 @@ import (
 
 var errNoLog = errors.New("this node is a gateway only: ask one that holds the log")
 
-// A forwarder is a server that passes on what its node cannot answer, or only
-// late. It keeps each commit that comes back (passed.go), and a client may check the rest as it would from any node.
-type forwarder struct{ *server }
+// A forwarder routes each call of the Log service to its handler, and passes on what its node cannot answer,
+// or only late. It keeps each commit that comes back (passed.go), and a client may check the rest as it would from any node.
+type forwarder struct {
+	*host
+	appendHandler
+	activity  *activity
+	quotas    *quotas
+	commits   *commitKeeper
+	pacer     *readPacer
+	freshness *freshness
+	heads     *headServer
+	reads     *readServer
+	lookups   *lookupServer
+	statuses  *statusServer
+	admin     *adminServer
+}
 
-func (s *server) relayed() bool { return s.gatewayOnly || s.node.Status().Relayed }
+// An appendHandler has the calls that the [appendServer] answers or passes on by itself.
+type appendHandler interface {
+	Append(context.Context, *api.AppendRequest) (*api.AppendResponse, error)
+	AppendBatch(context.Context, *api.AppendBatchRequest) (*api.AppendBatchResponse, error)
+	AppendStream(context.Context, *connect.BidiStream[api.AppendStreamRequest, api.AppendStreamResponse]) error
+	LastSequence(context.Context, *api.LastSequenceRequest) (*api.LastSequenceResponse, error)
+	Trace(context.Context, *api.TraceRequest) (*api.TraceResponse, error)
+}
+
+func (s *host) relayed() bool { return s.gatewayOnly || s.node.Status().Relayed }
 
 // A method is a call that has one response.
 type method[Req, Res any] = func(api.LogClient, context.Context, *Req) (*Res, error)
 
 // pass makes a call upstream, and keeps the commits in its response.
-func pass[Req, Res any](ctx context.Context, s *server, timeout time.Duration, call method[Req, Res], req *Req) (*Res, error) {
-	return forwardCall(ctx, s, timeout, keeping(s, call), req)
+func pass[Req, Res any](ctx context.Context, s *commitKeeper, timeout time.Duration, call method[Req, Res], req *Req) (*Res, error) {
+	return forwardCall(ctx, s.activity, timeout, keeping(s, call), req)
 }
 
 // keeping returns a call that also keeps the commits in its response.
-func keeping[Req, Res any](s *server, call method[Req, Res]) method[Req, Res] {
+func keeping[Req, Res any](s *commitKeeper, call method[Req, Res]) method[Req, Res] {
 	return func(from api.LogClient, ctx context.Context, req *Req) (*Res, error) {
 		res, err := call(from, ctx, req)
 		if err != nil {
@@ -45,7 +67,7 @@ func keeping[Req, Res any](s *server, call method[Req, Res]) method[Req, Res] {
 }
 
 // forwardCall is pass for a caller that keeps the commits itself, or does not use them.
-func forwardCall[Req, Res any](ctx context.Context, s *server, timeout time.Duration, call method[Req, Res], req *Req) (res *Res, err error) {
+func forwardCall[Req, Res any](ctx context.Context, s *activity, timeout time.Duration, call method[Req, Res], req *Req) (res *Res, err error) {
 	err = s.use(ctx, func(ctx context.Context) error {
 		res, err = forward(ctx, s.upstream, timeout, func(ctx context.Context, a *acceptor) (*Res, error) { return call(a, ctx, req) })
 		return err
@@ -54,7 +76,7 @@ func forwardCall[Req, Res any](ctx context.Context, s *server, timeout time.Dura
 }
 
 // confirmed has an acceptor judge the caller's key first, if this node has no membership to do it by.
-func (s *server) confirmed(handler http.HandlerFunc) http.HandlerFunc {
+func (s *rights) confirmed(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if err := s.askUpstreamOfKey(r.Context()); err != nil {
 			_ = connect.NewErrorWriter().Write(w, r, err) // it fails only if the client has gone
@@ -66,7 +88,7 @@ func (s *server) confirmed(handler http.HandlerFunc) http.HandlerFunc {
 
 // askUpstreamOfKey fails unless an acceptor takes the caller's key, or this node has judged that itself.
 // It needs no quorum, and works after a fork, when the node's evidence is needed most.
-func (s *server) askUpstreamOfKey(ctx context.Context) error {
+func (s *rights) askUpstreamOfKey(ctx context.Context) error {
 	if !s.gatewayOnly {
 		return nil
 	}
@@ -86,13 +108,13 @@ func (f forwarder) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadRes
 	cutOff := len(req.Nonce) > 0 && f.staysCutOff(ctx)
 	needsUpstream := f.gatewayOnly || cutOff || isFresh(req) && f.relayed()
 	if !needsUpstream || f.halted() {
-		return f.server.Head(ctx, req)
+		return f.heads.Head(ctx, req)
 	}
 	seen, err := decodeSeen(req.Seen)
-	if exhibit := f.compare(seen); err != nil || exhibit != nil { // this node's branch may not be the upstream's
+	if exhibit := f.heads.compare(seen); err != nil || exhibit != nil { // this node's branch may not be the upstream's
 		return &api.HeadResponse{Exhibit: exhibit}, err
 	}
-	res, err := f.passHead(ctx, req)
+	res, err := f.freshness.passHead(ctx, req)
 	if cutOff && api.FailureOf(err).GetReason() == api.Reason_REASON_OUTCOME_UNKNOWN {
 		return nil, wire(errNoQuorum)
 	}
@@ -101,7 +123,7 @@ func (f forwarder) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadRes
 
 // staysCutOff reports whether this is an acceptor that hears no leader, or cannot reach the one that it hears.
 // Another must then have a nonce committed. It first waits, which also lets a client that has a choice find a better node.
-func (s *server) staysCutOff(ctx context.Context) bool {
+func (s *host) staysCutOff(ctx context.Context) bool {
 	if s.relayed() || !s.takesPacks() || s.halted() || callOf(ctx).passedOn() {
 		return false
 	}
@@ -112,7 +134,7 @@ func (s *server) staysCutOff(ctx context.Context) bool {
 }
 
 // unheard reports whether this node follows a leader that it cannot reach. Its blocks then come, and its barriers never arrive.
-func (s *server) unheard(status *paxos.Status) bool {
+func (s *host) unheard(status *paxos.Status) bool {
 	leader := status.Leader.Node
 	return leader != ledger.Key{} && leader != status.Seat.Node && s.node.Unreachable(leader)
 }
@@ -120,18 +142,18 @@ func (s *server) unheard(status *paxos.Status) bool {
 // Lineage may be asked for the charter of a receipt that has outrun the relay.
 func (f forwarder) Lineage(ctx context.Context, req *api.LineageRequest) (*api.LineageResponse, error) {
 	if !f.gatewayOnly {
-		if res, err := f.server.Lineage(ctx, req); err == nil || !f.relayed() && f.takesPacks() || f.node.Status().Released() {
+		if res, err := f.heads.Lineage(ctx, req); err == nil || !f.relayed() && f.takesPacks() || f.node.Status().Released() {
 			return res, err
 		}
 	}
-	return pass(ctx, f.server, upstreamTimeout, api.LogClient.Lineage, req)
+	return pass(ctx, f.commits, upstreamTimeout, api.LogClient.Lineage, req)
 }
 
 func (f forwarder) Members(ctx context.Context, req *api.MembersRequest) (*api.MembersResponse, error) {
 	if !f.gatewayOnly {
-		return f.server.Members(ctx, req)
+		return f.statuses.Members(ctx, req)
 	}
-	res, err := pass(ctx, f.server, upstreamTimeout, api.LogClient.Members, req)
+	res, err := pass(ctx, f.commits, upstreamTimeout, api.LogClient.Members, req)
 	if err == nil {
 		res.Node = f.credentials.Name
 	}
@@ -141,20 +163,20 @@ func (f forwarder) Members(ctx context.Context, req *api.MembersRequest) (*api.M
 // Status needs the leader's verdict on this moment, which the relay would bring too late.
 func (f forwarder) Status(ctx context.Context, req *api.StatusRequest) (*api.StatusResponse, error) {
 	if !f.relayed() {
-		res, err := f.server.Status(ctx, req)
+		res, err := f.statuses.Status(ctx, req)
 		if err == nil {
-			f.addTroubles(res)
+			f.statuses.addTroubles(res)
 		}
 		return res, err
 	}
 	const timeout = statusTimeout + verdictTimeout + upstreamTimeout
 	asking, cancel := f.whileLed(ctx, timeout, func(*paxos.Status) time.Duration { return maxStatusWait + upstreamTimeout })
 	defer cancel()
-	res, err := pass(asking, f.server, timeout, api.LogClient.Status, req)
+	res, err := pass(asking, f.commits, timeout, api.LogClient.Status, req)
 	if connect.CodeOf(err) == connect.CodePermissionDenied {
 		return nil, err
 	} else if err != nil {
-		return f.server.Status(ctx, req)
+		return f.statuses.Status(ctx, req)
 	}
 	res.Node = f.credentials.Name
 	res.Campaign = nil
@@ -164,39 +186,39 @@ func (f forwarder) Status(ctx context.Context, req *api.StatusRequest) (*api.Sta
 
 func (f forwarder) Report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {
 	if !f.gatewayOnly {
-		return f.server.Report(ctx, req)
+		return f.heads.Report(ctx, req)
 	}
-	return pass(ctx, f.server, upstreamTimeout, api.LogClient.Report, req)
+	return pass(ctx, f.commits, upstreamTimeout, api.LogClient.Report, req)
 }
 
 func (f forwarder) Receipt(ctx context.Context, req *api.ReceiptRequest) (*api.ReceiptResponse, error) {
 	if !f.gatewayOnly {
-		return f.server.Receipt(ctx, req)
+		return f.reads.Receipt(ctx, req)
 	}
-	return forwardCall(ctx, f.server, logTimeout, f.provedReceipt, req)
+	return forwardCall(ctx, f.activity, logTimeout, f.commits.provedReceipt, req)
 }
 
 func (f forwarder) ReadPage(ctx context.Context, req *api.ReadRequest) (res *api.ReadResponse, err error) {
 	if !f.gatewayOnly {
-		return f.server.ReadPage(ctx, req)
+		return f.reads.ReadPage(ctx, req)
 	}
-	err = f.use(ctx, func(ctx context.Context) error {
+	err = f.activity.use(ctx, func(ctx context.Context) error {
 		if err := awaitTime(ctx, req); err != nil {
 			return err
 		}
-		read, err := f.pinRead(ctx, req)
+		read, err := f.freshness.pinRead(ctx, req)
 		if err != nil {
 			return err
 		}
 		res, err = forward(ctx, f.upstream, logTimeout, func(ctx context.Context, a *acceptor) (*api.ReadResponse, error) {
-			page, err := f.continuedPage(a, ctx, read.ReadRequest)
+			page, err := f.commits.continuedPage(a, ctx, read.ReadRequest)
 			if fresh := freshIfEarly(read.ReadRequest, page); err == nil && fresh != nil {
-				page, err = f.continuedPage(a, ctx, fresh)
+				page, err = f.commits.continuedPage(a, ctx, fresh)
 			}
 			if err != nil {
 				return nil, err
 			}
-			return page, cmp.Or(read.checkPage(page), f.bearOutAfter(ctx, a, read.ReadRequest))
+			return page, cmp.Or(read.checkPage(page), f.commits.bearOutAfter(ctx, a, read.ReadRequest))
 		})
 		dropEarly(res, req.SinceUnixMs)
 		cutPage(res)
@@ -207,15 +229,20 @@ func (f forwarder) ReadPage(ctx context.Context, req *api.ReadRequest) (res *api
 
 func (f forwarder) Read(ctx context.Context, req *api.ReadRequest, client *connect.ServerStream[api.ReadResponse]) error {
 	if !f.gatewayOnly {
-		return f.readSoonest(ctx, req, client)
+		return f.reads.readSoonest(ctx, req, client)
 	}
-	return f.use(ctx, func(ctx context.Context) error {
-		read, err := f.pinRead(ctx, req)
+	return f.activity.use(ctx, func(ctx context.Context) error {
+		read, err := f.freshness.pinRead(ctx, req)
 		if err != nil {
 			return err
 		}
 		return f.passRead(ctx, read, client)
 	})
+}
+
+// Evidence is of this node's own disk, so it is never passed on.
+func (f forwarder) Evidence(ctx context.Context, req *api.EvidenceRequest, client *connect.ServerStream[api.EvidenceResponse]) error {
+	return f.admin.Evidence(ctx, req, client)
 }
 
 // beginRead returns once the first page has come.
@@ -254,11 +281,11 @@ func (f forwarder) passRead(ctx context.Context, read passedRead, client *connec
 	var era uint64 // in which the read's after_block is borne out
 	for more := true; more; more = call.Receive() {
 		page := call.Msg()
-		if err := f.takePage(ctx, from, rest, page); err != nil {
+		if err := f.commits.takePage(ctx, from, rest, page); err != nil {
 			return reject(err)
 		}
-		if latest := f.keptEra(); latest > era {
-			if err := f.bearOutAfter(ctx, from, read.ReadRequest); err != nil {
+		if latest := f.commits.keptEra(); latest > era {
+			if err := f.commits.bearOutAfter(ctx, from, read.ReadRequest); err != nil {
 				return reject(err)
 			}
 			era = latest

@@ -20,7 +20,7 @@ type found struct {
 }
 
 // readBlock returns a span that begins with a block, and has the bodies that are needed unless this node is scoped.
-func (s *server) readBlock(ctx context.Context, height ledger.Height, needed archive.Choice) (*ledger.Span, error) {
+func (s *host) readBlock(ctx context.Context, height ledger.Height, needed archive.Choice) (*ledger.Span, error) {
 	if s.held != nil {
 		return s.blocks.Outlines(ctx, height, 1)
 	}
@@ -28,7 +28,7 @@ func (s *server) readBlock(ctx context.Context, height ledger.Height, needed arc
 }
 
 // withHeld adds what readBlock leaves out at a scoped node. The positions are those that the choice picks, and have been granted.
-func (s *server) withHeld(ctx context.Context, span *ledger.Span, want choice, positions []ledger.Position) (found, error) {
+func (s *host) withHeld(ctx context.Context, span *ledger.Span, want choice, positions []ledger.Position) (found, error) {
 	if s.held == nil {
 		return found{span: span, want: want, prover: &s.prover}, nil
 	}

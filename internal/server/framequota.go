@@ -25,7 +25,7 @@ type frameQuota struct {
 	place *place
 }
 
-func (s *server) newFrameQuota(ctx context.Context, p *place) frameQuota {
+func (s *quotas) newFrameQuota(ctx context.Context, p *place) frameQuota {
 	return frameQuota{s.newStreamQuota(ctx, frameBytes, "messages of streams at once"), p}
 }
 
@@ -40,7 +40,7 @@ func (q frameQuota) free() {
 }
 
 // newStreamQuota returns a quota that is freed when ctx ends. The status gives name for a key that has to wait.
-func (s *server) newStreamQuota(ctx context.Context, of resource, name string) *streamQuota {
+func (s *quotas) newStreamQuota(ctx context.Context, of resource, name string) *streamQuota {
 	r := &streamQuota{ctx: ctx, limit: s.allowance(ctx, of)}
 	r.overLimit = func() {
 		if c := callOf(ctx); !c.passedOn() {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,9 +17,21 @@ import (
 
 // No node takes another's word that an answer is fresh. It draws a nonce, and requires a block that was made after that.
 
+// A freshness finds heads that hold every append which was acknowledged before the call began.
+type freshness struct {
+	*host
+	activity *activity
+	commits  *commitKeeper
+	rights   *rights
+
+	hurrier  Hurrier
+	barriers *barrier.Queue
+	freshEnd atomic.Uint64 // of the last head that it passed on: only a hint
+}
+
 // barrier returns a head that is at or above every append that was acknowledged, by any
 // node, before the call began. It needs a live quorum.
-func (s *server) barrier(ctx context.Context) (*holder.Head, error) {
+func (s *freshness) barrier(ctx context.Context) (*holder.Head, error) {
 	if s.gatewayOnly {
 		return nil, errNoLog
 	}
@@ -35,7 +48,7 @@ func (s *server) barrier(ctx context.Context) (*holder.Head, error) {
 }
 
 // barrierUpstream is barrier by way of another acceptor.
-func (s *server) barrierUpstream(ctx context.Context) (*holder.Head, error) {
+func (s *freshness) barrierUpstream(ctx context.Context) (*holder.Head, error) {
 	s.turnToNearest()
 	fresh, err := s.askFresh(ctx)
 	if err != nil {
@@ -45,7 +58,7 @@ func (s *server) barrierUpstream(ctx context.Context) (*holder.Head, error) {
 	return s.reach(ctx, fresh)
 }
 
-func (s *server) awaitHeight(ctx context.Context, height ledger.Height) (*holder.Head, error) {
+func (s *host) awaitHeight(ctx context.Context, height ledger.Height) (*holder.Head, error) {
 	for {
 		head := s.holder.Head()
 		if head.Height >= height {
@@ -60,7 +73,7 @@ func (s *server) awaitHeight(ctx context.Context, height ledger.Height) (*holder
 }
 
 // reach returns a head that is the given block or a descendant. A head of another branch may be as high, and is not fresh.
-func (s *server) reach(ctx context.Context, block *ledger.Header) (*holder.Head, error) {
+func (s *freshness) reach(ctx context.Context, block *ledger.Header) (*holder.Head, error) {
 	head, err := s.awaitHeight(ctx, block.Height)
 	if err != nil {
 		return nil, err
@@ -78,19 +91,19 @@ func (s *server) reach(ctx context.Context, block *ledger.Header) (*holder.Head,
 }
 
 // passNonce has a client's nonce committed.
-func (s *server) passNonce(ctx context.Context, nonce ledger.Nonce) (*barrier.Proof, error) {
+func (s *freshness) passNonce(ctx context.Context, nonce ledger.Nonce) (*barrier.Proof, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, quorumTimeout, errNoQuorum)
 	defer cancel()
 	proof, err := s.barriers.Pass(ctx, nonce)
 	if err != nil {
 		return nil, err
 	}
-	return proof, s.checkKey(ctx) // the node may only now have heard of a revocation
+	return proof, s.rights.checkKey(ctx) // the node may only now have heard of a revocation
 }
 
 // askFresh returns a certified block that was made after the call began, and keeps its commit.
 // It asks the upstream, which spares the leader thousands of connections, and checks the answer as a client would.
-func (s *server) askFresh(ctx context.Context) (*ledger.Header, error) {
+func (s *freshness) askFresh(ctx context.Context) (*ledger.Header, error) {
 	var nonce ledger.Nonce
 	rand.Read(nonce[:])
 	return forward(ctx, s.upstream, upstreamTimeout, func(ctx context.Context, a *acceptor) (*ledger.Header, error) {
@@ -103,9 +116,9 @@ func (s *server) askFresh(ctx context.Context) (*ledger.Header, error) {
 			return nil, err
 		}
 		if s.gatewayOnly {
-			return lastOf(commit), s.keepFrom(ctx, a, commit)
+			return lastOf(commit), s.commits.keepFrom(ctx, a, commit)
 		}
-		return lastOf(commit), s.keepInTime(ctx, commit)
+		return lastOf(commit), s.commits.keepInTime(ctx, commit)
 	})
 }
 
@@ -126,7 +139,7 @@ func lastOf(commit *ledger.Commit) *ledger.Header {
 }
 
 // keepInTime is keep for a commit that may have outrun the relay, and so waits for its charter.
-func (s *server) keepInTime(ctx context.Context, commit *ledger.Commit) error {
+func (s *commitKeeper) keepInTime(ctx context.Context, commit *ledger.Commit) error {
 	for {
 		head := s.holder.Head()
 		if err := s.keep(ctx, commit); !errors.Is(err, ledger.ErrUnknownCharter) || head.Height >= commit.Certificate.Tip.Height {
@@ -172,7 +185,7 @@ type passedRead struct {
 }
 
 // pinRead proves how long the log is, if the read is to be fresh. That leaves the upstream no say in where the read begins or ends.
-func (s *server) pinRead(ctx context.Context, req *api.ReadRequest) (passedRead, error) {
+func (s *freshness) pinRead(ctx context.Context, req *api.ReadRequest) (passedRead, error) {
 	if !req.Fresh {
 		return passedRead{ReadRequest: req}, nil
 	}
@@ -210,7 +223,7 @@ func (r passedRead) checkPage(res *api.ReadResponse) error {
 }
 
 // pinLookup turns a fresh lookup into one as of a mark that is proved fresh.
-func (s *server) pinLookup(ctx context.Context, req *api.LookupRequest) (*api.LookupRequest, error) {
+func (s *freshness) pinLookup(ctx context.Context, req *api.LookupRequest) (*api.LookupRequest, error) {
 	if !req.Fresh || req.AsOf != "" {
 		return req, nil
 	}

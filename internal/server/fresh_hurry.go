@@ -29,24 +29,24 @@ type Hurrier interface {
 	Nearest() []ledger.Key                // the acceptors that have answered, the quickest first
 }
 
-func (s *server) hurries() bool { return s.hurrier != nil && !s.gatewayOnly && s.relayed() }
+func (s *freshness) hurries() bool { return s.hurrier != nil && !s.gatewayOnly && s.relayed() }
 
 // hurryTo has a replica fetch the outlines up to a height and a position now. It does not wait for them.
-func (s *server) hurryTo(height ledger.Height, end ledger.Position) {
+func (s *freshness) hurryTo(height ledger.Height, end ledger.Position) {
 	if head := s.holder.Head(); s.hurries() && (head.Height < height || head.End() < end) {
 		s.hurrier.Hurry(height, end)
 	}
 }
 
 // hurried returns the context for a read that ends at a position, and hurries the outlines up to there.
-func (s *server) hurried(ctx context.Context, end ledger.Position) context.Context {
+func (s *freshness) hurried(ctx context.Context, end ledger.Position) context.Context {
 	s.hurryTo(0, end)
 	return follow.Hurried(ctx)
 }
 
 // turnToNearest makes a replica's nearest acceptor its upstream, unless it has had to leave one.
 // An acceptor that fails calls may still answer pings.
-func (s *server) turnToNearest() {
+func (s *freshness) turnToNearest() {
 	if !s.hurries() {
 		return
 	}
@@ -61,11 +61,11 @@ func (s *server) turnToNearest() {
 }
 
 // passHead passes on a call for the head, and notes how far the client may now read.
-func (s *server) passHead(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {
+func (s *freshness) passHead(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {
 	if req.Confirm == api.Confirm_CONFIRM_UNSPECIFIED { // no one waits for a confirmation
 		s.turnToNearest()
 	}
-	res, err := pass(ctx, s, upstreamTimeout, provedHead, req)
+	res, err := pass(ctx, s.commits, upstreamTimeout, provedHead, req)
 	if err == nil {
 		s.freshEnd.Store(res.GetNextPosition())
 	}
@@ -73,22 +73,22 @@ func (s *server) passHead(ctx context.Context, req *api.HeadRequest) (*api.HeadR
 }
 
 // outrunsRelay reports whether a replica lacks entries that a client wants, and knows of from a fresh head.
-func (s *server) outrunsRelay(req *api.ReadRequest) bool {
+func (s *freshness) outrunsRelay(req *api.ReadRequest) bool {
 	end := req.From + req.Limit
 	return s.hurries() && req.Limit > 0 && uint64(s.holder.Head().End()) < end && end <= s.freshEnd.Load()
 }
 
 // betterPassed reports whether such a read is small, and one of which the client checks everything.
-func (s *server) betterPassed(ctx context.Context, req *api.ReadRequest) bool {
+func (s *freshness) betterPassed(ctx context.Context, req *api.ReadRequest) bool {
 	plain := req.Spans && req.Selections && !req.Fresh && req.Last == 0 && req.SinceUnixMs == 0 && req.AfterBlock == "" && req.Origin == "" && req.Key == ""
 	return plain && req.Limit <= maxPassedEntries && s.outrunsRelay(req) && !s.credentials.Scoped && !caller(ctx).Scoped
 }
 
 // readSoonest is Read at a node that holds the log. It answers for itself whenever the upstream does not.
-func (s *server) readSoonest(ctx context.Context, req *api.ReadRequest, client *connect.ServerStream[api.ReadResponse]) error {
-	if s.betterPassed(ctx, req) {
+func (s *readServer) readSoonest(ctx context.Context, req *api.ReadRequest, client *connect.ServerStream[api.ReadResponse]) error {
+	if s.freshness.betterPassed(ctx, req) {
 		passing, cancel := context.WithTimeout(ctx, passFor)
-		page, err := forwardCall(passing, s, upstreamTimeout, s.checkedPage, req)
+		page, err := forwardCall(passing, s.activity, upstreamTimeout, s.commits.checkedPage, req)
 		cancel()
 		if err == nil && page.Next == req.From+req.Limit {
 			return client.Send(s.asOwnPage(ctx, page))
@@ -99,17 +99,17 @@ func (s *server) readSoonest(ctx context.Context, req *api.ReadRequest, client *
 
 // asOwnPage returns an acceptor's proved entries in a page of this node's. The client would take
 // anything else that the acceptor says, such as that it is leaving, for the word of its own node.
-func (s *server) asOwnPage(ctx context.Context, passed *api.ReadResponse) *api.ReadResponse {
+func (s *readServer) asOwnPage(ctx context.Context, passed *api.ReadResponse) *api.ReadResponse {
 	page := s.emptyPage(ctx, ledger.Position(passed.From), passed.LastBlock)
 	page.Next = passed.Next
 	page.End = max(page.End, passed.Next)
-	page.Era = max(page.Era, s.keptEra())
+	page.Era = max(page.Era, s.commits.keptEra())
 	page.Selection = passed.Selection
 	return page
 }
 
 // checkedPage is provedPage, and checks the entries too, so that no acceptor can make a client blame its own node.
-func (s *server) checkedPage(from api.LogClient, ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) { //nolint:revive // as in a method expression
+func (s *commitKeeper) checkedPage(from api.LogClient, ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) { //nolint:revive // as in a method expression
 	page, err := s.provedPage(from, ctx, req)
 	if err != nil {
 		return nil, err

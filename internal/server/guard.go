@@ -35,6 +35,19 @@ const (
 
 const operatorRight = "an operator"
 
+// A gate admits connections and calls. No call reaches its handler before the gate has checked its rights and its limits.
+type gate struct {
+	*host
+	activity  *activity
+	quotas    *quotas
+	rights    *rights
+	freshness *freshness
+	appends   *appendServer
+
+	places      *places
+	connLimiter connLimiter
+}
+
 // rule returns what a call counts against, the right that it needs,
 // and whether the caller has that. A call that is not listed is for operators.
 func rule(procedure string, c *call) (uses resource, right string, has bool) {
@@ -93,7 +106,7 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 }
 
 // guard checks rights and limits before any of a request's body is read.
-func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.Handler {
+func (s *gate) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.Handler {
 	return http.HandlerFunc(func(plain http.ResponseWriter, r *http.Request) {
 		conn := r.Context().Value(connKey{}).(net.Conn)
 		entrant, admitted := s.connLimiter.admitted(conn)
@@ -116,13 +129,13 @@ func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.H
 		if r.ProtoMajor > 1 || r.Header.Get("Expect") == "" {
 			_ = r.Body.Close()
 		}
-		turn := s.usages.allowance(entrant.id, refusals)
+		turn := s.quotas.usages.allowance(entrant.id, refusals)
 		if !turn.try(1) {
 			hangUp(conn)
 			return
 		}
 		defer turn.release(1)
-		_ = s.meters.calls.charge(r.Context(), entrant.id, 1) // or refusals would be free; if it fails, so will the write
+		_ = s.quotas.meters.calls.charge(r.Context(), entrant.id, 1) // or refusals would be free; if it fails, so will the write
 		_ = w.control.SetWriteDeadline(time.Now().Add(2 * s.stallTimeout))
 		_ = failures.Write(plain, r, wire(err))
 		w.finish(r)
@@ -130,14 +143,14 @@ func (s *server) guard(mux *http.ServeMux, failures *connect.ErrorWriter) http.H
 }
 
 // serve answers a request, or says why it is refused.
-func (s *server) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) error {
-	c, err := s.identify(r)
+func (s *gate) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) error {
+	c, err := s.rights.identify(r)
 	if err != nil {
 		return err
 	}
 	ctx := context.WithValue(r.Context(), callKey{}, c)
-	if err := s.checkKey(ctx); err != nil {
-		if s.barred(c.sender) {
+	if err := s.rights.checkKey(ctx); err != nil {
+		if s.rights.barred(c.sender) {
 			w.Header().Set("Connection", "close") // it may date from when the key was its hospital's
 		}
 		s.recorder.noteDenial(c, r.URL.Path, err)
@@ -151,7 +164,7 @@ func (s *server) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) erro
 		s.recorder.record.Note(c.event("denied", r.URL.Path), 0, 1)
 		return connect.NewError(connect.CodePermissionDenied,
 			fmt.Errorf("%s is for %s, and the certificate of %s does not give that right", r.URL.Path, right, c.caller.Name))
-	case !s.scopedNodesServe(c):
+	case !s.rights.scopedNodesServe(c):
 		err := wire(errScopedNode)
 		s.recorder.noteDenial(c, r.URL.Path, err)
 		return err
@@ -166,7 +179,7 @@ func (s *server) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) erro
 }
 
 // refuse notes that a call has met a limit, and returns the refusal.
-func (s *server) refuse(c *call, refusal error) error {
+func (s *quotas) refuse(c *call, refusal error) error {
 	if !c.passedOn() {
 		noteRefusal(s.noisy, c.sender, refusal)
 	}
@@ -174,23 +187,23 @@ func (s *server) refuse(c *call, refusal error) error {
 }
 
 // serveCall answers any other request than a stream of entries or of packs, whose caller has the right to it.
-func (s *server) serveCall(mux *http.ServeMux, w *timedWriter, r *http.Request, uses resource) error {
+func (s *gate) serveCall(mux *http.ServeMux, w *timedWriter, r *http.Request, uses resource) error {
 	ctx := r.Context()
 	c := callOf(ctx)
-	limit := s.allowance(ctx, uses)
+	limit := s.quotas.allowance(ctx, uses)
 	if err := s.places.makeRoom(limit); err != nil {
-		return s.refuse(c, err)
+		return s.quotas.refuse(c, err)
 	}
 	defer limit.release(1)
 	w.reads = uses == readCalls
 	var body *meteredBody
 	if r.ContentLength != 0 {
-		body = &meteredBody{ReadCloser: r.Body, limit: s.allowance(ctx, bodyBytes)}
+		body = &meteredBody{ReadCloser: r.Body, limit: s.quotas.allowance(ctx, bodyBytes)}
 		body.renew = func() { _ = w.control.SetReadDeadline(time.Now().Add(s.stallTimeout)) } // both protocols have deadlines
 		defer func() { body.limit.release(body.bytes) }()
 		r.Body = body
 	}
-	if m, cost := s.costOfCall(c); m.ChargeFraction(c.sender.Key, cost) > 0 {
+	if m, cost := s.quotas.costOfCall(c); m.ChargeFraction(c.sender.Key, cost) > 0 {
 		if body != nil && r.ProtoMajor > 1 {
 			if err := s.takeIn(w, r); err != nil {
 				return err
@@ -211,10 +224,10 @@ func (s *server) serveCall(mux *http.ServeMux, w *timedWriter, r *http.Request, 
 }
 
 // handle runs a request's handler.
-func (s *server) handle(mux *http.ServeMux, w *timedWriter, r *http.Request) error {
+func (s *gate) handle(mux *http.ServeMux, w *timedWriter, r *http.Request) error {
 	ctx := r.Context()
-	w.check = func() error { return s.checkKey(ctx) }
-	w.answers = s.allowance(ctx, answerBytes)
+	w.check = func() error { return s.rights.checkKey(ctx) }
+	w.answers = s.quotas.allowance(ctx, answerBytes)
 	mux.ServeHTTP(w, r)
 	if w.withheld != nil { // the web server would send 200 and no bytes, which in protobuf is an answer
 		clear(w.Header())
@@ -225,7 +238,7 @@ func (s *server) handle(mux *http.ServeMux, w *timedWriter, r *http.Request) err
 }
 
 // costOfCall returns the meter that a call's sender is charged on, and how much.
-func (s *server) costOfCall(c *call) (meter, float64) {
+func (s *quotas) costOfCall(c *call) (meter, float64) {
 	appends := c.path == api.LogAppendProcedure || c.path == api.LogAppendBatchProcedure
 	switch {
 	case appends && c.caller.Hospital == s.credentials.Hospital:
@@ -239,7 +252,7 @@ func (s *server) costOfCall(c *call) (meter, float64) {
 }
 
 // takeIn reads the body of a request that must wait, so that it is counted. HTTP/2 would take it in anyway, as far as a window.
-func (s *server) takeIn(w *timedWriter, r *http.Request) error {
+func (s *gate) takeIn(w *timedWriter, r *http.Request) error {
 	if isReflection(r.URL.Path) {
 		return errOverRate // its request has no end
 	}

@@ -9,8 +9,19 @@ import (
 	"example.com/kestrel/ledger"
 )
 
+// A headServer gives heads and charters, and takes reports of forks.
+type headServer struct {
+	*host
+	activity  *activity
+	quotas    *quotas
+	commits   *commitKeeper
+	freshness *freshness
+
+	addAnchor func(*ledger.Charter) error
+}
+
 // Head answers from this node's log. A node that lacks old headers, as a spare or a newcomer may, asks an acceptor.
-func (s *server) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {
+func (s *headServer) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {
 	seen, err := decodeSeen(req.Seen)
 	if err != nil {
 		return nil, err
@@ -22,7 +33,7 @@ func (s *server) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadRespo
 	if res.Exhibit != nil {
 		return res, nil
 	}
-	err = s.useChain(ctx, func(ctx context.Context) error {
+	err = s.activity.useChain(ctx, func(ctx context.Context) error {
 		commit, err := s.headCommit(ctx, req, res)
 		if err != nil {
 			return err
@@ -50,7 +61,7 @@ func (s *server) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadRespo
 		return nil
 	})
 	if err == nil && !whole && !callOf(ctx).passedOn() {
-		return pass(ctx, s, upstreamTimeout, provedHead, req)
+		return pass(ctx, s.commits, upstreamTimeout, provedHead, req)
 	}
 	return res, err
 }
@@ -58,17 +69,17 @@ func (s *server) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadRespo
 func isFresh(req *api.HeadRequest) bool { return req.Fresh || len(req.Nonce) > 0 }
 
 // headCommit puts the commit in the response, with the path of the request's nonce if it has one.
-func (s *server) headCommit(ctx context.Context, req *api.HeadRequest, res *api.HeadResponse) (*ledger.Commit, error) {
+func (s *headServer) headCommit(ctx context.Context, req *api.HeadRequest, res *api.HeadResponse) (*ledger.Commit, error) {
 	var commit *ledger.Commit
 	if len(req.Nonce) > 0 {
-		proof, err := s.passNonce(ctx, ledger.Nonce(req.Nonce))
+		proof, err := s.freshness.passNonce(ctx, ledger.Nonce(req.Nonce))
 		if err != nil {
 			return nil, err
 		}
 		commit = &proof.Commit
 		res.NoncePath = ledger.Marshal(&proof.Path)
 	} else {
-		head, err := s.head(ctx, req.Fresh)
+		head, err := s.freshness.head(ctx, req.Fresh)
 		if err != nil {
 			return nil, err
 		}
@@ -91,7 +102,7 @@ type descentStops struct {
 func (d descentStops) all() []ledger.Height { return slices.Concat(d.tops, d.theirs) }
 
 // addHeads adds the signed heads that the caller asks for, and returns what the descent must join.
-func (s *server) addHeads(ctx context.Context, req *api.HeadRequest, res *api.HeadResponse, commit *ledger.Commit, seen []ledger.Header) descentStops {
+func (s *headServer) addHeads(ctx context.Context, req *api.HeadRequest, res *api.HeadResponse, commit *ledger.Commit, seen []ledger.Header) descentStops {
 	tops := []ledger.Height{commit.Certificate.Tip.Height}
 	theirs := []ledger.Height{}
 	for i := range seen {
@@ -120,7 +131,7 @@ func (s *server) addHeads(ctx context.Context, req *api.HeadRequest, res *api.He
 }
 
 // addDescent links the commit, and any signed heads, to what the caller has seen. It reports false if the node lacks a header.
-func (s *server) addDescent(res *api.HeadResponse, stops descentStops) bool {
+func (s *headServer) addDescent(res *api.HeadResponse, stops descentStops) bool {
 	if len(stops.tops) == 0 {
 		return true
 	}
@@ -136,7 +147,7 @@ const maxOldHeaders = 256
 
 // addOldDescent links the commit to blocks that are all of earlier eras, by headers that this disk lacks.
 // After a restore, the archive alone may have them. It reports whether it has reached any of the blocks.
-func (s *server) addOldDescent(ctx context.Context, res *api.HeadResponse, commit *ledger.Commit, seen []ledger.Header) (reached bool) {
+func (s *headServer) addOldDescent(ctx context.Context, res *api.HeadResponse, commit *ledger.Commit, seen []ledger.Header) (reached bool) {
 	from := commit.Certificate.Tip.Height
 	var heights []ledger.Height
 	for i := range seen {
@@ -164,7 +175,7 @@ func (s *server) addOldDescent(ctx context.Context, res *api.HeadResponse, commi
 
 // addGap links two blocks of the latest era that have only empty ones between them, if the caller has seen just those.
 // A page begins with the block of its first entry, so a reader of pages needs this to link one to the last, even if the archive alone has them.
-func (s *server) addGap(ctx context.Context, res *api.HeadResponse, commit *ledger.Commit, seen []ledger.Header) {
+func (s *headServer) addGap(ctx context.Context, res *api.HeadResponse, commit *ledger.Commit, seen []ledger.Header) {
 	if len(seen) != 2 {
 		return
 	}
@@ -201,7 +212,7 @@ func decodeSeen(seen [][]byte) ([]ledger.Header, error) {
 }
 
 // compare returns an exhibit if a client's blocks are not this node's, or the log is known to have forked.
-func (s *server) compare(seen []ledger.Header) []byte {
+func (s *headServer) compare(seen []ledger.Header) []byte {
 	if len(seen) == 0 {
 		return nil
 	}

@@ -19,7 +19,7 @@ import (
 const sealedDescentTimeout = upstreamTimeout * 3 / 4
 
 // anySealed reports whether the descent must reach a block whose header no member owes, and that this node's disk does not have.
-func (s *server) anySealed(stops descentStops, seen []ledger.Header) bool {
+func (s *headServer) anySealed(stops descentStops, seen []ledger.Header) bool {
 	evidenceFrom := s.node.Status().Membership.Custody.EvidenceFrom
 	return slices.ContainsFunc(seen, func(h ledger.Header) bool {
 		return h.Height < evidenceFrom && slices.Contains(stops.theirs, h.Height) && !s.forkDetector.Holds(&h)
@@ -28,7 +28,7 @@ func (s *server) anySealed(stops descentStops, seen []ledger.Header) bool {
 
 // addSealedDescent is addDescent by headers from anywhere. If the log has another block in the place of one that the caller has seen,
 // it returns an exhibit. It fails if it cannot reach the caller's highest block, since the caller would refuse the head.
-func (s *server) addSealedDescent(ctx context.Context, res *api.HeadResponse, head *ledger.Commit, stops descentStops, seen []ledger.Header) (exhibit []byte, _ error) {
+func (s *headServer) addSealedDescent(ctx context.Context, res *api.HeadResponse, head *ledger.Commit, stops descentStops, seen []ledger.Header) (exhibit []byte, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
 	highest := slices.Max(stops.theirs)

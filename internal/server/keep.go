@@ -30,13 +30,23 @@ const settleEvery = kept.ConfirmEvery / 4
 
 var errNotInLog = errors.New("it sent a certified block that cannot be in this node's log")
 
+// A commitKeeper verifies and keeps each commit that the node passes on, until the log is known to have that commit.
+type commitKeeper struct {
+	*host
+	activity *activity
+
+	kept       *kept.Set
+	earlier    kept.Ancestors
+	keptFolder *kept.Folder
+}
+
 // keepFrom is keep for a commit that may name charters which the node lacks. It asks the commit's sender for them.
-func (s *server) keepFrom(ctx context.Context, from api.LogClient, commit *ledger.Commit) error {
+func (s *commitKeeper) keepFrom(ctx context.Context, from api.LogClient, commit *ledger.Commit) error {
 	return s.synced(ctx, s.holdFrom(ctx, from, commit))
 }
 
 // holdFrom is keepFrom, but leaves the sync to its caller.
-func (s *server) holdFrom(ctx context.Context, from api.LogClient, commit *ledger.Commit) error {
+func (s *commitKeeper) holdFrom(ctx context.Context, from api.LogClient, commit *ledger.Commit) error {
 	if err := s.fetchLineage(ctx, from, commit); err != nil {
 		return err
 	}
@@ -47,7 +57,7 @@ func (s *server) holdFrom(ctx context.Context, from api.LogClient, commit *ledge
 }
 
 // proveKept requires that the latest era descend from each commit of an earlier one. Its sender must show that, unless this node's chain does.
-func (s *server) proveKept(ctx context.Context, from api.LogClient, commits ...*ledger.Commit) error {
+func (s *commitKeeper) proveKept(ctx context.Context, from api.LogClient, commits ...*ledger.Commit) error {
 	var blocks []*ledger.Header
 	for _, c := range commits {
 		if len(c.Proposals) == 0 {
@@ -68,12 +78,12 @@ func (s *server) proveKept(ctx context.Context, from api.LogClient, commits ...*
 }
 
 // keep judges another node's commit, and holds it if it may be acted on. It waits until the commit is synced.
-func (s *server) keep(ctx context.Context, commit *ledger.Commit) error {
+func (s *commitKeeper) keep(ctx context.Context, commit *ledger.Commit) error {
 	return s.synced(ctx, s.hold(commit))
 }
 
 // synced returns an error of holding commits, if there was one, and otherwise waits until they may be acted on.
-func (s *server) synced(ctx context.Context, held error) error {
+func (s *commitKeeper) synced(ctx context.Context, held error) error {
 	if held != nil {
 		return held
 	}
@@ -81,7 +91,7 @@ func (s *server) synced(ctx context.Context, held error) error {
 }
 
 // hold is keep, but leaves the sync to its caller.
-func (s *server) hold(commit *ledger.Commit) error {
+func (s *commitKeeper) hold(commit *ledger.Commit) error {
 	if s.halted() {
 		return errForked
 	}
@@ -96,7 +106,7 @@ func (s *server) hold(commit *ledger.Commit) error {
 }
 
 // holdJudged is hold for a commit that needs no check.
-func (s *server) holdJudged(commit *ledger.Commit) error {
+func (s *commitKeeper) holdJudged(commit *ledger.Commit) error {
 	if s.contradicts(kept.Last(commit)) {
 		return errNotInLog
 	}
@@ -114,7 +124,7 @@ func (s *server) holdJudged(commit *ledger.Commit) error {
 }
 
 // contradicts reports whether the node's own chain rules out a commit of one block. If so, it raises the alarm.
-func (s *server) contradicts(commit *ledger.Commit) bool {
+func (s *commitKeeper) contradicts(commit *ledger.Commit) bool {
 	if s.gatewayOnly || s.forkDetector.Compare([]ledger.Header{commit.Proposals[0].Header}) == nil {
 		return false
 	}
@@ -124,7 +134,7 @@ func (s *server) contradicts(commit *ledger.Commit) bool {
 
 // raiseAlarm gives the fork detector commits that conflict with each other, or with the node's chain.
 // The detector saves them and halts the node. A conflict in an earlier era is no news, since a recovery has dealt with it.
-func (s *server) raiseAlarm(commits ...*ledger.Commit) {
+func (s *commitKeeper) raiseAlarm(commits ...*ledger.Commit) {
 	lineage := s.keptLineage()
 	if slices.ContainsFunc(commits, func(c *ledger.Commit) bool { return audit.Era(c) < lineage.Latest() }) {
 		return
@@ -135,14 +145,14 @@ func (s *server) raiseAlarm(commits ...*ledger.Commit) {
 }
 
 // keptLineage returns the node's lineage with the kept charters, which a crash may have taken from its store.
-func (s *server) keptLineage() *ledger.Lineage {
+func (s *commitKeeper) keptLineage() *ledger.Lineage {
 	lineage := s.lineage.Branch()
 	s.kept.Teach(lineage)
 	return lineage
 }
 
 // setAside moves the kept commits of the eras before the given one to a file that stays, for an audit.
-func (s *server) setAside(era uint64) {
+func (s *commitKeeper) setAside(era uint64) {
 	isOld := func(c *ledger.Commit) bool { return c != nil && audit.Era(c) < era }
 	records := slices.DeleteFunc(s.kept.All(), func(r audit.Record) bool { return r.Commit != nil && !isOld(r.Commit) })
 	if !slices.ContainsFunc(records, func(r audit.Record) bool { return isOld(r.Commit) }) {
@@ -156,7 +166,7 @@ func (s *server) setAside(era uint64) {
 }
 
 // fetchLineage adds the charters that a commit needs. An anchor may lie between any two of its blocks.
-func (s *server) fetchLineage(ctx context.Context, from api.LogClient, commit *ledger.Commit) error {
+func (s *commitKeeper) fetchLineage(ctx context.Context, from api.LogClient, commit *ledger.Commit) error {
 	if len(commit.Proposals) == 0 {
 		return errors.New("it sent a commit with no block")
 	}
@@ -176,7 +186,7 @@ func (s *server) fetchLineage(ctx context.Context, from api.LogClient, commit *l
 }
 
 // fetchCharters adds the charters that lead to a proposal's, and are of rounds above after.
-func (s *server) fetchCharters(ctx context.Context, from api.LogClient, to ledger.Proposal, after ledger.Round) error {
+func (s *commitKeeper) fetchCharters(ctx context.Context, from api.LogClient, to ledger.Proposal, after ledger.Round) error {
 	var charters []*ledger.Charter
 	for more := true; more; {
 		page, err := from.Lineage(ctx, &api.LineageRequest{Charter: to.Charter[:], After: ledger.Marshal(&after)})
@@ -202,7 +212,7 @@ func (s *server) fetchCharters(ctx context.Context, from api.LogClient, to ledge
 }
 
 // keepSettling compares the kept commits with the node's own chain, until ctx ends.
-func (s *server) keepSettling(ctx context.Context) {
+func (s *commitKeeper) keepSettling(ctx context.Context) {
 	ticker := time.NewTicker(settleEvery)
 	defer ticker.Stop()
 	for {
@@ -215,7 +225,7 @@ func (s *server) keepSettling(ctx context.Context) {
 	}
 }
 
-func (s *server) settle() {
+func (s *commitKeeper) settle() {
 	waiting := s.kept.Waiting()
 	era := s.lineage.Latest()
 	if len(waiting) == 0 || s.halted() {
@@ -239,13 +249,13 @@ func (s *server) settle() {
 }
 
 // ownCall returns a context for calls that the node makes in its own name.
-func (s *server) ownCall(ctx context.Context) context.Context {
+func (s *host) ownCall(ctx context.Context) context.Context {
 	return context.WithValue(ctx, callKey{}, &call{caller: s.credentials.Identity, sender: s.credentials.Identity})
 }
 
 // keepConfirming asks the acceptors in turn about commits that the node's own chain has not settled, until ctx ends.
 // The node may hold no log, be behind, or lack those heights. Or the blocks may be above the end of an idle log.
-func (s *server) keepConfirming(ctx context.Context) {
+func (s *commitKeeper) keepConfirming(ctx context.Context) {
 	ctx = s.ownCall(ctx)
 	ticker := time.NewTicker(kept.ConfirmEvery)
 	defer ticker.Stop()
@@ -276,7 +286,7 @@ func (s *server) keepConfirming(ctx context.Context) {
 	}
 }
 
-func (s *server) confirmAt(ctx context.Context, to api.LogClient, q kept.Question) error {
+func (s *commitKeeper) confirmAt(ctx context.Context, to api.LogClient, q kept.Question) error {
 	sample := s.kept.Sample(q)
 	request := &api.HeadRequest{Seen: sample.Seen(s.lineage), Confirm: q.Confirm}
 	if q.Fresh {
@@ -303,7 +313,7 @@ func (s *server) confirmAt(ctx context.Context, to api.LogClient, q kept.Questio
 }
 
 // judgeExhibit acts on the commits that another node has sent against the kept ones.
-func (s *server) judgeExhibit(ctx context.Context, from api.LogClient, exhibit []byte, ours []*ledger.Commit) error {
+func (s *commitKeeper) judgeExhibit(ctx context.Context, from api.LogClient, exhibit []byte, ours []*ledger.Commit) error {
 	lineage := s.keptLineage()
 	theirs, err := audit.ReadExhibit(lineage, exhibit)
 	if err != nil {
@@ -324,11 +334,11 @@ func (s *server) judgeExhibit(ctx context.Context, from api.LogClient, exhibit [
 	return err
 }
 
-func (s *server) warnUnsaved(err error) {
+func (s *commitKeeper) warnUnsaved(err error) {
 	s.logger.Warn("the commits that this node passes on are not being saved, so a crash would lose them", "err", err)
 }
 
-func (s *server) closeKept() {
+func (s *commitKeeper) closeKept() {
 	if _, err := s.keptFolder.Close(); err != nil {
 		s.warnUnsaved(err)
 	}

@@ -33,13 +33,13 @@ func (r restored) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadResp
 	head := r.log.Commit(top, top)
 	res := &api.HeadResponse{Commit: ledger.Marshal(head)}
 	seen, err := decodeSeen(req.GetSeen())
-	(&server{lineage: r.log.Lineage, blocks: r}).addOldDescent(ctx, res, head, seen)
+	(&headServer{host: &host{lineage: r.log.Lineage, blocks: r}}).addOldDescent(ctx, res, head, seen)
 	return res, err
 }
 
 func TestANodePassesOnNoBlockOfTheBranchThatARecoveryAbandoned(t *testing.T) {
 	l, abandoned := ledgertest.RecoveredFork(true)
-	s := &server{lineage: l.Lineage, gatewayOnly: true, kept: kept.New(), forkDetector: noAlarm{}}
+	s := &commitKeeper{host: &host{lineage: l.Lineage, gatewayOnly: true, forkDetector: noAlarm{}}, kept: kept.New()}
 	s.keptFolder = kept.Open(s.kept, "", s.lineage.ID())
 	from := restored{log: l}
 	if s.keepFrom(t.Context(), from, abandoned.Commit(3, 3)) == nil {
@@ -57,7 +57,7 @@ func TestAKillLosesNoCommitThatANodeHasPassedOn(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
 	l.Append("order")
 	dir, last := t.TempDir(), l.Head().Height
-	s := &server{lineage: l.Lineage, gatewayOnly: true, kept: kept.New(), forkDetector: noAlarm{}}
+	s := &commitKeeper{host: &host{lineage: l.Lineage, gatewayOnly: true, forkDetector: noAlarm{}}, kept: kept.New()}
 	s.keptFolder = kept.Open(s.kept, dir, l.ID)
 	defer s.keptFolder.Close()
 	if err := s.keep(t.Context(), l.Commit(last, last)); err != nil {
@@ -76,7 +76,7 @@ func TestAKillLosesNoCommitThatANodeHasPassedOn(t *testing.T) {
 func TestANodePassesOnNoCommitThatIsNeitherSavedNorConfirmed(t *testing.T) {
 	t.Parallel()
 	l, dir := ledgertest.New(1, 3, 0), t.TempDir()
-	s := &server{lineage: l.Lineage, gatewayOnly: true, kept: kept.New(), forkDetector: noAlarm{}}
+	s := &commitKeeper{host: &host{lineage: l.Lineage, gatewayOnly: true, forkDetector: noAlarm{}}, kept: kept.New()}
 	s.keptFolder = kept.Open(s.kept, dir, l.ID)
 	defer s.keptFolder.Close()
 	if err := os.Remove(dir); err != nil {
@@ -90,7 +90,7 @@ func TestANodePassesOnNoCommitThatIsNeitherSavedNorConfirmed(t *testing.T) {
 
 func TestTheCommitsOfOneResponseShareOneSync(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
-	s := &server{lineage: l.Lineage, gatewayOnly: true, kept: kept.New(), forkDetector: noAlarm{}}
+	s := &commitKeeper{host: &host{lineage: l.Lineage, gatewayOnly: true, forkDetector: noAlarm{}}, kept: kept.New()}
 	s.keptFolder = kept.Open(s.kept, "", l.ID)
 	res := new(api.LookupResponse)
 	for range 5 {
@@ -105,7 +105,7 @@ func TestTheCommitsOfOneResponseShareOneSync(t *testing.T) {
 // The packer checks an acceptor's commits in turn. With a sync for each, a slow disk would fall ever further behind the log.
 func TestThePackerDoesNotWaitForTheDiskAtEachCommit(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
-	s := &server{lineage: l.Lineage, gatewayOnly: true, kept: kept.New(), forkDetector: noAlarm{}}
+	s := &commitKeeper{host: &host{lineage: l.Lineage, gatewayOnly: true, forkDetector: noAlarm{}}, kept: kept.New()}
 	s.keptFolder = kept.Open(s.kept, "", l.ID)
 	height := l.Append("order").Height
 	if err := (remoteAcceptor{server: s}).Check(t.Context(), l.Commit(height, height)); err != nil || len(s.kept.Waiting()) != 1 || s.keptFolder.Appends() != 0 {

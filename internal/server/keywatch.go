@@ -11,7 +11,7 @@ import (
 const sharedFor = api.Heartbeat / 20
 
 // reconfirmKey is confirmKey for a stream that is open already. A key may have thousands, and they need not all ask.
-func (s *server) reconfirmKey(ctx context.Context) error {
+func (s *rights) reconfirmKey(ctx context.Context) error {
 	key, now := caller(ctx).Key, time.Now()
 	if at, ok := s.confirmedAt.Load(key); ok && now.Sub(at.(time.Time)) < sharedFor {
 		return nil

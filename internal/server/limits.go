@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/peer/budget"
 	"example.com/kestrel/internal/quota"
 	"example.com/kestrel/ledger"
 )
@@ -104,6 +105,15 @@ type limitError struct {
 	scope    scope
 }
 
+// The quotas hold each caller to its share of the node's memory, streams and rates.
+type quotas struct {
+	*host
+
+	usages *usages
+	meters meters
+	noisy  *budget.Noisy
+}
+
 func (e *limitError) Unwrap() error { return errBusy }
 
 func (e *limitError) Error() string {
@@ -181,7 +191,7 @@ type proxiedHospital struct {
 // allowance is that of the call that ctx belongs to. One that was passed on counts
 // neither against its node's hospital, which any client could then shut out, nor
 // against the one that the node names, which any node could.
-func (s *server) allowance(ctx context.Context, r resource) allowance {
+func (s *quotas) allowance(ctx context.Context, r resource) allowance {
 	id, via := caller(ctx), callOf(ctx).sender
 	if id == via {
 		return s.usages.allowance(id, r)

@@ -13,7 +13,7 @@ import (
 const maxLineageBytes = 1 << 20
 
 // Lineage answers even on a released node, whose last receipts its clients must check.
-func (s *server) Lineage(_ context.Context, req *api.LineageRequest) (*api.LineageResponse, error) {
+func (s *headServer) Lineage(_ context.Context, req *api.LineageRequest) (*api.LineageResponse, error) {
 	to := s.node.Status().Committed.Charter
 	if len(req.Charter) > 0 {
 		if err := ledger.Unmarshal(req.Charter, &to); err != nil {
@@ -51,7 +51,7 @@ func encodeCharters(charters []*ledger.Charter) (encoded [][]byte) {
 }
 
 // takeAnchor keeps an anchor that the registrar has sent.
-func (s *server) takeAnchor(encoded []byte) error {
+func (s *headServer) takeAnchor(encoded []byte) error {
 	c := new(ledger.Charter)
 	err := ledger.Unmarshal(encoded, c)
 	if err == nil {

@@ -31,7 +31,7 @@ var (
 
 // grantLookup requires that a lookup may give some positions of a block. At a scoped node, errNotHeld says to pass it on.
 // Entries that are not owed take a user and a purpose, even if the key is now the hospital's patient. They are limited, and recorded first.
-func (s *server) grantLookup(ctx context.Context, req *api.LookupRequest, b *ledger.Block, positions []ledger.Position) error {
+func (s *lookupServer) grantLookup(ctx context.Context, req *api.LookupRequest, b *ledger.Block, positions []ledger.Position) error {
 	waiting, cancel := context.WithTimeout(ctx, lookupTime)
 	defer cancel()
 	_, err := s.grant(waiting, b, positions)
@@ -41,7 +41,7 @@ func (s *server) grantLookup(ctx context.Context, req *api.LookupRequest, b *led
 	case s.held != nil:
 		return errNotHeld
 	case !s.outside.allow(callOf(ctx), pack.HashKey(req.Key)):
-		return s.refuse(callOf(ctx), errManyOutside)
+		return s.quotas.refuse(callOf(ctx), errManyOutside)
 	case !errors.Is(err, patients.ErrTooFast): // which is said only of entries that are owed
 		noteOutOfScope(ctx)
 	}

@@ -47,7 +47,7 @@ func (c *call) passOn(header http.Header) {
 	}
 }
 
-func (s *server) identify(r *http.Request) (*call, error) {
+func (s *rights) identify(r *http.Request) (*call, error) {
 	c := &call{certificate: r.TLS.PeerCertificates[0], path: r.URL.Path}
 	c.address, _, _ = net.SplitHostPort(r.RemoteAddr)
 	var err error
@@ -79,7 +79,7 @@ func (s *server) identify(r *http.Request) (*call, error) {
 
 // vet checks the root key's signature on each certificate once. It remembers only the signed part,
 // since anyone can spell the rest in endless ways.
-func (s *server) vet(shown string) (*x509.Certificate, error) {
+func (s *rights) vet(shown string) (*x509.Certificate, error) {
 	der, err := base64.StdEncoding.DecodeString(shown)
 	if err != nil {
 		return nil, err
@@ -100,7 +100,7 @@ func (s *server) vet(shown string) (*x509.Certificate, error) {
 }
 
 // checkOrigin ends an open call once the node that passed it on, or whose packs it carries, is released.
-func (s *server) checkOrigin(ctx context.Context) error {
+func (s *rights) checkOrigin(ctx context.Context) error {
 	if c := callOf(ctx); c.sender.Node && s.node.Status().Membership.Released(c.sender.Key) {
 		return errReleased
 	}

@@ -20,7 +20,7 @@ import (
 )
 
 // takesPacks reports whether the node is an acceptor, is to be one, or has just been one.
-func (s *server) takesPacks() bool {
+func (s *host) takesPacks() bool {
 	status := s.node.Status()
 	self := status.Membership.Member(status.Seat.Node)
 	_, seated := status.Charter.Acceptors.SeatOf(status.Seat.Node)
@@ -29,13 +29,13 @@ func (s *server) takesPacks() bool {
 }
 
 // passBarrier is the node's holder.Barrier.
-func (s *server) passBarrier(ctx context.Context) error {
+func (s *freshness) passBarrier(ctx context.Context) error {
 	_, err := s.barrier(ctx)
 	return err
 }
 
 // servePacks takes over the request's connection for a pack stream. If the stream fails, its last frame says why.
-func (s *server) servePacks(w http.ResponseWriter, r *http.Request, quota frameQuota) error {
+func (s *gate) servePacks(w http.ResponseWriter, r *http.Request, quota frameQuota) error {
 	ctx := r.Context()
 	stream, err := packstream.Accept(w, r, s.stallTimeout)
 	if err != nil {
@@ -53,7 +53,7 @@ func (s *server) servePacks(w http.ResponseWriter, r *http.Request, quota frameQ
 	})
 	defer stop()
 
-	err = s.use(ctx, func(ctx context.Context) error {
+	err = s.activity.use(ctx, func(ctx context.Context) error {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		stream.Admit = quota.take
@@ -61,20 +61,20 @@ func (s *server) servePacks(w http.ResponseWriter, r *http.Request, quota frameQ
 		sender := callOf(ctx).sender
 		// A node's packer may know that this spare is a newcomer before the spare does.
 		if !s.takesPacks() && (!sender.Node || s.relayed()) {
-			return s.passPacks(ctx, client, s.takesPacks)
+			return s.appends.passPacks(ctx, client, s.takesPacks)
 		}
 		if r.Header.Get(packstream.TiedHeader) != "" && !sender.Node {
 			cutOff := s.node.Status().Leader.Node == ledger.Key{} && s.staysCutOff(ctx)
 			go s.watchLead(ctx, cutOff, cancel)
 			if cutOff {
-				return s.passPacks(ctx, client, func() bool { return false })
+				return s.appends.passPacks(ctx, client, func() bool { return false })
 			}
 		}
-		return s.holder.Serve(ctx, client, s.passBarrier, s.senderOf(callOf(ctx)), func(signer *ledger.Enrolment) error {
+		return s.holder.Serve(ctx, client, s.freshness.passBarrier, s.quotas.senderOf(callOf(ctx)), func(signer *ledger.Enrolment) error {
 			if signer.Key != caller(ctx).Key {
 				return invalid("the pack is not signed by %s", caller(ctx).Name)
 			}
-			return cmp.Or(s.checkKey(ctx), s.checkOrigin(ctx))
+			return cmp.Or(s.rights.checkKey(ctx), s.rights.checkOrigin(ctx))
 		})
 	})
 	if err != nil {
@@ -87,7 +87,7 @@ func (s *server) servePacks(w http.ResponseWriter, r *http.Request, quota frameQ
 
 // watchLead ends a tied client's stream once this acceptor has lost its leader, or if it was cut off, has one again.
 // Without a leader it cannot learn that a pack is listed, so it passes the client's next stream on.
-func (s *server) watchLead(ctx context.Context, cutOff bool, end context.CancelCauseFunc) {
+func (s *gate) watchLead(ctx context.Context, cutOff bool, end context.CancelCauseFunc) {
 	if cutOff {
 		_, _ = s.await(ctx, func(status *paxos.Status) bool { return status.Leader.Node != ledger.Key{} }) // if it fails, the stream is over
 		end(errors.New("this node hears a leader again"))
@@ -107,7 +107,7 @@ func (s *server) watchLead(ctx context.Context, cutOff bool, end context.CancelC
 	}
 }
 
-func (s *server) senderOf(c *call) holder.Sender {
+func (s *quotas) senderOf(c *call) holder.Sender {
 	switch {
 	case !c.passedOn():
 		return holder.Sender{Key: c.sender.Key, Hospital: c.sender.Hospital, OverLimit: func(limit string) { noteNoise(s.noisy, c.sender, limit) }}
@@ -120,7 +120,7 @@ func (s *server) senderOf(c *call) holder.Sender {
 // passPacks joins a client's stream to one at the upstream. The client's packer has no other acceptor to go to, so it falls to this
 // node to leave an acceptor that is silent, has no seat or gets no pack listed. That ends the stream, as does this
 // node's coming to take packs itself. The packer then opens another.
-func (s *server) passPacks(ctx context.Context, client holder.PackStream, takesOver func() bool) error {
+func (s *appendServer) passPacks(ctx context.Context, client holder.PackStream, takesOver func() bool) error {
 	if callOf(ctx).sender.Node {
 		return errors.New("this node is no acceptor, as far as it knows")
 	}
@@ -156,7 +156,7 @@ func (s *server) passPacks(ctx context.Context, client holder.PackStream, takesO
 	})
 	defer useless.Stop()
 	for ; err == nil && !takesOver() && !s.upstream.barred(to.Key); res, err = call.Receive() {
-		if err = s.keepAll(ctx, to, res); err != nil {
+		if err = s.commits.keepAll(ctx, to, res); err != nil {
 			break
 		}
 		answers := len(res.Expired)
@@ -199,7 +199,7 @@ const uselessAfter = 5 * api.Heartbeat / 2
 
 var errNoSeat = errors.New("the acceptor cannot take packs now")
 
-func (s *server) Trace(ctx context.Context, req *api.TraceRequest) (res *api.TraceResponse, err error) {
+func (s *appendServer) Trace(ctx context.Context, req *api.TraceRequest) (res *api.TraceResponse, err error) {
 	id := caller(ctx)
 	if len(req.Entries) > api.MaxResponseAnswers {
 		return nil, wire(invalid("give at most %d entries", api.MaxResponseAnswers))
@@ -209,7 +209,7 @@ func (s *server) Trace(ctx context.Context, req *api.TraceRequest) (res *api.Tra
 			return nil, wire(invalid("%s may look up only its own entries", id.Name))
 		}
 	}
-	free, err := s.holdDecoded(ctx, len(req.Entries))
+	free, err := s.quotas.holdDecoded(ctx, len(req.Entries))
 	if err != nil {
 		return nil, err
 	}
@@ -220,12 +220,12 @@ func (s *server) Trace(ctx context.Context, req *api.TraceRequest) (res *api.Tra
 	return withholdOthers(ctx, res)
 }
 
-func (s *server) trace(ctx context.Context, req *api.TraceRequest) (res *api.TraceResponse, err error) {
+func (s *appendServer) trace(ctx context.Context, req *api.TraceRequest) (res *api.TraceResponse, err error) {
 	if !s.takesPacks() {
 		return s.passTrace(ctx, req)
 	}
-	err = s.useChain(ctx, func(ctx context.Context) error {
-		return s.allowance(ctx, duplicateLookups).during(ctx, func() (err error) {
+	err = s.activity.useChain(ctx, func(ctx context.Context) error {
+		return s.quotas.allowance(ctx, duplicateLookups).during(ctx, func() (err error) {
 			res, err = s.holder.Trace(ctx, callOf(ctx).sender.Hospital, caller(ctx).Hospital, req.Entries)
 			return err
 		})

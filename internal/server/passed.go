@@ -20,7 +20,7 @@ import (
 // Plain entries come with no commit, and so with no evidence. A node with no log asks for proved ones, and decodes them itself.
 
 // keepAll keeps every commit in a response, with one sync.
-func (s *server) keepAll(ctx context.Context, from api.LogClient, response any) error {
+func (s *commitKeeper) keepAll(ctx context.Context, from api.LogClient, response any) error {
 	commits, err := commitsIn(response)
 	if err == nil && len(commits) > 1 {
 		err = s.proveKept(ctx, from, commits...) // at once, and not one by one
@@ -108,7 +108,7 @@ func asAsked(req *api.ReadRequest, res *api.ReadResponse, scoped bool) (err erro
 }
 
 // provedPage is [api.LogClient.ReadPage] for a node with no log.
-func (s *server) provedPage(from api.LogClient, ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) { //nolint:revive // as in a method expression
+func (s *commitKeeper) provedPage(from api.LogClient, ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) { //nolint:revive // as in a method expression
 	res, err := from.ReadPage(ctx, withProofs(req))
 	if err != nil {
 		return nil, err
@@ -118,7 +118,7 @@ func (s *server) provedPage(from api.LogClient, ctx context.Context, req *api.Re
 
 // continuedPage is provedPage, but a read that goes on from some position does not end below a block that this node has verified.
 // The read's earlier pages, and the proof that it is fresh, may have come from an acceptor that had more.
-func (s *server) continuedPage(from api.LogClient, ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) { //nolint:revive // as in a method expression
+func (s *commitKeeper) continuedPage(from api.LogClient, ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) { //nolint:revive // as in a method expression
 	highest := s.kept.Highest()
 	began := time.Now()
 	page, err := s.provedPage(from, ctx, req)
@@ -143,7 +143,7 @@ func (s *server) continuedPage(from api.LogClient, ctx context.Context, req *api
 }
 
 // takePage keeps the commits of a response to [withProofs], and makes the response ready for the client.
-func (s *server) takePage(ctx context.Context, from api.LogClient, req *api.ReadRequest, res *api.ReadResponse) error {
+func (s *commitKeeper) takePage(ctx context.Context, from api.LogClient, req *api.ReadRequest, res *api.ReadResponse) error {
 	if res.From != req.From && req.Last == 0 && req.SinceUnixMs == 0 || res.Next < res.From {
 		return fmt.Errorf("it sent positions %d up to %d, and was asked for those from %d", res.From, res.Next, req.From)
 	}
@@ -167,7 +167,7 @@ func checkSince(req *api.ReadRequest, res *api.ReadResponse) error {
 }
 
 // provedReceipt is [api.LogClient.Receipt] for a node with no log.
-func (s *server) provedReceipt(from api.LogClient, ctx context.Context, req *api.ReceiptRequest) (*api.ReceiptResponse, error) { //nolint:revive // as in a method expression
+func (s *commitKeeper) provedReceipt(from api.LogClient, ctx context.Context, req *api.ReceiptRequest) (*api.ReceiptResponse, error) { //nolint:revive // as in a method expression
 	res, err := keeping(s, api.LogClient.Receipt)(from, ctx, req)
 	if err != nil {
 		return nil, err
@@ -176,7 +176,7 @@ func (s *server) provedReceipt(from api.LogClient, ctx context.Context, req *api
 }
 
 // checkReceipt requires a receipt of the given position. A true commit says nothing of the entry that comes with it.
-func (s *server) checkReceipt(document string, position uint64) error {
+func (s *commitKeeper) checkReceipt(document string, position uint64) error {
 	var receipt ledger.Receipt
 	if err := json.Unmarshal([]byte(document), &receipt); err != nil {
 		return err
@@ -188,7 +188,7 @@ func (s *server) checkReceipt(document string, position uint64) error {
 }
 
 // checkReceipts requires that a page has one receipt for each of its entries, if it should have any.
-func (s *server) checkReceipts(req *api.LookupRequest, res *api.LookupResponse) (err error) {
+func (s *commitKeeper) checkReceipts(req *api.LookupRequest, res *api.LookupResponse) (err error) {
 	positions, ok := positionsOf(&api.LookupResponse{Selections: res.Selections})
 	if !req.WithReceipts {
 		positions = nil
@@ -215,7 +215,7 @@ func checkMark(req *api.LookupRequest, res *api.LookupResponse) error {
 }
 
 // provedLookup is [api.LogClient.Lookup] for a node with no log. That no entry is left out is still the acceptor's word.
-func (s *server) provedLookup(from api.LogClient, ctx context.Context, req *api.LookupRequest) (*api.LookupResponse, error) { //nolint:revive // as in a method expression
+func (s *commitKeeper) provedLookup(from api.LogClient, ctx context.Context, req *api.LookupRequest) (*api.LookupResponse, error) { //nolint:revive // as in a method expression
 	proved := proto.CloneOf(req)
 	proved.Selections = true
 	res, err := keeping(s, api.LogClient.Lookup)(from, ctx, proved)

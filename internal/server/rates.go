@@ -116,7 +116,7 @@ func spanCost(span *ledger.Span) int {
 // A guardedPacks is a pack stream under its key's rate, and ends when the key is barred.
 type guardedPacks struct {
 	*packstream.Server
-	server *server
+	server *gate
 	ctx    context.Context
 	quota  frameQuota
 }
@@ -138,18 +138,18 @@ func (g guardedPacks) Receive() (*api.PackStreamRequest, error) {
 	if req.Forward {
 		cost += forwardedCopies * len(req.Body)
 	}
-	bytes := g.server.meters.appendBytes
+	bytes := g.server.quotas.meters.appendBytes
 	if callOf(g.ctx).sender.Node {
-		bytes = g.server.meters.nodeAppendBytes
+		bytes = g.server.quotas.meters.nodeAppendBytes
 	}
-	if err := cmp.Or(g.server.meters.packs.spend(g.ctx, 1), bytes.spend(g.ctx, cost)); err != nil {
+	if err := cmp.Or(g.server.quotas.meters.packs.spend(g.ctx, 1), bytes.spend(g.ctx, cost)); err != nil {
 		return req, err
 	}
 	return req, checkPackedKeys(g.ctx, req)
 }
 
 func (g guardedPacks) Send(res *api.PackStreamResponse) error {
-	if err := g.server.checkKey(g.ctx); err != nil {
+	if err := g.server.rights.checkKey(g.ctx); err != nil {
 		return err
 	}
 	if g.server.takesPacks() { // or else it passes on an acceptor's word
@@ -159,7 +159,7 @@ func (g guardedPacks) Send(res *api.PackStreamResponse) error {
 }
 
 // isShutOut spares operators, who must be able to revoke, and the nodes that the log needs.
-func (s *server) isShutOut(id enrol.Identity) bool {
+func (s *rights) isShutOut(id enrol.Identity) bool {
 	if id.Operator || !s.shutOuts.Has(id.Key, id.Hospital, s.credentials.Hospital, s.deposed) {
 		return false
 	}
@@ -167,13 +167,13 @@ func (s *server) isShutOut(id enrol.Identity) bool {
 	return m == nil || !m.Seated()
 }
 
-func (s *server) deposed(operator ledger.Key) bool {
+func (s *rights) deposed(operator ledger.Key) bool {
 	return s.node.Status().Membership.Deposed(operator)
 }
 
 // reviewShutOuts ends the orders of revoked operators at a gateway-only node, until ctx ends.
 // Such a node hears of a revocation only when an acceptor refuses the key, so it keeps asking in each operator's name.
-func (s *server) reviewShutOuts(ctx context.Context) {
+func (s *rights) reviewShutOuts(ctx context.Context) {
 	for await.Sleep(ctx, rosterEvery) {
 		for _, operator := range s.shutOuts.Operators() {
 			c, _ := s.orderCalls.Load(operator)
@@ -188,7 +188,7 @@ func (s *server) reviewShutOuts(ctx context.Context) {
 }
 
 // ShutOut needs no leader and no quorum.
-func (s *server) ShutOut(ctx context.Context, req *api.ShutOutRequest) (*api.ShutOutResponse, error) {
+func (s *rights) ShutOut(ctx context.Context, req *api.ShutOutRequest) (*api.ShutOutResponse, error) {
 	if err := s.askUpstreamOfKey(ctx); err != nil {
 		return nil, err
 	}

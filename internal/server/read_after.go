@@ -47,7 +47,7 @@ func parseBlockName(text string) (n blockName, _ error) {
 
 // checkAfter requires that the block which a read goes on from is on this node's chain.
 // It refuses only on proof. If this node cannot tell yet, the error says to ask again.
-func (s *server) checkAfter(ctx context.Context, req *api.ReadRequest) error {
+func (s *readServer) checkAfter(ctx context.Context, req *api.ReadRequest) error {
 	if req.AfterBlock == "" {
 		return nil
 	}
@@ -56,7 +56,7 @@ func (s *server) checkAfter(ctx context.Context, req *api.ReadRequest) error {
 		return err
 	}
 	// The reader may have come from a node that had more. Only a fresh head can show that the log ends below the block.
-	head, err := s.head(ctx, after.height > s.holder.Head().Height)
+	head, err := s.freshness.head(ctx, after.height > s.holder.Head().Height)
 	if err != nil {
 		return err
 	}
@@ -69,11 +69,11 @@ func (s *server) checkAfter(ctx context.Context, req *api.ReadRequest) error {
 			return err
 		}
 	}
-	return cmp.Or(s.checkBranch(ctx), errAbandoned)
+	return cmp.Or(s.activity.checkBranch(ctx), errAbandoned)
 }
 
 // blockAt returns the header of a block on this node's chain, for a read from the given position.
-func (s *server) blockAt(ctx context.Context, height ledger.Height, from ledger.Position) (*ledger.Header, error) {
+func (s *readServer) blockAt(ctx context.Context, height ledger.Height, from ledger.Position) (*ledger.Header, error) {
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
 	header, err := s.blocks.Header(ctx, height)
@@ -95,7 +95,7 @@ func lastBlock(page *api.ReadResponse, blocks []ledger.Proposal, before string) 
 
 // startBlock returns the last_block of a read that has covered nothing yet. A reader that
 // begins at the end of the log gets the head, or it would miss the entries of an era that begins below that.
-func (s *server) startBlock(req *api.ReadRequest, at ledger.Position) string {
+func (s *readServer) startBlock(req *api.ReadRequest, at ledger.Position) string {
 	if head := s.holder.Head(); req.AfterBlock == "" && at > 0 && at == head.End() {
 		return nameOf(&head.Header).String()
 	}
@@ -121,7 +121,7 @@ func namePassedBlock(req *api.ReadRequest, page *api.ReadResponse) error {
 }
 
 // keptEra returns the latest era of which this node has verified a block.
-func (s *server) keptEra() uint64 {
+func (s *commitKeeper) keptEra() uint64 {
 	if highest := s.kept.Highest(); highest != nil {
 		return audit.Era(highest)
 	}
@@ -130,7 +130,7 @@ func (s *server) keptEra() uint64 {
 
 // bearOutAfter requires a second hospital's word that a read's block is on the chain, if there has been a recovery since that block.
 // Within an era, a node with no log finds a second branch among the commits that it keeps.
-func (s *server) bearOutAfter(ctx context.Context, first *acceptor, req *api.ReadRequest) error {
+func (s *commitKeeper) bearOutAfter(ctx context.Context, first *acceptor, req *api.ReadRequest) error {
 	after, err := parseBlockName(req.AfterBlock)
 	if req.AfterBlock == "" || err == nil && after.era >= s.keptEra() || s.upstream.believedAlone(ctx, first) {
 		return nil

@@ -14,7 +14,7 @@ const outlineShare = 8
 
 // readOwed reads a page for a scoped caller. It returns how many of the span's blocks the page covers, which is at least one.
 // It stops before any block with an entry that it cannot give now.
-func (s *server) readOwed(ctx context.Context, from ledger.Height, maxBytes int, want choice) (_ found, blocks int, _ error) {
+func (s *readServer) readOwed(ctx context.Context, from ledger.Height, maxBytes int, want choice) (_ found, blocks int, _ error) {
 	span, err := s.blocks.Outlines(ctx, from, maxBytes/outlineShare)
 	if err != nil {
 		return found{}, 0, err
@@ -40,7 +40,7 @@ func (s *server) readOwed(ctx context.Context, from ledger.Height, maxBytes int,
 }
 
 // grantOwed returns the positions that the caller is to be given of the first so many blocks. If those are none, the error says why.
-func (s *server) grantOwed(ctx context.Context, outlines []*ledger.Block, want choice) (positions []ledger.Position, blocks int, _ error) {
+func (s *host) grantOwed(ctx context.Context, outlines []*ledger.Block, want choice) (positions []ledger.Position, blocks int, _ error) {
 	size := 0
 	for n, b := range outlines {
 		owed, err := s.owed(ctx, b, want)
@@ -79,7 +79,7 @@ func packBytes(b *ledger.Block, chosen func(*ledger.Listing, ledger.Position) bo
 }
 
 // A fullLog is the [Held] of a node that is not scoped.
-type fullLog struct{ *server }
+type fullLog struct{ *readServer }
 
 func (l fullLog) Read(ctx context.Context, blocks []*ledger.Block, positions []ledger.Position) (proved []pack.Proved, _ error) {
 	for len(proved) < len(positions) {
@@ -88,7 +88,7 @@ func (l fullLog) Read(ctx context.Context, blocks []*ledger.Block, positions []l
 		if err != nil {
 			return proved, err
 		}
-		err = l.inTurn(ctx, func() error {
+		err = l.pacer.inTurn(ctx, func() error {
 			for _, b := range span.Blocks[:wholeBlocks(span, holding(rest))] {
 				end, _ := slices.BinarySearch(positions, b.End())
 				more, err := l.prover.Prove(b, positions[len(proved):end])
@@ -99,7 +99,7 @@ func (l fullLog) Read(ctx context.Context, blocks []*ledger.Block, positions []l
 			}
 			return nil
 		})
-		if err = cmp.Or(err, l.meters.readBytes.spend(ctx, spanCost(span))); err != nil {
+		if err = cmp.Or(err, l.quotas.meters.readBytes.spend(ctx, spanCost(span))); err != nil {
 			return proved, err
 		}
 	}

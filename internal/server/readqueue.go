@@ -45,21 +45,30 @@ type readQueue struct {
 	open, waiting atomic.Int64
 }
 
+// A readPacer makes reads take turns at the disk and the link, so that reads do not delay appends.
+type readPacer struct {
+	*host
+	activity *activity
+	quotas   *quotas
+
+	reads *readQueue
+}
+
 func newReadQueue(spare func(bytes int) time.Duration) *readQueue {
 	return &readQueue{spare: spare, turns: make(chan struct{}, readTurns), workers: make(chan struct{}, pageWorkers)}
 }
 
 // reading runs a call that reads the log, unless there are too many.
-func (s *server) reading(ctx context.Context, call func(context.Context) error) error {
-	return s.useChain(ctx, func(ctx context.Context) error {
+func (s *readPacer) reading(ctx context.Context, call func(context.Context) error) error {
+	return s.activity.useChain(ctx, func(ctx context.Context) error {
 		q := s.reads
 		defer q.open.Add(-1)
 		open := q.open.Add(1)
-		if c := callOf(ctx); open > maxOpenReads/2 && s.votes() && !c.passedOn() && s.allowance(ctx, readCalls).ownLacks(maxOpenReads/2) {
-			noteNoise(s.noisy, c.sender, "open reads") // it has over half of everyone's
+		if c := callOf(ctx); open > maxOpenReads/2 && s.votes() && !c.passedOn() && s.quotas.allowance(ctx, readCalls).ownLacks(maxOpenReads/2) {
+			noteNoise(s.quotas.noisy, c.sender, "open reads") // it has over half of everyone's
 		}
 		if s.votes() && (open > maxOpenReads || q.waiting.Load() >= maxWaitingPages) {
-			own := s.allowance(ctx, ownReads) // so that no one key can use up everyone's
+			own := s.quotas.allowance(ctx, ownReads) // so that no one key can use up everyone's
 			if !own.try(1) {
 				return errReadsWait
 			}
@@ -69,15 +78,15 @@ func (s *server) reading(ctx context.Context, call func(context.Context) error) 
 	})
 }
 
-func (s *server) votes() bool { return !s.node.Status().Relayed }
+func (s *host) votes() bool { return !s.node.Status().Relayed }
 
 // inTurn runs work that needs only the processor. Keys take turns at it, and leave processors for appends.
 // Only a replica's own hospital may use all of that replica.
-func (s *server) inTurn(ctx context.Context, work func() error) error {
+func (s *readPacer) inTurn(ctx context.Context, work func() error) error {
 	if !s.votes() && callOf(ctx).sender.Hospital == s.credentials.Hospital {
 		return work()
 	}
-	own := s.allowance(ctx, pageWork)
+	own := s.quotas.allowance(ctx, pageWork)
 	if own.await(ctx) != nil {
 		return errReadsWait
 	}
@@ -93,19 +102,19 @@ func (s *server) inTurn(ctx context.Context, work func() error) error {
 
 // pay waits until the node can spare the outlines and bodies that it has read for a page. The page is sent only then,
 // so its reader asks for the next no sooner.
-func (s *server) pay(ctx context.Context, span *ledger.Span) error {
+func (s *readPacer) pay(ctx context.Context, span *ledger.Span) error {
 	return s.payBytes(ctx, spanCost(span), ledger.Size(span))
 }
 
-func (s *server) payBytes(ctx context.Context, read, sent int) error {
-	if s.meters.readBytes.spend(ctx, max(read, sent)) != nil {
+func (s *readPacer) payBytes(ctx context.Context, read, sent int) error {
+	if s.quotas.meters.readBytes.spend(ctx, max(read, sent)) != nil {
 		return errOverRate
 	}
 	return s.awaitLink(ctx, sent)
 }
 
 // awaitLink waits until a node that votes can spare its link for an answer of the given size.
-func (s *server) awaitLink(ctx context.Context, bytes int) error {
+func (s *readPacer) awaitLink(ctx context.Context, bytes int) error {
 	q := s.reads
 	if !s.votes() || q.spare == nil {
 		return nil
@@ -115,7 +124,7 @@ func (s *server) awaitLink(ctx context.Context, bytes int) error {
 	if q.waiting.Add(1) > 2*maxWaitingPages {
 		return errReadsWait
 	}
-	own := s.allowance(ctx, pageTurns)
+	own := s.quotas.allowance(ctx, pageTurns)
 	if own.await(ctx) != nil {
 		return errReadsWait
 	}

@@ -25,18 +25,23 @@ var (
 
 // A keeper serves the calls of access.proto.
 type keeper struct {
-	*server
+	*host
+	activity  *activity
+	quotas    *quotas
+	pacer     *readPacer
+	freshness *freshness
+
 	records  *disclosure.Recorder
 	searches chan struct{} // holds an item while a search reads the disk
 }
 
 // handleAccess adds those calls, and returns the option that has another service's answers recorded.
-func (s *server) handleAccess(mux *http.ServeMux, records *disclosure.Recorder, options connect.HandlerOption) connect.HandlerOption {
-	if records == nil {
+func (k keeper) handleAccess(mux *http.ServeMux, options connect.HandlerOption) connect.HandlerOption {
+	if k.records == nil {
 		return connect.WithHandlerOptions()
 	}
-	mux.Handle(api.NewAccessHandler(keeper{s, records, make(chan struct{}, 1)}, options))
-	return connect.WithInterceptors(givenRecorder{records, s.lineage})
+	mux.Handle(api.NewAccessHandler(k, options))
+	return connect.WithInterceptors(givenRecorder{k.records, k.lineage})
 }
 
 func (k keeper) KeepRecords(ctx context.Context, req *api.KeepRecordsRequest) (*api.KeepRecordsResponse, error) {
@@ -46,8 +51,8 @@ func (k keeper) KeepRecords(ctx context.Context, req *api.KeepRecordsRequest) (*
 	}
 	if m := k.node.Status().Membership.Member(from.Key); len(req.Batches) > 0 && (m == nil || !m.Seated()) {
 		err := errors.Join(
-			k.meters.calls.spend(ctx, keepCalls+batchCalls*len(req.Batches)),
-			k.meters.appendBytes.spend(ctx, proto.Size(req)))
+			k.quotas.meters.calls.spend(ctx, keepCalls+batchCalls*len(req.Batches)),
+			k.quotas.meters.appendBytes.spend(ctx, proto.Size(req)))
 		if err != nil {
 			return nil, wire(errOverRate)
 		}

@@ -17,7 +17,7 @@ import (
 const lastRecordsWithin = time.Second
 
 // A flushingAdmin has a node close its records of access before it hands in the node's revocation. No keeper takes them afterwards.
-type flushingAdmin struct{ *server }
+type flushingAdmin struct{ *adminServer }
 
 func (a flushingAdmin) Submit(ctx context.Context, req *api.SubmitRequest, client *connect.ServerStream[api.SubmitResponse]) error {
 	key, operator := a.liveRevocation(req.AdminRequest)
@@ -29,11 +29,11 @@ func (a flushingAdmin) Submit(ctx context.Context, req *api.SubmitRequest, clien
 		}
 		a.disclosures.FlushAt(ctx, disclosure.MemberOf(m), lastRecordsWithin, decisive)
 	}
-	return a.server.Submit(ctx, req, client)
+	return a.adminServer.Submit(ctx, req, client)
 }
 
 // liveRevocation returns the key that an admin request revokes, and who asks. That is nil unless the log may still take the request.
-func (s *server) liveRevocation(encoded []byte) (ledger.Key, *ledger.Enrolment) {
+func (s *host) liveRevocation(encoded []byte) (ledger.Key, *ledger.Enrolment) {
 	var request ledger.AdminRequest
 	if ledger.Unmarshal(encoded, &request) != nil {
 		return ledger.Key{}, nil
@@ -55,10 +55,10 @@ func decides(membership *state.Membership, operator *ledger.Enrolment, node ledg
 // isOwnRevocation reports whether the caller has shown a request that will revoke this node.
 // This node may be behind, so it takes the word of a node with the right to a seat that another hospital has gone first.
 // A gateway-only node does not, since it cannot tell when such a request is spent.
-func (s *server) isOwnRevocation(ctx context.Context, encoded []byte) bool {
-	key, operator := s.liveRevocation(encoded)
-	if operator == nil || key != s.credentials.Key {
+func (k keeper) isOwnRevocation(ctx context.Context, encoded []byte) bool {
+	key, operator := k.liveRevocation(encoded)
+	if operator == nil || key != k.credentials.Key {
 		return false
 	}
-	return caller(ctx).Seat && !s.gatewayOnly || decides(s.node.Status().Membership, operator, key, s.credentials.Hospital)
+	return caller(ctx).Seat && !k.gatewayOnly || decides(k.node.Status().Membership, operator, key, k.credentials.Hospital)
 }

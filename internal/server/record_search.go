@@ -37,10 +37,10 @@ func (k keeper) Disclosures(ctx context.Context, req *api.DisclosuresRequest) (r
 	membership := k.node.Status().Membership
 	if self := membership.Member(k.credentials.Key); self == nil || !self.Acceptor {
 		return nil, wire(errKeepsNone)
-	} else if !k.meters.paceSearch(ctx, caller(ctx), len(membership.Members)) {
+	} else if !k.quotas.meters.paceSearch(ctx, caller(ctx), len(membership.Members)) {
 		return nil, wire(errOverRate)
 	}
-	err = k.useChain(ctx, func(ctx context.Context) error {
+	err = k.activity.useChain(ctx, func(ctx context.Context) error {
 		res, err = k.search(ctx, req)
 		return err
 	})
@@ -56,7 +56,7 @@ func (m meters) paceSearch(ctx context.Context, id enrol.Identity, members int) 
 }
 
 func (k keeper) search(ctx context.Context, req *api.DisclosuresRequest) (*api.DisclosuresResponse, error) {
-	status, err := k.freshStatus(ctx)
+	status, err := k.freshness.freshStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -86,8 +86,8 @@ func (k keeper) search(ctx context.Context, req *api.DisclosuresRequest) (*api.D
 }
 
 // findEntries fills in the patient's latest entries, from the index and the outlines.
-func (s *server) findEntries(ctx context.Context, patient *disclosure.Patient, until ledger.Mark) error {
-	hits, completeFrom, err := s.latestHits(ctx, patient.Key, until)
+func (k keeper) findEntries(ctx context.Context, patient *disclosure.Patient, until ledger.Mark) error {
+	hits, completeFrom, err := k.latestHits(ctx, patient.Key, until)
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func (s *server) findEntries(ctx context.Context, patient *disclosure.Patient, u
 			end++
 		}
 		inBlock, into := hits[first:end], entries[first:end]
-		reads.Go(func() error { return s.describeHits(ctx, inBlock, into) })
+		reads.Go(func() error { return k.describeHits(ctx, inBlock, into) })
 	}
 	if err := reads.Wait(); err != nil {
 		return err
@@ -114,12 +114,12 @@ func (s *server) findEntries(ctx context.Context, patient *disclosure.Patient, u
 }
 
 // latestHits returns up to lookupScan of a key's entries, and the position from which they are all.
-func (s *server) latestHits(ctx context.Context, key pack.KeyHash, until ledger.Mark) (hits []index.Hit, completeFrom ledger.Position, _ error) {
+func (k keeper) latestHits(ctx context.Context, key pack.KeyHash, until ledger.Mark) (hits []index.Hit, completeFrom ledger.Position, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
-	completeFrom = s.index.SoFar()
+	completeFrom = k.index.SoFar()
 	for from := completeFrom; from < until.Position; {
-		page, reach, err := s.index.Find(ctx, key, from, until, lookupScan)
+		page, reach, err := k.index.Find(ctx, key, from, until, lookupScan)
 		if err != nil {
 			return nil, 0, err
 		} else if reach > from {
@@ -139,8 +139,8 @@ func (s *server) latestHits(ctx context.Context, key pack.KeyHash, until ledger.
 }
 
 // describeHits reads the outline of one block. If that is discarded, it leaves the entries zero.
-func (s *server) describeHits(ctx context.Context, hits []index.Hit, into []disclosure.Entry) error {
-	span, err := s.blocks.Outlines(ctx, hits[0].Height, 1)
+func (k keeper) describeHits(ctx context.Context, hits []index.Hit, into []disclosure.Entry) error {
+	span, err := k.blocks.Outlines(ctx, hits[0].Height, 1)
 	if _, gone := errors.AsType[*history.GoneError](err); gone {
 		return nil
 	} else if err != nil {
@@ -160,5 +160,5 @@ func (s *server) describeHits(ctx context.Context, hits []index.Hit, into []disc
 			Position: positions[i], Height: b.Height, Time: b.Time, Origin: b.Packs[at.Listing].Signer.Hospital, Era: b.Round.Generation.Era(),
 		}
 	}
-	return s.pay(ctx, span)
+	return k.pacer.pay(ctx, span)
 }

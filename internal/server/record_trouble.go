@@ -9,7 +9,7 @@ import (
 )
 
 // addTroubles keeps a status from being healthy while a member lacks the entries that it should hold, or cannot record whom it gives any.
-func (s *server) addTroubles(res *api.StatusResponse) {
+func (s *statusServer) addTroubles(res *api.StatusResponse) {
 	membership := s.node.Status().Membership
 	for i := range membership.Members {
 		m := &membership.Members[i]

@@ -10,12 +10,12 @@ import (
 // ownPacks tells the node's own packer when the log has no room for its hospital, as [guardedPacks] tells the others.
 type ownPacks struct {
 	packer.PackStream
-	server *server
+	server *host
 }
 
 func (a ownAcceptor) Open(ctx context.Context) (packer.PackStream, error) {
 	stream, err := a.Conn.Open(ctx)
-	return ownPacks{stream, a.server}, err
+	return ownPacks{stream, a.server.host}, err
 }
 
 func (p ownPacks) Receive() (*api.PackStreamResponse, error) {

@@ -45,7 +45,7 @@ type Held interface {
 
 // scopedNodesServe rules out a call at or through a scoped node, if its answer could hold entries that are not for that node's hospital.
 // A certificate is no secret, so the node could otherwise read the whole log in another reader's name.
-func (s *server) scopedNodesServe(c *call) bool {
+func (s *rights) scopedNodesServe(c *call) bool {
 	return mayServe(&s.credentials.Identity, c) && (!c.passedOn() || mayServe(&c.sender, c))
 }
 
@@ -61,7 +61,7 @@ func mayServe(node *enrol.Identity, c *call) bool {
 }
 
 // grant returns how many of a block's positions, from the first, the caller may be given. The error says why not the next.
-func (s *server) grant(ctx context.Context, b *ledger.Block, positions []ledger.Position) (int, error) {
+func (s *host) grant(ctx context.Context, b *ledger.Block, positions []ledger.Position) (int, error) {
 	id := caller(ctx)
 	if !id.Scoped || len(positions) == 0 {
 		return len(positions), nil
@@ -81,7 +81,7 @@ func (s *server) grant(ctx context.Context, b *ledger.Block, positions []ledger.
 }
 
 // owed returns the positions of a block that a choice picks, and that the caller's hospital is owed. It fails unless all may be given now.
-func (s *server) owed(ctx context.Context, b *ledger.Block, want choice) ([]ledger.Position, error) {
+func (s *host) owed(ctx context.Context, b *ledger.Block, want choice) ([]ledger.Position, error) {
 	if s.scopes == nil {
 		return nil, errNoScopes
 	}

@@ -82,7 +82,7 @@ func (c *cursor) passEarly(ctx context.Context) (*api.ReadResponse, error) {
 	}
 	c.setStop()
 	c.lastBlock = c.server.startBlock(c.request, c.next)
-	return c.server.emptyPage(ctx, c.next, c.lastBlock), c.server.checkBranch(ctx)
+	return c.server.emptyPage(ctx, c.next, c.lastBlock), c.server.activity.checkBranch(ctx)
 }
 
 // lastBefore returns the header of the last block, up to top, that is earlier than a time. It is zero if there is none.

@@ -3,9 +3,11 @@ package server
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/holder"
@@ -28,13 +30,24 @@ type service struct {
 	end context.CancelFunc
 }
 
+// An activity counts the calls that need the node to follow the log. It keeps the node awake for those calls, and ends them when the node is released or halts.
+type activity struct {
+	*host
+
+	oneBranch func(context.Context) error
+	users     atomic.Int64 // calls that need the node to follow the log
+	used      await.Signal
+	caughtUp  atomic.Bool // a barrier has come back since the node started or idled
+	service   atomic.Pointer[service]
+}
+
 func newService() *service {
 	ctx, end := context.WithCancel(context.Background())
 	return &service{ctx, end}
 }
 
 // watch keeps the node awake while it has users, and sends them away at once when it is released.
-func (s *server) watch(ctx context.Context) {
+func (s *activity) watch(ctx context.Context) {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	var membership *state.Membership
@@ -67,7 +80,7 @@ func (s *server) watch(ctx context.Context) {
 }
 
 // use runs a call that needs the node to follow the log. Its context ends if the node is released.
-func (s *server) use(ctx context.Context, call func(context.Context) error) error {
+func (s *activity) use(ctx context.Context, call func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(s.service.Load(), func() {
@@ -80,7 +93,7 @@ func (s *server) use(ctx context.Context, call func(context.Context) error) erro
 }
 
 // useChain is use for a call whose one answer comes from this node's own chain.
-func (s *server) useChain(ctx context.Context, call func(context.Context) error) error {
+func (s *activity) useChain(ctx context.Context, call func(context.Context) error) error {
 	return s.use(ctx, func(ctx context.Context) error {
 		err := call(ctx)
 		return cmp.Or(s.checkBranch(ctx), err) // a refusal is an answer too
@@ -88,7 +101,7 @@ func (s *server) useChain(ctx context.Context, call func(context.Context) error)
 }
 
 // checkBranch withholds an answer that is ready, if a snapshot may have moved the node off the branch that it has served.
-func (s *server) checkBranch(ctx context.Context) error {
+func (s *activity) checkBranch(ctx context.Context) error {
 	if s.oneBranch == nil {
 		return nil
 	}
@@ -102,7 +115,7 @@ func (s *server) checkBranch(ctx context.Context) error {
 }
 
 // outlast is use for a call that goes on if the node is released meanwhile.
-func (s *server) outlast(call func() error) error {
+func (s *activity) outlast(call func() error) error {
 	status := s.node.Status()
 	if s.halted() {
 		return wire(errForked)
@@ -122,8 +135,8 @@ func (s *server) outlast(call func() error) error {
 
 // head returns the head to read up to. A node that has just started or woken
 // may be far behind, or on an old disk, so its first read is a fresh one.
-func (s *server) head(ctx context.Context, fresh bool) (*holder.Head, error) {
-	if !fresh && s.caughtUp.Load() {
+func (s *freshness) head(ctx context.Context, fresh bool) (*holder.Head, error) {
+	if !fresh && s.activity.caughtUp.Load() {
 		return s.holder.Head(), nil
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, quorumTimeout, errNoQuorum)
@@ -134,13 +147,13 @@ func (s *server) head(ctx context.Context, fresh bool) (*holder.Head, error) {
 	}
 	head, err := barrier(ctx)
 	if err == nil {
-		s.caughtUp.Store(true)
+		s.activity.caughtUp.Store(true)
 	}
 	return head, err
 }
 
 // await polls the node's status until done accepts it, or ctx ends.
-func (s *server) await(ctx context.Context, done func(*paxos.Status) bool) (*paxos.Status, error) {
+func (s *host) await(ctx context.Context, done func(*paxos.Status) bool) (*paxos.Status, error) {
 	ticker := time.NewTicker(pollInterval / 4)
 	defer ticker.Stop()
 	for {
@@ -158,13 +171,13 @@ func (s *server) await(ctx context.Context, done func(*paxos.Status) bool) (*pax
 
 // freshStatus returns a status that holds every change made before the call.
 // One of them may be the caller's revocation, which this node had not heard of.
-func (s *server) freshStatus(ctx context.Context) (*paxos.Status, error) {
+func (s *freshness) freshStatus(ctx context.Context) (*paxos.Status, error) {
 	head, err := s.head(ctx, true)
 	if err != nil {
 		return nil, err
 	}
 	status, err := s.await(ctx, func(status *paxos.Status) bool { return status.Committed.Height >= head.Height })
-	return status, cmp.Or(err, s.checkKey(ctx))
+	return status, cmp.Or(err, s.rights.checkKey(ctx))
 }
 
 // A heartbeat times a stream's signs of life.
@@ -174,7 +187,7 @@ type heartbeat struct {
 	lastLed time.Time
 }
 
-func (s *server) newHeartbeat() *heartbeat {
+func (s *host) newHeartbeat() *heartbeat {
 	return &heartbeat{time.NewTicker(api.Heartbeat), s.node, time.Now()}
 }
 

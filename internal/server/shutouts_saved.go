@@ -32,7 +32,7 @@ func (o *savedOrder) Code(c *ledger.Codec) {
 }
 
 // obeyOrder shuts a key out, for the operator that has the certificate.
-func (s *server) obeyOrder(certificate *x509.Certificate, key ledger.Key, lasts time.Duration) error {
+func (s *rights) obeyOrder(certificate *x509.Certificate, key ledger.Key, lasts time.Duration) error {
 	operator, err := enrol.IdentityOf(certificate)
 	if err != nil {
 		return err
@@ -43,7 +43,7 @@ func (s *server) obeyOrder(certificate *x509.Certificate, key ledger.Key, lasts 
 	return s.shutOuts.Order(key, operator.Key, operator.Hospital, lasts, s.deposed)
 }
 
-func (s *server) saveOrders() error {
+func (s *rights) saveOrders() error {
 	saved := &s.savedOrders
 	if saved.folder == nil {
 		return nil
@@ -62,7 +62,7 @@ func (s *server) saveOrders() error {
 }
 
 // loadOrders obeys what was saved, for the time that is left. No failure stops the node.
-func (s *server) loadOrders(folder *disk.Folder) {
+func (s *rights) loadOrders(folder *disk.Folder) {
 	s.savedOrders.folder = folder
 	if folder == nil {
 		return

@@ -19,7 +19,17 @@ import (
 
 const maxOwnProblems = 32 // of all members together
 
-func (s *server) Members(ctx context.Context, req *api.MembersRequest) (*api.MembersResponse, error) {
+// A statusServer describes the cluster and its members.
+type statusServer struct {
+	*host
+	activity  *activity
+	freshness *freshness
+
+	archive    func(*paxos.Status) *api.ArchiveStatus
+	unanswered func(time.Duration) []ledger.Key
+}
+
+func (s *statusServer) Members(ctx context.Context, req *api.MembersRequest) (*api.MembersResponse, error) {
 	status := s.node.Status()
 	log := s.lineage.ID()
 	id := caller(ctx)
@@ -43,8 +53,8 @@ func (s *server) Members(ctx context.Context, req *api.MembersRequest) (*api.Mem
 	return res, nil
 }
 
-func (s *server) Status(ctx context.Context, _ *api.StatusRequest) (res *api.StatusResponse, err error) {
-	err = s.use(ctx, func(ctx context.Context) error {
+func (s *statusServer) Status(ctx context.Context, _ *api.StatusRequest) (res *api.StatusResponse, err error) {
+	err = s.activity.use(ctx, func(ctx context.Context) error {
 		status, height, fresh := s.verdict(ctx)
 		res = s.describe(status)
 		res.Fresh = fresh
@@ -111,7 +121,7 @@ func awaited(status *paxos.Status, height ledger.Height) (problems []string) {
 	}
 }
 
-func (s *server) describe(status *paxos.Status) *api.StatusResponse {
+func (s *statusServer) describe(status *paxos.Status) *api.StatusResponse {
 	membership := status.Membership
 	charter := status.Charter
 	head := s.holder.Head()
@@ -167,7 +177,7 @@ func (s *server) describe(status *paxos.Status) *api.StatusResponse {
 	return res
 }
 
-func (s *server) silentReplicas(membership *state.Membership) (names []string) {
+func (s *statusServer) silentReplicas(membership *state.Membership) (names []string) {
 	heard := s.node.Heard()
 	for i := range membership.Members {
 		if m := &membership.Members[i]; m.Relayed() && !heard(i) {
@@ -190,7 +200,7 @@ func ownProblems(status *paxos.Status) (problems []string) {
 	return problems[:min(len(problems), maxOwnProblems)]
 }
 
-func (s *server) leaderName(status *paxos.Status) string {
+func (s *statusServer) leaderName(status *paxos.Status) string {
 	if status.Leader == (ledger.Seat{}) || s.halted() {
 		return ""
 	}
@@ -215,7 +225,7 @@ var standings = map[state.Standing]api.Standing{
 	state.Released:    api.Standing_STANDING_RELEASED,
 }
 
-func (s *server) members(status *paxos.Status) []*api.Member {
+func (s *statusServer) members(status *paxos.Status) []*api.Member {
 	list := make([]*api.Member, len(status.Membership.Members))
 	for i := range list {
 		list[i] = s.member(status, &status.Membership.Members[i])
@@ -223,7 +233,7 @@ func (s *server) members(status *paxos.Status) []*api.Member {
 	return list
 }
 
-func (s *server) member(status *paxos.Status, m *state.Member) *api.Member {
+func (s *statusServer) member(status *paxos.Status, m *state.Member) *api.Member {
 	_, voting := status.Charter.Acceptors.SeatOf(m.Key())
 	member := &api.Member{
 		Name: m.Name(), Hospital: m.Enrolment.Hospital, Site: m.Site, Key: m.Enrolment.Key[:], ClientAddress: m.ClientAddress,

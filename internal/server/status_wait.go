@@ -26,14 +26,14 @@ const (
 
 // verdict commits a block, and waits for the leader's verdict on that height. An older verdict may predate a failure.
 // Members that are whole, and only late with the block, have the rest of statusTimeout if that is longer.
-func (s *server) verdict(ctx context.Context) (status *paxos.Status, height ledger.Height, fresh bool) {
+func (s *statusServer) verdict(ctx context.Context) (status *paxos.Status, height ledger.Height, fresh bool) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, maxStatusWait)
 	defer cancel()
 	committing, cancel := s.whileLed(ctx, statusTimeout, func(status *paxos.Status) time.Duration {
 		return ledTimeout + commitTrips*status.QuorumTrip
 	})
-	head, err := s.head(committing, true)
+	head, err := s.freshness.head(committing, true)
 	cancel()
 	if err != nil || s.relayed() { // one that is relayed to gives its own view only when no acceptor would
 		return s.node.Status(), 0, false
@@ -48,7 +48,7 @@ func (s *server) verdict(ctx context.Context) (status *paxos.Status, height ledg
 }
 
 // whileLed returns a context that lasts for least, and then while the node hears a leader, up to most.
-func (s *server) whileLed(ctx context.Context, least time.Duration, most func(*paxos.Status) time.Duration) (context.Context, context.CancelFunc) {
+func (s *host) whileLed(ctx context.Context, least time.Duration, most func(*paxos.Status) time.Duration) (context.Context, context.CancelFunc) {
 	began := time.Now()
 	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(least, func() {

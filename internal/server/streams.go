@@ -13,22 +13,22 @@ import (
 var errYielded = fmt.Errorf("%w: this stream was idle, and another needed its place: open a new one when there is more to send", errBusy)
 
 // serveStream answers a stream of entries or of packs, whose caller has the right to it.
-func (s *server) serveStream(mux *http.ServeMux, w *timedWriter, r *http.Request, uses resource) error {
+func (s *gate) serveStream(mux *http.ServeMux, w *timedWriter, r *http.Request, uses resource) error {
 	ctx, end := context.WithCancelCause(r.Context())
 	defer end(nil)
 	r = r.WithContext(ctx)
 	c := callOf(ctx)
-	place, err := s.places.enter(s.allowance(ctx, uses), func() { end(errYielded) })
+	place, err := s.places.enter(s.quotas.allowance(ctx, uses), func() { end(errYielded) })
 	if err != nil {
-		return s.refuse(c, err)
+		return s.quotas.refuse(c, err)
 	}
 	defer s.places.leave(place)
 	socket := socketOf(ctx.Value(connKey{}).(net.Conn))
 	socket.endWhenDead()
-	quota := s.newFrameQuota(ctx, place)
+	quota := s.quotas.newFrameQuota(ctx, place)
 	duplex := packstream.AsksForDuplex(r)
 	if uses == appendStreams && !duplex {
-		counted, done := socket.count(r.Body, s.allowance(ctx, unreadBytes), end)
+		counted, done := socket.count(r.Body, s.quotas.allowance(ctx, unreadBytes), end)
 		defer done()
 		body := r.Body
 		context.AfterFunc(ctx, func() {
@@ -38,7 +38,7 @@ func (s *server) serveStream(mux *http.ServeMux, w *timedWriter, r *http.Request
 		})
 		r.Body = &framedBody{Reader: counted, Closer: body, quota: quota}
 	}
-	m, cost := s.costOfCall(c)
+	m, cost := s.quotas.costOfCall(c)
 	if err := m.charge(ctx, c.sender, cost); err != nil {
 		return err
 	}

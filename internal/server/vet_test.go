@@ -13,7 +13,7 @@ import (
 // The root key's signature does not cover bytes that are added after it.
 func TestPaddingsOfOneCertificateAreRememberedOnce(t *testing.T) {
 	credentials := enroltest.Credentials(t, enroltest.Authority(t), enrol.Identity{Name: "n1", Hospital: "north", Node: true})
-	s := &server{credentials: credentials}
+	s := &rights{host: &host{credentials: credentials}}
 	for serial := range uint64(10) {
 		content := binary.BigEndian.AppendUint64(slices.Clone(credentials.Certificate.Raw[4:]), serial) // after the tag and the length
 		padded := append(binary.BigEndian.AppendUint16([]byte{0x30, 0x82}, uint16(len(content))), content...)

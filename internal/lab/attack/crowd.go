@@ -26,7 +26,7 @@ func init() {
 		Cluster: dev.Options{Acceptors: 7, Spares: 1},
 		Play:    playCrowd,
 		WithoutFix: []plant.Edit{
-			{File: "client/admin.go", Old: "hasRole(m) || m.GetVoting()", New: "m.GetHospital() == c.Hospital()"},
+			{File: "client/admin.go", Old: "|| hasSeat(n) }", New: "|| n.view.Load().GetHospital() == c.Hospital() }"},
 		},
 	})
 }

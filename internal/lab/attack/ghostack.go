@@ -24,7 +24,7 @@ const cancellingOrder, laterOrder = "cancel the warfarin", "paracetamol 1 g"
 
 func init() {
 	keepsNothing := plant.Edit{File: "internal/server/keep.go", Old: "return s.kept.Add(s.lineage, new(*commit))", New: "return nil"}
-	savesNothing := plant.Edit{File: "internal/server/server.go", Old: "kept.Open(s.kept, config.KeptDir,", New: `kept.Open(s.kept, "",`}
+	savesNothing := plant.Edit{File: "internal/server/parts.go", Old: "kept.Open(commits.kept, config.KeptDir,", New: `kept.Open(commits.kept, "",`}
 	register(Attack{
 		Name:     "ghost-ack",
 		Story:    "a leader has another hospital's honest replica acknowledge a cancellation from a block that the log then goes on without",

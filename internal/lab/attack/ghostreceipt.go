@@ -22,7 +22,7 @@ func init() {
 		Rate:     noLoad,
 		Play:     playGhostDuplicate,
 		WithoutFix: []plant.Edit{
-			{File: "internal/server/word.go", Old: "trace := keeping(s, api.LogClient.Trace)", New: "trace := api.LogClient.Trace"},
+			{File: "internal/server/word.go", Old: "trace := keeping(s.commits, api.LogClient.Trace)", New: "trace := api.LogClient.Trace"},
 		},
 	})
 	register(Attack{

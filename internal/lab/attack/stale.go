@@ -26,7 +26,7 @@ func init() {
 			{File: server + "fresh.go", Old: "if !req.Fresh || len(req.Nonce) > 0 {", New: "if true {"},
 			{File: server + "fresh.go", Old: "if !req.Fresh {", New: "if true {"},
 			{File: server + "passed.go", Old: `if req.AsOf == "" || res.AsOf == "" {`, New: "if true {"},
-			{File: server + "append.go", Old: "if s.gatewayOnly {\n\t\treturn s.passLastSequence(ctx, req)", New: "if s.relayed() {\n\t\treturn pass(ctx, s, upstreamTimeout, api.LogClient.LastSequence, req)"},
+			{File: server + "append.go", Old: "if s.gatewayOnly {\n\t\treturn s.passLastSequence(ctx, req)", New: "if s.relayed() {\n\t\treturn pass(ctx, s.commits, upstreamTimeout, api.LogClient.LastSequence, req)"},
 		},
 	})
 	register(Attack{

@@ -1,0 +1,24 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"sync"
+
+	"example.com/kestrel/internal/enrol"
+)
+
+// A core is what every part of a client shares: who the client is, what it has verified, which nodes it knows, and how long it lives.
+type core struct {
+	options     Options
+	log         *slog.Logger
+	credentials *enrol.Credentials
+	tls         *tls.Config
+	verifier    *verifier
+	nodes       *directory
+	lacked      lacked
+	ctx         context.Context // ends as Close begins, and every call with it
+	running     sync.WaitGroup
+	sockets     context.Context // ends as Close does, and every connection with it
+}

@@ -1,0 +1,62 @@
+package server
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/kestrel/internal/disclosure"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/holder"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/ledger"
+)
+
+// A host is the node that the server answers for. Every part of the server embeds the same host.
+// The host's methods only ask the node: state that a call changes belongs to a part.
+type host struct {
+	credentials  *enrol.Credentials
+	lineage      *ledger.Lineage
+	holder       *holder.Holder
+	blocks       Log
+	index        Index
+	scopes       Scopes
+	held         Held
+	prover       pack.Prover
+	node         Node
+	forkDetector ForkDetector
+	upstream     *upstream
+	roster       *Roster
+	gatewayOnly  bool
+	stallTimeout time.Duration
+	recorder     recorder
+	disclosures  *disclosure.Recorder
+	logger       *slog.Logger
+	logs         rate.Sometimes // for what a caller can cause
+}
+
+func newHost(config *Config) *host {
+	h := &host{
+		credentials:  config.Credentials,
+		lineage:      config.Lineage,
+		holder:       config.Holder,
+		blocks:       config.Log,
+		index:        config.Index,
+		scopes:       config.Scopes,
+		held:         config.Held,
+		node:         config.Node,
+		forkDetector: config.ForkDetector,
+		upstream:     newUpstream(config),
+		roster:       config.Roster,
+		gatewayOnly:  config.GatewayOnly,
+		stallTimeout: cmp.Or(config.stallTimeout, stallTimeout),
+		recorder:     recorder{config.Access},
+		disclosures:  config.Disclosures,
+		logger:       config.Logger,
+		logs:         rate.Sometimes{First: firstLogLines, Interval: logEvery},
+	}
+	h.upstream.oneWordWillDo = h.oneHospitalVotes
+	return h
+}

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"cmp"
+	"net"
+
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/kept"
+	"example.com/kestrel/internal/peer/budget"
+	"example.com/kestrel/internal/peer/handshake"
+)
+
+// A server is the parts that [Serve] runs or routes calls to.
+type server struct {
+	*host
+	activity     *activity
+	commits      *commitKeeper
+	rights       *rights
+	freshness    *freshness
+	rosterKeeper *rosterKeeper
+	appends      *appendServer
+	admin        *adminServer
+	keeper       keeper
+	forwarder    forwarder
+	gate         *gate
+}
+
+// assemble makes every part. A part refers only to parts that are made before it.
+func assemble(config *Config) *server {
+	host := newHost(config)
+
+	// What every kind of call needs.
+	activity := &activity{host: host, oneBranch: config.OneBranch, used: await.NewSignal()}
+	activity.service.Store(newService())
+	quotas := &quotas{host: host, noisy: cmp.Or(config.Noisy, new(budget.Noisy))}
+	quotas.usages = cmp.Or(config.usages, newUsages(cmp.Or(config.MemoryBytes, budget.DefaultMemoryBytes)))
+	quotas.meters = newMeters(config.Rates, quotas.noisy)
+	commits := &commitKeeper{host: host, activity: activity, kept: cmp.Or(config.Kept, kept.New())}
+	commits.keptFolder = kept.Open(commits.kept, config.KeptDir, host.lineage.ID())
+	rights := &rights{host: host, activity: activity, shutOuts: cmp.Or(config.ShutOuts, new(budget.ShutOuts))}
+	rights.loadOrders(config.Folder)
+	pacer := &readPacer{host: host, activity: activity, quotas: quotas, reads: newReadQueue(config.Spare)}
+	freshness := &freshness{host: host, activity: activity, commits: commits, rights: rights, barriers: config.Barriers, hurrier: config.Hurrier}
+
+	// The handlers.
+	heads := &headServer{host: host, activity: activity, quotas: quotas, commits: commits, freshness: freshness, addAnchor: config.AddAnchor}
+	reads := &readServer{host: host, activity: activity, quotas: quotas, commits: commits, pacer: pacer, freshness: freshness}
+	lookups := &lookupServer{host: host, quotas: quotas, pacer: pacer, freshness: freshness, reads: reads}
+	appends := &appendServer{host: host, activity: activity, quotas: quotas, commits: commits, rights: rights, freshness: freshness}
+	appends.packer = appends.newPacker(config)
+	statuses := &statusServer{host: host, activity: activity, freshness: freshness, archive: config.Archive, unanswered: config.Unanswered}
+	admin := &adminServer{
+		host: host, activity: activity, quotas: quotas, commits: commits, rights: rights, freshness: freshness,
+		evidence: config.Evidence, exports: make(chan struct{}, maxExports),
+	}
+	keeper := keeper{
+		host: host, activity: activity, quotas: quotas, pacer: pacer, freshness: freshness,
+		records: config.Disclosures, searches: make(chan struct{}, 1),
+	}
+	forwarder := forwarder{
+		host: host, activity: activity, quotas: quotas, commits: commits, pacer: pacer, freshness: freshness,
+		heads: heads, reads: reads, lookups: lookups, statuses: statuses, appendHandler: appends, admin: admin,
+	}
+
+	gate := &gate{host: host, activity: activity, quotas: quotas, rights: rights, freshness: freshness, appends: appends}
+	gate.places = newPlaces(cmp.Or(config.yieldAfter, yieldAfter))
+	gate.connLimiter = connLimiter{
+		usages:     quotas.usages,
+		places:     gate.places,
+		barred:     rights.barred,
+		noisy:      quotas.noisy,
+		handshakes: handshake.New(maxPendingHandshakes, hangUp),
+		inside:     map[net.Conn]entrant{},
+	}
+	return &server{
+		host: host, activity: activity, commits: commits, rights: rights, freshness: freshness,
+		rosterKeeper: &rosterKeeper{host: host, commits: commits},
+		appends:      appends, admin: admin, keeper: keeper, forwarder: forwarder, gate: gate,
+	}
+}
