@@ -27,7 +27,8 @@ func planCommand(dir *string) *cobra.Command {
 	flags.StringSliceVar(&p.Seats, "seats", nil, "nine machines, as `HOST@SITE`, for the acceptors and the spares")
 	flags.StringSliceVar(&p.Hospitals, "hospitals", nil, "up to sixty, the busiest first, each for a hospital's node and its load")
 	flags.StringSliceVar(&p.Replicas, "replicas", nil, "a machine for each further replica")
-	flags.StringVar(&p.Desk, "desk", "", "the machine for the archive and the operator")
+	flags.StringVar(&p.Desk, "desk", "", "the machine for the operator")
+	flags.StringSliceVar(&p.Stores, "stores", nil, "a machine for each store of the archive (default: two stores at the desk)")
 	// Off, since it only chooses a scenario. journal/design/scoped-nodes.md has the figures of both.
 	flags.BoolVar(&p.Scoped, "scoped", false, "the hospitals' nodes hold only their own patients, and delivery is that of other hospitals' orders on those")
 	flags.Float64Var(&p.Rate, "rate", 120_000, "mean appends a second, in all")
@@ -44,7 +45,7 @@ func planCommand(dir *string) *cobra.Command {
 	// Sets one_copy, to compare it with five copies. Off as it is in node.toml; journal/design/five-copies.md has the figures.
 	flags.BoolVar(&p.OneCopy, "one-copy", false, "hospitals send one copy of each pack, and acceptors make the rest")
 	flags.DurationVar(&p.Expire, "expire", time.Minute, "how long the archive, which is in memory, keeps entries")
-	flags.IntVar(&p.Port, "port", 7400, "the first node's port; the bucket takes the one before")
+	flags.IntVar(&p.Port, "port", 7400, "the first node's port; the stores take those just before")
 	return cmd
 }
 

@@ -117,7 +117,7 @@ func (w *siteWatch) run(ctx context.Context, duration time.Duration) (r siteResu
 		if sleep(ctx, at-w.load.Elapsed()); ctx.Err() != nil {
 			break
 		}
-		if w.bucket != nil {
+		if len(w.buckets) > 0 {
 			w.sampleArchive(ctx)
 			mostLag = max(mostLag, w.lag.current())
 			if n%samplesPerSecond == 0 || at == duration {
@@ -132,7 +132,7 @@ func (w *siteWatch) run(ctx context.Context, duration time.Duration) (r siteResu
 			break
 		}
 	}
-	if w.bucket != nil {
+	if len(w.buckets) > 0 {
 		r.ArchiveLagS, r.ArchiveLagGrowthS = new(round(w.lag.current().Seconds())), new(round(bench.Growth(r.ArchiveLagSeries)))
 		r.ArchiveLagMaxS = new(round(mostLag.Seconds()))
 		if len(w.lag.samples) == 0 {
@@ -147,16 +147,20 @@ func (w *siteWatch) run(ctx context.Context, duration time.Duration) (r siteResu
 	return r, errors.Join(err, finishTraffic(), finishArchive())
 }
 
-// countArchive returns a function that puts in r what the bucket has carried since.
+// countArchive returns a function that puts in r what the buckets together have carried since.
 func (w *siteWatch) countArchive(ctx context.Context, r *siteResult) func() error {
-	if w.bucket == nil {
+	if len(w.buckets) == 0 {
 		return func() error { return nil }
+	}
+	var addresses []string
+	for _, server := range w.buckets {
+		addresses = append(addresses, server.Address)
 	}
 	ctx = context.WithoutCancel(ctx) // a load that was stopped early has its figures too
 	began := time.Now()
-	before, beforeErr := bucket.ReadTally(ctx, w.bucket.Address)
+	before, beforeErr := bucket.ReadTally(ctx, addresses...)
 	return func() error {
-		after, err := bucket.ReadTally(ctx, w.bucket.Address)
+		after, err := bucket.ReadTally(ctx, addresses...)
 		r.ArchiveTraffic = after.Since(before, time.Since(began))
 		return errors.Join(beforeErr, err)
 	}

@@ -71,7 +71,8 @@ func (f *devFlags) upCommand() *cobra.Command {
 	flags.IntVar(&o.Replicas, "replicas", 0, "how many replicas")
 	flags.IntVar(&o.Scoped, "scoped", 0, "how many scoped nodes, each of a hospital of its own; dev status lists their profiles")
 	flags.Var((*config.Size)(&o.Retain), "retain", "how much of the log each node keeps; without --archive, the rest is discarded for good")
-	flags.StringVar(&o.Archive, "archive", "", "where old entries go, such as file:///PATH")
+	flags.StringVar(&o.Archive, "archive", "", "where old entries go, such as file:///PATH; with no --store or --copies, a second store is kept in --dir")
+	addStoreFlags(flags, &o.Stores, &o.Copies)
 	flags.DurationVar(&o.ReplaceAfter, "replace-after", 0, "give a spare the roles of a member that is dead for this long (default never)")
 	return cmd
 }

@@ -48,10 +48,12 @@ type Options struct {
 	// These count only when Dir holds no cluster yet. Nodes are named n1, n2, ...:
 	// acceptors first, then spares, then replicas, then scoped nodes.
 	Acceptors, Spares, Replicas int
-	Scoped                      int   // each of a hospital of its own
-	Retain                      int64 // bytes on each node; without Archive, the rest is discarded
-	Archive                     string
-	ReplaceAfter                time.Duration // 0 turns self-healing off
+	Scoped                      int               // each of a hospital of its own
+	Retain                      int64             // bytes on each node; without Archive, the rest is discarded
+	Archive                     string            // the main store; with no Stores and no Copies, the cluster adds [OwnStore]
+	Stores                      map[string]string // the archive's others
+	Copies                      int               // 0 is the default
+	ReplaceAfter                time.Duration     // 0 turns self-healing off
 }
 
 // A Cluster is a folder of nodes. It is safe for concurrent use.
@@ -101,7 +103,7 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.adoptCopy(names); err != nil {
+	if err := errors.Join(c.adoptCopy(names), c.followOwnStore(names)); err != nil {
 		return nil, err
 	}
 	started, err := c.startInWaves(ctx, names, o.Launched)
@@ -131,6 +133,7 @@ func Open(dir string) (*Cluster, error) {
 	if err := json.Unmarshal(data, &c.settings); err != nil {
 		return nil, fmt.Errorf("%s: %w", c.path(settingsFile), err)
 	}
+	c.placeOwnStore()
 	if c.consortium, err = setup.Open(c.path(consortiumDir)); err != nil {
 		return nil, err
 	}

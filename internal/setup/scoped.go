@@ -63,7 +63,7 @@ func (c *Consortium) settleScopes(d *Description) error {
 		}
 		m.Rights = append(slices.Clip(m.Rights), "scoped")
 		if m.Node != nil {
-			m.Node.History.Archive = ""
+			m.Node.RemoveStores()
 		}
 		d.Members[name] = m
 	}

@@ -79,6 +79,11 @@ func (s StoreSettings) List() []string {
 // AllowsDrops reports whether there are as many stores as copies. Otherwise they are only backups.
 func (s StoreSettings) AllowsDrops() bool { return len(s.List()) >= int(s.Copies) }
 
+// Continues reports whether a log that has left blocks to its one archive can take these settings, and go on dropping blocks.
+func (s StoreSettings) Continues() bool {
+	return s.AllowsDrops() && slices.Contains(s.List(), MainStore)
+}
+
 func (s StoreSettings) valid() bool {
 	names := s.List()
 	return len(names) > 0 && s == NewStoreSettings(names, int(s.Copies)) && int(s.Copies) <= max(len(names), DefaultCopies) &&

@@ -18,8 +18,8 @@ func (r *Membership) isNewsOfStores(f Finding) bool {
 	if r.Protocol < ledger.Protocol9 {
 		return false
 	}
-	if f.Fact == Configured { // the stores must include the archive that earlier trims rested on
-		return r.ReadsBack() && f.Settings.valid() && (!r.HasArchive() || slices.Contains(f.Settings.List(), MainStore))
+	if f.Fact == Configured { // a log that has trimmed must keep the store that has those blocks, and must be able to go on trimming
+		return r.ReadsBack() && f.Settings.valid() && (!r.HasArchive() || f.Settings.Continues())
 	}
 	s := r.Store(f.Store)
 	switch {

@@ -203,6 +203,7 @@ func TestTheArchiveOfAnUpgradedLogBecomesItsMainStore(t *testing.T) {
 	c.install(ledger.Protocol9, "n1", "n2", "n3")
 	c.agree(ledger.Upgrading(ledger.Protocol9))
 	c.wantRefused(c.configure(0, "second", "third"), "adds nothing")
+	c.wantRefused(c.configure(0, "main"), "adds nothing") // it would stop the drops
 	check(t, c.configure(0, "main", "second"))
 	c.wantRefused(c.configure(1, "main"), "adds nothing")
 	c.wantBlocks("main has", c.membership().Store("main").Has, 1, 3, 5, 9)

@@ -30,20 +30,14 @@ func (p *past) grow(s *state.State, head *ledger.Proposal, first archive.Spans) 
 	if err := p.lineage.Add(p.charters...); err != nil {
 		return err
 	}
-	if p.Archive != "" {
-		var err error
-		rand.Read(p.marker[:])
-		if p.store, err = archive.Open(p.Archive, p.lineage.ID()); err != nil {
-			return err
-		} else if err = p.store.Mark(ctx, p.marker); err != nil {
-			return err
-		}
+	if err := p.openStores(ctx); err != nil {
+		return err
 	}
 	var uploads errgroup.Group
 	uploads.SetLimit(uploadsAtOnce)
 	put := func(spans archive.Spans) {
-		if p.store != nil {
-			uploads.Go(func() error { _, err := p.store.Put(ctx, p.marker, p.lineage, spans); return err })
+		for _, s := range p.stores {
+			uploads.Go(func() error { _, err := s.Put(ctx, s.marker, p.lineage, spans); return err })
 		}
 	}
 	for i := range first {
@@ -98,8 +92,10 @@ func (p *past) seal() (ledger.Height, error) {
 	for ; len(e.Proposals) >= tile.Len(); tile = archive.TileOf(tile.High + 1) {
 		certified := sort.Search(len(e.Certificates), func(i int) bool { return e.Certificates[i].Tip.Height > tile.High })
 		sealed := &blockstore.Evidence{Proposals: e.Proposals[:tile.Len()], Certificates: e.Certificates[:certified]}
-		if _, err := p.store.PutSealed(context.Background(), p.marker, sealed); err != nil {
-			return 0, err
+		for _, s := range p.stores {
+			if _, err := s.PutSealed(context.Background(), s.marker, sealed); err != nil {
+				return 0, err
+			}
 		}
 		e.Proposals, e.Certificates = e.Proposals[tile.Len():], e.Certificates[certified:]
 	}

@@ -20,6 +20,8 @@ import (
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"example.com/kestrel/internal/node/config"
 )
 
 const (
@@ -66,6 +68,15 @@ func Start(host string, delay time.Duration) (*Server, error) {
 
 // URL returns a node's archive setting, given the address at which the node reaches the server.
 func URL(address string) string { return "s3://" + name + "/log?region=lab&endpoint=http://" + address }
+
+// Configure gives a node one store for each URL, all of which must have every entry.
+func Configure(f *config.File, urls ...string) {
+	f.History.Archive, f.History.Copies, f.History.Discard = urls[0], len(urls), false
+	f.History.Stores = map[string]string{}
+	for i, url := range urls[1:] {
+		f.History.Stores[fmt.Sprint("store-", i+2)] = url
+	}
+}
 
 // Environment returns the keys that a node needs. They keep any real ones from being used.
 func Environment() []string {

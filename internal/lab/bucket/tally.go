@@ -28,8 +28,23 @@ const (
 	listings   = "listings"
 )
 
-// ReadTally asks the server at an address.
-func ReadTally(ctx context.Context, address string) (t Tally, err error) {
+// ReadTally asks the servers at some addresses, and adds up their answers.
+func ReadTally(ctx context.Context, addresses ...string) (Tally, error) {
+	sum := Tally{Out: map[string]int64{}}
+	for _, address := range addresses {
+		t, err := readTally(ctx, address)
+		if err != nil {
+			return sum, err
+		}
+		sum.In += t.In
+		for purpose, bytes := range t.Out {
+			sum.Out[purpose] += bytes
+		}
+	}
+	return sum, nil
+}
+
+func readTally(ctx context.Context, address string) (t Tally, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+tallyPath, nil)
 	if err != nil {
 		return t, err

@@ -48,14 +48,23 @@ func (m *Machine) timeArchive(ctx context.Context, machine int) error {
 	return m.save(fmt.Sprintf("%sseat-%d.json", archivePrefix, machine+1), &seen)
 }
 
-// countArchive saves what the bucket carries from the load's start to its end.
+// bucketPorts returns those of the stores that this machine runs.
+func (m *Machine) bucketPorts() (ports []string) {
+	for _, address := range m.buckets() {
+		if host, port, _ := net.SplitHostPort(address); host == m.Host {
+			ports = append(ports, port)
+		}
+	}
+	return ports
+}
+
+// countArchive saves what the buckets together carry from the load's start to its end.
 func (m *Machine) countArchive(ctx context.Context) error {
-	address := net.JoinHostPort(m.Host, m.bucketPort())
 	m.sleepUntil(ctx, 0)
 	began := time.Now()
-	before, beforeErr := bucket.ReadTally(ctx, address)
+	before, beforeErr := bucket.ReadTally(ctx, m.buckets()...)
 	m.sleepUntil(ctx, m.Duration)
-	after, err := bucket.ReadTally(ctx, address)
+	after, err := bucket.ReadTally(ctx, m.buckets()...)
 	if err := errors.Join(beforeErr, err); err != nil {
 		return err
 	}

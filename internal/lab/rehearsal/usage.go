@@ -62,8 +62,10 @@ func (m *Machine) role() string {
 			return "other hospital"
 		}
 	}
-	if hostOf(m.Desk) == m.Host {
+	if len(m.bucketPorts()) > 0 {
 		return "archive"
+	} else if hostOf(m.Desk) == m.Host {
+		return "desk"
 	}
 	return "replica"
 }

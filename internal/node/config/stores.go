@@ -23,6 +23,14 @@ func (f *File) StoreAddresses() map[string]string {
 	return storeAddresses(f.History.Archive, f.History.Stores)
 }
 
+// StoreSettings is as [Node.StoreSettings].
+func (f *File) StoreSettings() state.StoreSettings {
+	return state.NewStoreSettings(slices.Collect(maps.Keys(f.StoreAddresses())), f.History.Copies)
+}
+
+// RemoveStores leaves the file with no address of the archive, as a scoped node's must be.
+func (f *File) RemoveStores() { f.History.Archive, f.History.Stores, f.History.Copies = "", nil, 0 }
+
 func storeAddresses(main string, others map[string]string) map[string]string {
 	all := map[string]string{}
 	maps.Copy(all, others)
