@@ -64,6 +64,14 @@ type ArchiveStatus struct {
 	// Only the archive can be counted on for the positions below OnlyCopyBelow, since most acceptors do not hold them.
 	// It is nil if unknown: only the leader knows.
 	OnlyCopyBelow *ledger.Position `json:"only_copy_below,omitempty"`
+
+	// Stores is those that the log lists, from protocol version 9. Copies is how many must have a block before nodes may drop it.
+	Stores []StoreStatus `json:"stores"`
+	Copies int           `json:"copies"`
+	// TrimmedBlocks counts those that the log has left to the stores. ShortBlocks of them are in too few, so nodes keep what they have of those.
+	TrimmedBlocks uint64     `json:"trimmed_blocks"`
+	ShortBlocks   uint64     `json:"short_blocks"`
+	Asks          []StoreAsk `json:"asks"`
 }
 
 // A Member is a node that the log has admitted.

@@ -25,7 +25,8 @@ const (
 )
 
 func archiveCommand() *cobra.Command {
-	return cli.Group("archive", "Use an archive, with no cluster", archiveReadCommand(), archiveMarkCommand())
+	return cli.Group("archive", "Change the archive's stores, or use one with no cluster",
+		archiveAddCommand(), archiveDropCommand(), archiveCopiesCommand(), archiveReadCommand(), archiveMarkCommand())
 }
 
 // withArchive makes a command of what is done to the archive that its one argument names.

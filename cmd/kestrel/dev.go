@@ -71,8 +71,8 @@ func (f *devFlags) upCommand() *cobra.Command {
 	flags.IntVar(&o.Replicas, "replicas", 0, "how many replicas")
 	flags.IntVar(&o.Scoped, "scoped", 0, "how many scoped nodes, each of a hospital of its own; dev status lists their profiles")
 	flags.Var((*config.Size)(&o.Retain), "retain", "how much of the log each node keeps; without --archive, the rest is discarded for good")
-	flags.StringVar(&o.Archive, "archive", "", "where old entries go, such as file:///PATH; with no --store or --copies, a second store is kept in --dir")
-	addStoreFlags(flags, &o.Stores, &o.Copies)
+	stores := &storesFlag{main: &o.Archive, others: &o.Stores}
+	stores.addFlags(flags, &o.Copies, "a store for old entries, such as file:///PATH; given once and with no --copies, a second is kept in --dir")
 	flags.DurationVar(&o.ReplaceAfter, "replace-after", 0, "give a spare the roles of a member that is dead for this long (default never)")
 	return cmd
 }

@@ -1,43 +1,53 @@
 package main
 
 import (
-	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
 
-	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/consensus/state"
 )
 
-// addStoreFlags adds the flags that give the archive its other stores, and its number of copies.
-func addStoreFlags(flags *pflag.FlagSet, stores *map[string]string, copies *int) {
-	flags.Var((*storesFlag)(stores), "store", "another store of the archive, as `NAME=URL`; it may be repeated")
+// storeNames are those of the stores that are given with none, in order.
+var storeNames = [state.MaxStores]string{state.MainStore, "second", "third", "fourth"}
+
+// A storesFlag takes the addresses of the archive's stores, each as URL or NAME=URL.
+type storesFlag struct {
+	main   *string
+	others *map[string]string
+	given  int
+}
+
+// addFlags adds --archive and --copies.
+func (f *storesFlag) addFlags(flags *pflag.FlagSet, copies *int, usage string) {
+	flags.Var(f, "archive", usage)
 	// It sets Copies in [config.File], which says what that gains and why it is off.
 	flags.IntVar(copies, "copies", 0, "how many stores must have an entry before it leaves the nodes; with 1, rot in that store loses entries (default 2)")
 }
 
-// A storesFlag is addresses by name. It does not split at commas, which an address may have.
-type storesFlag map[string]string
-
 func (f *storesFlag) Set(text string) error {
-	name, address, ok := strings.Cut(text, "=")
-	if !ok {
-		return errors.New("it must be NAME=URL")
-	} else if err := config.CheckStore(name, address); err != nil {
-		return err
-	} else if _, twice := (*f)[name]; twice {
+	if f.given == state.MaxStores {
+		return fmt.Errorf("a log has at most %d stores", state.MaxStores)
+	}
+	name, address, named := strings.Cut(text, "=")
+	if !named || !state.ValidStoreName(name) { // an address has a colon before its first =
+		name, address = storeNames[f.given], text
+	}
+	f.given++
+	if _, twice := (*f.others)[name]; twice || name == state.MainStore && *f.main != "" {
 		return fmt.Errorf("the store %s is given twice", name)
+	} else if name == state.MainStore {
+		*f.main = address
+		return nil
 	}
-	if *f == nil {
-		*f = storesFlag{}
+	if *f.others == nil {
+		*f.others = map[string]string{}
 	}
-	(*f)[name] = address
+	(*f.others)[name] = address // the settings are checked whole, in words that repeat no address
 	return nil
 }
 
-func (f *storesFlag) String() string { return strings.Join(slices.Sorted(maps.Keys(*f)), ",") }
+func (*storesFlag) String() string { return "" }
 
-func (*storesFlag) Type() string { return "store" }
+func (*storesFlag) Type() string { return "URL" }

@@ -34,7 +34,7 @@ func nodeInitCommand() *cobra.Command {
 				return cli.Usagef("a store of the archive is a folder, which any one node can destroy: use a bucket with the runbook's policy, or accept that with --deletable-archive")
 			}
 			if setup.NeverDrops(f) {
-				cli.Progress(cmd, "warning: entries leave a node only for two stores, so this one may never meet its retention: add --store NAME=URL, or --copies 1")
+				cli.Progress(cmd, "warning: entries leave a node only for two stores, so this one may never meet its retention: add a second --archive, or --copies 1")
 			}
 			if err := setup.InitNode(dir, name, f); err != nil {
 				return setupError(err)
@@ -57,8 +57,8 @@ func nodeInitCommand() *cobra.Command {
 	flags.StringVar(&f.Site, "site", "", "where the node runs; replicas prefer parents of their own site (default: its hospital)")
 	flags.Var(&f.History.RetainBytes, "retain", "how much of the log to keep on this disk, such as 2TB (default all)")
 	flags.Var(&f.History.RetainAge, "retain-age", "for how long to keep entries on this disk, such as 30d (default for ever)")
-	flags.StringVar(&f.History.Archive, "archive", "", "where older entries go: file:///PATH or s3://BUCKET/PREFIX; the same on every node")
-	addStoreFlags(flags, &f.History.Stores, &f.History.Copies)
+	stores := &storesFlag{main: &f.History.Archive, others: &f.History.Stores}
+	stores.addFlags(flags, &f.History.Copies, "a store for older entries: file:///PATH or s3://BUCKET/PREFIX. Give two, as on every node: they are named main and second, or by NAME=URL")
 	// Off, since any one node could then destroy the only copy: see DeletableArchive in [config.File].
 	flags.BoolVar(&deletable, "deletable-archive", false, "let entries leave the disk for an archive whose store allows deletes, as every folder does")
 	// Off, since entries are lost for good: see Discard in [config.File].

@@ -168,6 +168,7 @@ func describeArchive(a *admin.ArchiveStatus) string {
 	if a.OnlyCopyBelow != nil && *a.OnlyCopyBelow == 0 {
 		text += "The acceptors hold every entry too.\n"
 	}
+	text += describeStores(a)
 	for _, caveat := range a.Caveats {
 		text += "  - note: " + caveat + "\n"
 	}

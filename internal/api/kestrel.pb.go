@@ -4739,6 +4739,17 @@ type ArchiveStatus struct {
 	Caveats []string `protobuf:"bytes,3,rep,name=caveats,proto3" json:"caveats,omitempty"`
 	// Only the archive can be counted on for the positions below this one, since most acceptors do not hold them. Only the leader says.
 	OnlyCopyBelow *uint64 `protobuf:"varint,4,opt,name=only_copy_below,json=onlyCopyBelow,proto3,oneof" json:"only_copy_below,omitempty"`
+	// The stores that the log lists, from protocol version 9, and how many must have a block before nodes may drop it.
+	Stores []*StoreStatus `protobuf:"bytes,5,rep,name=stores,proto3" json:"stores,omitempty"`
+	Copies uint32         `protobuf:"varint,6,opt,name=copies,proto3" json:"copies,omitempty"`
+	// How many blocks the log has left to the stores, and how many of those are in too few. Nodes keep what they have of the latter.
+	TrimmedBlocks uint64 `protobuf:"varint,7,opt,name=trimmed_blocks,json=trimmedBlocks,proto3" json:"trimmed_blocks,omitempty"`
+	ShortBlocks   uint64 `protobuf:"varint,8,opt,name=short_blocks,json=shortBlocks,proto3" json:"short_blocks,omitempty"`
+	// The commands on the stores that await another hospital's.
+	Asks []*StoreAsk `protobuf:"bytes,9,rep,name=asks,proto3" json:"asks,omitempty"`
+	// The stores that this node's settings give an address, and the copies that it would have a log begin with.
+	OwnStores     []string `protobuf:"bytes,10,rep,name=own_stores,json=ownStores,proto3" json:"own_stores,omitempty"`
+	OwnCopies     uint32   `protobuf:"varint,11,opt,name=own_copies,json=ownCopies,proto3" json:"own_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4801,6 +4812,241 @@ func (x *ArchiveStatus) GetOnlyCopyBelow() uint64 {
 	return 0
 }
 
+func (x *ArchiveStatus) GetStores() []*StoreStatus {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *ArchiveStatus) GetCopies() uint32 {
+	if x != nil {
+		return x.Copies
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetTrimmedBlocks() uint64 {
+	if x != nil {
+		return x.TrimmedBlocks
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetShortBlocks() uint64 {
+	if x != nil {
+		return x.ShortBlocks
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetAsks() []*StoreAsk {
+	if x != nil {
+		return x.Asks
+	}
+	return nil
+}
+
+func (x *ArchiveStatus) GetOwnStores() []string {
+	if x != nil {
+		return x.OwnStores
+	}
+	return nil
+}
+
+func (x *ArchiveStatus) GetOwnCopies() uint32 {
+	if x != nil {
+		return x.OwnCopies
+	}
+	return 0
+}
+
+// A StoreStatus says how far one store of the archive has got. Each store is a whole archive.
+type StoreStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Empty until the acceptors have found the store.
+	Marker []byte `protobuf:"bytes,2,opt,name=marker,proto3" json:"marker,omitempty"`
+	// Two hospitals have asked to drop it, and the others do not yet have everything.
+	Leaving bool `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// How many of the trimmed blocks it has yet to be given, and how many blocks it had and has lost.
+	LackingBlocks uint64 `protobuf:"varint,4,opt,name=lacking_blocks,json=lackingBlocks,proto3" json:"lacking_blocks,omitempty"`
+	DamagedBlocks uint64 `protobuf:"varint,5,opt,name=damaged_blocks,json=damagedBlocks,proto3" json:"damaged_blocks,omitempty"`
+	// It has been given the other stores' objects that are no blocks.
+	Stocked bool `protobuf:"varint,6,opt,name=stocked,proto3" json:"stocked,omitempty"`
+	// This node cannot reach it, or finds another marker there.
+	Away bool `protobuf:"varint,7,opt,name=away,proto3" json:"away,omitempty"`
+	// This node finds that it allows deletes, so no drop rests on it.
+	OnlyBackup bool `protobuf:"varint,8,opt,name=only_backup,json=onlyBackup,proto3" json:"only_backup,omitempty"`
+	// The age of the oldest entry that is not yet stored there and checked.
+	LagMs uint64 `protobuf:"varint,9,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// About how long it takes to give it what it lacks, and to read all of it back. 0 if there is no telling.
+	RefillS       uint64 `protobuf:"varint,10,opt,name=refill_s,json=refillS,proto3" json:"refill_s,omitempty"`
+	ScrubS        uint64 `protobuf:"varint,11,opt,name=scrub_s,json=scrubS,proto3" json:"scrub_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreStatus) Reset() {
+	*x = StoreStatus{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreStatus) ProtoMessage() {}
+
+func (x *StoreStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
+func (*StoreStatus) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *StoreStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StoreStatus) GetMarker() []byte {
+	if x != nil {
+		return x.Marker
+	}
+	return nil
+}
+
+func (x *StoreStatus) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
+func (x *StoreStatus) GetLackingBlocks() uint64 {
+	if x != nil {
+		return x.LackingBlocks
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetDamagedBlocks() uint64 {
+	if x != nil {
+		return x.DamagedBlocks
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetStocked() bool {
+	if x != nil {
+		return x.Stocked
+	}
+	return false
+}
+
+func (x *StoreStatus) GetAway() bool {
+	if x != nil {
+		return x.Away
+	}
+	return false
+}
+
+func (x *StoreStatus) GetOnlyBackup() bool {
+	if x != nil {
+		return x.OnlyBackup
+	}
+	return false
+}
+
+func (x *StoreStatus) GetLagMs() uint64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetRefillS() uint64 {
+	if x != nil {
+		return x.RefillS
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetScrubS() uint64 {
+	if x != nil {
+		return x.ScrubS
+	}
+	return 0
+}
+
+type StoreAsk struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Hospital string                 `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	// What another hospital's operator must run.
+	Command       string `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreAsk) Reset() {
+	*x = StoreAsk{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreAsk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreAsk) ProtoMessage() {}
+
+func (x *StoreAsk) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
+func (*StoreAsk) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *StoreAsk) GetHospital() string {
+	if x != nil {
+		return x.Hospital
+	}
+	return ""
+}
+
+func (x *StoreAsk) GetCommand() string {
+	if x != nil {
+		return x.Command
+	}
+	return ""
+}
+
 type Peer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4821,7 +5067,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4833,7 +5079,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4846,7 +5092,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Peer) GetName() string {
@@ -4918,7 +5164,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4930,7 +5176,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4943,7 +5189,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -4971,7 +5217,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4983,7 +5229,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4996,7 +5242,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Seat) GetName() string {
@@ -5025,7 +5271,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5037,7 +5283,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5050,7 +5296,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -5076,7 +5322,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5088,7 +5334,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5101,7 +5347,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -5135,7 +5381,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5147,7 +5393,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5160,7 +5406,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -5178,7 +5424,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5190,7 +5436,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5203,7 +5449,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
 }
 
 type ShutOutRequest struct {
@@ -5218,7 +5464,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5230,7 +5476,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5243,7 +5489,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -5270,7 +5516,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5282,7 +5528,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5295,7 +5541,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -5316,7 +5562,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5328,7 +5574,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5341,7 +5587,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -5369,7 +5615,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5381,7 +5627,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5394,7 +5640,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -5443,7 +5689,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5455,7 +5701,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5468,7 +5714,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -5865,13 +6111,40 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"unanswered\x184 \x03(\tR\n" +
 	"unansweredB\f\n" +
 	"\n" +
-	"_tolerates\"\xab\x01\n" +
+	"_tolerates\"\xa6\x03\n" +
 	"\rArchiveStatus\x12\x15\n" +
 	"\x06lag_ms\x18\x01 \x01(\x04R\x05lagMs\x12(\n" +
 	"\x10keep_from_height\x18\x02 \x01(\x04R\x0ekeepFromHeight\x12\x18\n" +
 	"\acaveats\x18\x03 \x03(\tR\acaveats\x12+\n" +
-	"\x0fonly_copy_below\x18\x04 \x01(\x04H\x00R\ronlyCopyBelow\x88\x01\x01B\x12\n" +
-	"\x10_only_copy_below\"\xd8\x01\n" +
+	"\x0fonly_copy_below\x18\x04 \x01(\x04H\x00R\ronlyCopyBelow\x88\x01\x01\x12/\n" +
+	"\x06stores\x18\x05 \x03(\v2\x17.kestrel.v1.StoreStatusR\x06stores\x12\x16\n" +
+	"\x06copies\x18\x06 \x01(\rR\x06copies\x12%\n" +
+	"\x0etrimmed_blocks\x18\a \x01(\x04R\rtrimmedBlocks\x12!\n" +
+	"\fshort_blocks\x18\b \x01(\x04R\vshortBlocks\x12(\n" +
+	"\x04asks\x18\t \x03(\v2\x14.kestrel.v1.StoreAskR\x04asks\x12\x1d\n" +
+	"\n" +
+	"own_stores\x18\n" +
+	" \x03(\tR\townStores\x12\x1d\n" +
+	"\n" +
+	"own_copies\x18\v \x01(\rR\townCopiesB\x12\n" +
+	"\x10_only_copy_below\"\xbb\x02\n" +
+	"\vStoreStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06marker\x18\x02 \x01(\fR\x06marker\x12\x18\n" +
+	"\aleaving\x18\x03 \x01(\bR\aleaving\x12%\n" +
+	"\x0elacking_blocks\x18\x04 \x01(\x04R\rlackingBlocks\x12%\n" +
+	"\x0edamaged_blocks\x18\x05 \x01(\x04R\rdamagedBlocks\x12\x18\n" +
+	"\astocked\x18\x06 \x01(\bR\astocked\x12\x12\n" +
+	"\x04away\x18\a \x01(\bR\x04away\x12\x1f\n" +
+	"\vonly_backup\x18\b \x01(\bR\n" +
+	"onlyBackup\x12\x15\n" +
+	"\x06lag_ms\x18\t \x01(\x04R\x05lagMs\x12\x19\n" +
+	"\brefill_s\x18\n" +
+	" \x01(\x04R\arefillS\x12\x17\n" +
+	"\ascrub_s\x18\v \x01(\x04R\x06scrubS\"@\n" +
+	"\bStoreAsk\x12\x1a\n" +
+	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x18\n" +
+	"\acommand\x18\x02 \x01(\tR\acommand\"\xd8\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05alive\x18\x02 \x01(\bR\x05alive\x12\x1c\n" +
@@ -5996,7 +6269,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -6058,19 +6331,21 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*StatusRequest)(nil),        // 57: kestrel.v1.StatusRequest
 	(*StatusResponse)(nil),       // 58: kestrel.v1.StatusResponse
 	(*ArchiveStatus)(nil),        // 59: kestrel.v1.ArchiveStatus
-	(*Peer)(nil),                 // 60: kestrel.v1.Peer
-	(*Campaign)(nil),             // 61: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 62: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 63: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 64: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 65: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 66: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 67: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 68: kestrel.v1.ShutOutResponse
-	(*ActionsRequest)(nil),       // 69: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 70: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 71: kestrel.v1.Action
-	nil,                          // 72: kestrel.v1.TraceResponse.OthersEntry
+	(*StoreStatus)(nil),          // 60: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),             // 61: kestrel.v1.StoreAsk
+	(*Peer)(nil),                 // 62: kestrel.v1.Peer
+	(*Campaign)(nil),             // 63: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 64: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 65: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 66: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 67: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 68: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 69: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 70: kestrel.v1.ShutOutResponse
+	(*ActionsRequest)(nil),       // 71: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 72: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 73: kestrel.v1.Action
+	nil,                          // 74: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -6087,7 +6362,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 11: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 12: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 13: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	72, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	74, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 15: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	34, // 16: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 17: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -6105,61 +6380,63 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	56, // 29: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
 	3,  // 30: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
 	56, // 31: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	60, // 32: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	61, // 33: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	62, // 32: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	63, // 33: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
 	59, // 34: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	62, // 35: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 36: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	71, // 37: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 38: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 39: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 40: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 41: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 42: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 43: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 44: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	35, // 45: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	30, // 46: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	38, // 47: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	40, // 48: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	42, // 49: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	44, // 50: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	46, // 51: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	48, // 52: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	50, // 53: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	54, // 54: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	57, // 55: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	63, // 56: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	65, // 57: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	67, // 58: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	69, // 59: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	8,  // 60: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 61: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 62: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 63: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 64: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 65: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 66: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	37, // 67: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 68: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	39, // 69: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	41, // 70: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	43, // 71: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	45, // 72: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	47, // 73: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	49, // 74: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	53, // 75: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	55, // 76: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	58, // 77: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	64, // 78: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	66, // 79: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	68, // 80: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	70, // 81: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	60, // [60:82] is the sub-list for method output_type
-	38, // [38:60] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	60, // 35: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	61, // 36: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	64, // 37: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 38: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	73, // 39: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 40: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 41: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 42: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 43: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 44: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 45: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 46: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	35, // 47: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	30, // 48: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	38, // 49: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	40, // 50: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	42, // 51: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	44, // 52: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	46, // 53: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	48, // 54: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	50, // 55: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	54, // 56: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	57, // 57: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	65, // 58: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	67, // 59: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	69, // 60: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	71, // 61: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	8,  // 62: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 63: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 64: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 65: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 66: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 67: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 68: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	37, // 69: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 70: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	39, // 71: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	41, // 72: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	43, // 73: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	45, // 74: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	47, // 75: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	49, // 76: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	53, // 77: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	55, // 78: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	58, // 79: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	66, // 80: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	68, // 81: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	70, // 82: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	72, // 83: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	62, // [62:84] is the sub-list for method output_type
+	40, // [40:62] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -6179,7 +6456,7 @@ func file_kestrel_v1_kestrel_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   68,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

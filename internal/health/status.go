@@ -46,12 +46,7 @@ func Describe(s *api.StatusResponse) *admin.Status {
 			Scoped: m.GetScoped(), Version: m.GetVersion(), Protocol: ledger.Protocol(m.GetProtocol()),
 		})
 	}
-	if a := s.GetArchive(); a != nil {
-		status.Archive = &admin.ArchiveStatus{LagSeconds: float64(a.GetLagMs()) / 1000, KeepFrom: ledger.Height(a.GetKeepFromHeight()), Caveats: list(a.GetCaveats())}
-		if a.OnlyCopyBelow != nil {
-			status.Archive.OnlyCopyBelow = new(ledger.Position(a.GetOnlyCopyBelow()))
-		}
-	}
+	status.Archive = describeArchive(s.GetArchive())
 	if s.Tolerates != nil {
 		status.Tolerates = int(s.GetTolerates())
 	}

@@ -82,8 +82,10 @@ func (n *node) collectOwn(s scrape, status *paxos.Status) {
 	s.gauge("held_from_height", "The lowest block from which this disk holds all entries.", float64(holding.From))
 	s.gauge("held_through_height", "The block up to which this disk holds all entries from held_from_height.", float64(holding.Through))
 	s.gauge("lowest_block_height", "The lowest block whose outline is on this disk. Of those below it, only evidence is left.", float64(n.lowestBlock()))
+	archive := n.archiveStatus(status)
 	s.gauge("archive_lag_seconds", "Age of the oldest entry that is not yet archived and checked. 0 with no archive.",
-		float64(n.archiveStatus(status).GetLagMs())/1000)
+		float64(archive.GetLagMs())/1000)
+	collectStores(s, archive)
 	s.gauge("keep_from_height", "The lowest block whose entries acceptors must hold.", float64(status.Membership.KeepFrom))
 
 	certificate, _ := n.config.Credentials.Current() // a bad new one counts among the problems

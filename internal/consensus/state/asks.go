@@ -58,7 +58,7 @@ func (r *Membership) holds(order Order) bool {
 		m := r.Named(order.Leaver)
 		return m != nil && (m.Standing == Released || r.Waived(m))
 	default:
-		return r.storesAreAs(order)
+		return r.StoresAreAs(order)
 	}
 }
 

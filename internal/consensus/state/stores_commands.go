@@ -28,8 +28,8 @@ func parseStoreOrder(verb ledger.Verb, args []string) Order {
 	return Order{}
 }
 
-// storesAreAs reports whether what the order asks for is in force, or under way.
-func (r *Membership) storesAreAs(order Order) bool {
+// StoresAreAs reports whether what the order asks for is in force, or under way.
+func (r *Membership) StoresAreAs(order Order) bool {
 	switch s := r.Store(order.Store); {
 	case r.ReadsBack():
 		return false

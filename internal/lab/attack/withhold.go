@@ -46,7 +46,7 @@ type lockingBucket struct {
 
 // startBucket starts a bucket, and makes it the archive of the cluster with the given options.
 func startBucket(options *dev.Options) (*lockingBucket, error) {
-	backend, err := bucket.Start("127.0.0.1", 0)
+	backend, err := bucket.Start("127.0.0.1", 0, 0)
 	if err != nil {
 		return nil, err
 	}

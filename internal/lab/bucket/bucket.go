@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime/debug"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -43,7 +44,8 @@ type Server struct {
 }
 
 // Start starts a server on a free port of the given host. It waits for the delay before each request, as a far store would seem to.
-func Start(host string, delay time.Duration) (*Server, error) {
+// Unless linkBytes is 0, it moves that many bytes a second, in and out together.
+func Start(host string, delay time.Duration, linkBytes float64) (*Server, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -58,7 +60,7 @@ func Start(host string, delay time.Duration) (*Server, error) {
 		return nil, err
 	}
 	defer socket.Close()
-	s := &Server{Address: listener.Addr().String(), cmd: exec.Command(self, argument, delay.String())}
+	s := &Server{Address: listener.Addr().String(), cmd: exec.Command(self, argument, delay.String(), fmt.Sprint(linkBytes))}
 	s.cmd.ExtraFiles, s.cmd.Stderr, s.cmd.SysProcAttr = []*os.File{socket}, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
 	if s.stdin, err = s.cmd.StdinPipe(); err != nil {
 		return nil, err
@@ -93,10 +95,14 @@ func (s *Server) Stop() error {
 
 // Divert serves until standard input closes and then exits, if this process was started as the server.
 func Divert() {
-	if len(os.Args) != 3 || os.Args[1] != argument {
+	if len(os.Args) != 4 || os.Args[1] != argument {
 		return
 	}
 	delay, err := time.ParseDuration(os.Args[2])
+	if err != nil {
+		log.Fatal(err)
+	}
+	linkBytes, err := strconv.ParseFloat(os.Args[3], 64)
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -105,7 +111,7 @@ func Divert() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	go func() { log.Fatal(serve(listener, 0, delay)) }()
+	go func() { log.Fatal(serve(capped(listener, linkBytes), 0, delay)) }()
 	_, _ = io.Copy(io.Discard, os.Stdin) // an error also means that the parent has gone
 	os.Exit(0)
 }

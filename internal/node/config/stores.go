@@ -47,7 +47,7 @@ func (f *File) checkStores(report func(setting string, err error)) {
 		report("history.archive", err)
 	}
 	for _, name := range slices.Sorted(maps.Keys(f.History.Stores)) {
-		report("history.stores", CheckStore(name, f.History.Stores[name]))
+		report("history.stores", checkStore(name, f.History.Stores[name]))
 	}
 	count := len(f.StoreAddresses())
 	if count > state.MaxStores {
@@ -58,8 +58,8 @@ func (f *File) checkStores(report func(setting string, err error)) {
 	}
 }
 
-// CheckStore checks the name and address of a store other than the main one.
-func CheckStore(name, address string) error {
+// checkStore checks the name and address of a store other than the main one.
+func checkStore(name, address string) error {
 	switch _, err := archive.ParseAddress(address); {
 	case name == state.MainStore:
 		return fmt.Errorf("the store %q is the one that history.archive gives: choose another name", name)

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
+)
+
+// archiveStatus returns nil unless this node takes part in archiving, or leads a log that has an archive.
+// It takes the caller's status, so that one answer is of one moment.
+func (n *node) archiveStatus(status *paxos.Status) *api.ArchiveStatus {
+	membership := status.Membership
+	isArchiver := n.keeper != nil && n.keeper.Standing().IsArchiver
+	knowsCopies := status.Leads() && membership.HasArchive()
+	if !isArchiver && !knowsCopies {
+		return nil
+	}
+	settings := n.config.StoreSettings()
+	res := &api.ArchiveStatus{
+		KeepFromHeight: uint64(membership.KeepFrom), Stores: describeStores(membership), Copies: uint32(membership.Copies),
+		TrimmedBlocks: membership.Trimmed().Count(), ShortBlocks: membership.ShortOfCopies().Count(), Asks: describeStoreAsks(membership),
+		OwnStores: settings.List(), OwnCopies: uint32(settings.Copies),
+	}
+	if isArchiver {
+		res.LagMs = uint64(n.keeper.Standing().Lag.Milliseconds()) //nolint:gosec // not negative
+		res.Caveats = append(n.keeper.Caveats(), storeCaveats(membership, settings)...)
+	}
+	if knowsCopies {
+		res.OnlyCopyBelow = new(uint64(status.ArchiveOnlyBelow()))
+	}
+	return res
+}
+
+// describeStores says what the log records of each store that it lists.
+func describeStores(membership *state.Membership) (stores []*api.StoreStatus) {
+	for i := range membership.Stores {
+		s := &membership.Stores[i]
+		described := &api.StoreStatus{
+			Name: s.Name, Leaving: s.Leaving(), Stocked: s.StockedAt > 0 && !membership.AwaitsStocking(s),
+			LackingBlocks: membership.Lacks(s).Count(), DamagedBlocks: s.Damaged.Count(),
+		}
+		if s.Marker != (ledger.Hash{}) {
+			described.Marker = s.Marker[:]
+		}
+		stores = append(stores, described)
+	}
+	return stores
+}
+
+func describeStoreAsks(membership *state.Membership) (asks []*api.StoreAsk) {
+	for _, a := range membership.StoreAsks() {
+		arguments := map[ledger.Verb]string{
+			ledger.VerbAddStore:      "add " + a.Order.Store,
+			ledger.VerbDropStore:     "drop " + a.Order.Store,
+			ledger.VerbWriteOffStore: "drop " + a.Order.Store + " --gone",
+			ledger.VerbCopies:        fmt.Sprint("copies ", a.Order.Copies),
+		}
+		asks = append(asks, &api.StoreAsk{Hospital: a.Hospital, Command: "kestrel archive " + arguments[a.Order.Verb]})
+	}
+	return asks
+}
+
+// storeCaveats says where the log's stores are fewer than they should be, and which step would change that.
+func storeCaveats(membership *state.Membership, settings state.StoreSettings) (caveats []string) {
+	switch {
+	case membership.ReadsBack() && membership.HasArchive() && !settings.Continues():
+		return []string{"nodes read back all that they drop, and a dead leaver takes a waiver. To end that, " + api.SecondStoreStep}
+	case membership.ReadsBack() && membership.HasArchive() && membership.Protocol >= ledger.Protocol9:
+		return []string{"the log lists its stores once most acceptors have the same names in history.stores, and the same history.copies"}
+	case membership.ReadsBack():
+		return nil
+	case len(membership.Stores) < membership.CopiesNeeded():
+		caveats = append(caveats, "one store is only a backup, so no entry leaves a node: add another with kestrel archive add, or run kestrel archive copies 1")
+	case membership.CopiesNeeded() == 1:
+		caveats = append(caveats, "entries leave the nodes with one copy in the archive, so rot there can lose them")
+	}
+	for _, name := range settings.List() {
+		if !slices.ContainsFunc(membership.Stores, func(s state.Store) bool { return s.Name == name }) {
+			caveats = append(caveats, fmt.Sprintf("the log does not list the store %s, so nothing is put there: run kestrel archive add %[1]s, or take it out of node.toml", name))
+		}
+	}
+	return caveats
+}
+
+// collectStores has a series for each store that the log lists.
+func collectStores(s scrape, archive *api.ArchiveStatus) {
+	s.gauge("archive_short_blocks", "Blocks that the log has left to the archive, and that too few stores have.", float64(archive.GetShortBlocks()))
+	lacking := describe("store_lacking_blocks", "Blocks that the log has left to the archive, and that this store has yet to be given.", "store")
+	lag := describe("store_lag_seconds", "Age of the oldest entry that is not yet stored and checked in this store.", "store")
+	for _, store := range archive.GetStores() {
+		s <- prometheus.MustNewConstMetric(lacking, prometheus.GaugeValue, float64(store.GetLackingBlocks()), store.GetName())
+		s <- prometheus.MustNewConstMetric(lag, prometheus.GaugeValue, float64(store.GetLagMs())/1000, store.GetName())
+	}
+}
