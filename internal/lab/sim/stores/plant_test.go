@@ -1,0 +1,48 @@
+package stores
+
+import (
+	"regexp"
+	"testing"
+
+	"example.com/kestrel/internal/lab/faults/plant"
+	"example.com/kestrel/internal/lab/slowtest"
+)
+
+const (
+	lossOfSafety   = "last copy"
+	lossOfLiveness = "after the last fault"
+)
+
+var plantedBugs = []struct{ name, file, old, new, breach string }{
+	{"a short block is dropped under pressure", "custody/verdict.go", "v.kept = v.Short", "v.kept = nil", lossOfSafety},
+	{"one pair checks both stores", "custody/archivers.go", "if d.shares() == 1 {", "if true {", lossOfSafety},
+	{"a trim rests on one store", "custody/verdict.go", "atLeast(membership.CopiesNeeded(), sets)", "atLeast(1, sets)", lossOfSafety},
+	{"a store is dropped before the others have its blocks", "consensus/state/stores_findings.go", "len(wanted.Common(s.Has)) == 0", "len(wanted) >= 0", lossOfSafety},
+	{"a store is dropped before the others are stocked", "consensus/state/stores_findings.go", " || s.StockedAt < r.stockingDue(&s)", "", lossOfSafety},
+	{"one worker's word is enough", "custody/vouchers.go", " || !readsBack && !v.archivers.Pairs(a.from, b.from)", "", lossOfSafety},
+	{"a leaver goes with the last copy", "custody/verdict.go", "case n > 0:", "case n < 0:", lossOfSafety},
+	{"a drop reads nothing before the switch", "custody/verdict.go", "owed.Minus(listed[0].chores.readings()).Union(v.spared)", "v.spared", lossOfSafety},
+	{"no node rescues what it alone holds", "custody/chores.go", "\tc.rescue(others)\n", "", lossOfLiveness},
+	{"a suspicion is not followed up", "custody/chores.go", "case witnesses && c.confirm():", "case false:", lossOfLiveness},
+}
+
+func TestTheSimulatorCatchesPlantedBugs(t *testing.T) {
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			edits := []plant.Edit{{File: "internal/" + bug.file, Old: bug.old, New: bug.new}}
+			if err := plant.Applies(t.Context(), edits); err != nil {
+				t.Fatal(err)
+			}
+			slowtest.Mark(t)
+			err := plant.Go(t.Context(), edits, "test", "-vet=off", "-run", "LastCopy$", plant.Module+"/internal/lab/sim/stores", "-seeds", "1000")
+			if err == nil {
+				t.Fatal("no seed caught it")
+			}
+			breach := regexp.MustCompile(`.*(` + bug.breach + `).*(\n.*-seed \d+)?`).FindString(err.Error())
+			if breach == "" {
+				t.Fatalf("the runs failed in another way: %v", err)
+			}
+			t.Log(breach)
+		})
+	}
+}
