@@ -29,7 +29,8 @@ type chores struct {
 	*store
 	marking, checking, readingBack, rescuing slot
 
-	suspicions []suspicion // one for each member, the next to be looked at first
+	suspicions []suspicion   // one for each member, the next to be looked at first
+	likely     ranges.Ranges // the rest of the suspicions whose first segment has proved to be missing
 	missingAt  ledger.Height
 	recheckAt  time.Duration
 	rechecks   uint64
@@ -84,7 +85,11 @@ func (c *chores) tick(others []*store) {
 
 // check settles one doubt of this node's about blocks that the log says the store has.
 func (c *chores) check() {
-	unread := c.unread.Minus(c.missing)
+	c.likely = c.likely.Common(c.has())
+	unread := c.likely
+	if len(unread) == 0 {
+		unread = c.unread.Minus(c.missing)
+	}
 	switch witnesses := c.witnesses(); {
 	case witnesses && len(c.unlisted) > 0:
 		c.list(c.unlisted[len(c.unlisted)-1].Top(listBlocks))
@@ -135,7 +140,7 @@ func (c *chores) suspect(from ledger.Key, blocks ranges.Ranges) {
 
 // confirm reads the first segment of a suspicion, and reports whether there was one. Only a true one costs this node more than that.
 func (c *chores) confirm() bool {
-	has := c.has().Minus(c.unread).Minus(c.log.Membership.Custody.Lost)
+	has := c.has().Minus(c.likely).Minus(c.log.Membership.Custody.Lost)
 	for i := range c.suspicions {
 		c.suspicions[i].blocks = c.suspicions[i].blocks.Common(has)
 	}
@@ -150,19 +155,25 @@ func (c *chores) confirm() bool {
 	c.checkRead(run.Bottom(1), func(d Done) bool {
 		if d.Missing.Has(run.Low) {
 			c.unlisted = c.unlisted.Union(c.has().Within(run.Bottom(8 * listBlocks)))
-			c.unread = c.unread.Union(c.has().Within(run.Bottom(lotBlocks)))
+			c.likely = c.likely.Union(c.has().Within(run.Bottom(lotBlocks)))
 		} else if i := slices.IndexFunc(c.suspicions, func(s suspicion) bool { return s.from == next.from }); i >= 0 && d.Err == nil {
 			c.suspicions[i] = suspicion{from: next.from, deafUntil: c.now + deafFor}
+		}
+		for i := range c.suspicions { // others may have been told by the same scrub, or the same outage
+			c.suspicions[i].blocks = c.suspicions[i].blocks.Minus(d.Sound)
 		}
 		return d.Err == nil
 	})
 	return true
 }
 
-func (c *chores) noteMissing(blocks ranges.Ranges) {
-	c.read = c.read.Minus(blocks)
-	c.missingAt = c.log.Height
-	c.recheckAt = max(c.recheckAt, c.now+recheckEvery)
+func (c *chores) noteReading(f Found) {
+	c.likely = c.likely.Minus(f.Sound).Minus(f.Missing)
+	if len(f.Missing) > 0 {
+		c.read = c.read.Minus(f.Missing)
+		c.missingAt = c.log.Height
+		c.recheckAt = max(c.recheckAt, c.now+recheckEvery)
+	}
 }
 
 // forgetReadings is for a store that has gone away or come back.

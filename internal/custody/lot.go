@@ -13,6 +13,8 @@ const (
 	silentAfter = 5 * askEvery
 	// An archiver that was silent or overdue is passed over for benchFor, and one that said it was unable for retryAfter.
 	benchFor = 10 * time.Second
+	// maxReaders bounds the readers of one copier's work. A check that fails for all of them may be the copier's fault.
+	maxReaders = 3
 
 	// A job is overdue after overdueFactor times what jobs have lately taken, within these bounds.
 	// That doubles each time a lot's job has been overdue, since the store may be slow for all.
@@ -37,6 +39,7 @@ type lot struct {
 	copier, reader *shift
 	copied         ranges.Ranges // by the copier's word
 	restUntil      time.Duration
+	readers        int // that this attempt has had
 	attempts       int // that have ended
 	overdue        int // how many of its jobs have been
 }
@@ -88,7 +91,7 @@ func (l *lot) begin(f *filler, wanted ranges.Ranges, at ledger.Height) bool {
 	}
 	node, ok := f.pick(f.archivers.Order(l.turn()))
 	if ok {
-		l.copier = newShift(f, node, job)
+		l.copier, l.readers = newShift(f, node, job), 0
 	}
 	return ok
 }
@@ -106,6 +109,7 @@ func (l *lot) beginReading(f *filler) {
 	}
 	if node, ok := f.pick(rota); ok {
 		l.reader = newShift(f, node, job)
+		l.readers++
 	} else {
 		l.fail(f)
 	}
@@ -139,7 +143,7 @@ func (l *lot) hear(f *filler, r Report) {
 // passOn takes the turn from the archiver that the lot waits for.
 func (l *lot) passOn(f *filler, bench time.Duration) {
 	f.bench(l.shift().node, bench)
-	if l.reader != nil && !f.log.Membership.ReadsBack() {
+	if l.reader != nil && l.readers < maxReaders && !f.log.Membership.ReadsBack() {
 		l.beginReading(f)
 	} else {
 		l.fail(f)

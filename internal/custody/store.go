@@ -101,7 +101,7 @@ func (s *store) follow(record state.Store) {
 	}
 	s.missing = s.missing.Common(record.Has).Minus(membership.Custody.Lost)
 	s.unlisted = s.unlisted.Common(record.Has)
-	s.unread = s.unread.Common(record.Has)
+	s.unread = s.unread.Common(record.Has).Without(below(membership.KeepFrom))
 	s.withheld = s.withheld.Common(s.missing.Union(record.Damaged))
 }
 
@@ -152,10 +152,10 @@ func (s *store) noteReading(f Found) {
 	if f.Withheld != nil {
 		s.withheld, s.whyWithheld = s.withheld.Union(f.Missing), f.Withheld
 	}
+	s.chores.noteReading(f)
 	if len(f.Missing) > 0 {
 		s.vouchers.retract(f.Missing)
 		s.worker.retract(f.Missing)
-		s.chores.noteMissing(f.Missing)
 	}
 }
 

@@ -78,7 +78,10 @@ func (w *worker) begin(job Job, sources []string) {
 	a := &assignment{job: job, answer: Report{Kind: Working, Job: job}}
 	w.jobs = append(w.jobs, a)
 	a.task = w.run(Task{Kind: job.Kind, Blocks: job.Blocks, Sources: sources}, func(d Done) {
-		sound := d.Sound.Minus(d.Missing).Within(job.Blocks).Without(ranges.Range{})
+		var sound ranges.Ranges
+		if !job.stocks() {
+			sound = d.Sound.Minus(d.Missing).Within(job.Blocks)
+		}
 		a.answer = Report{Kind: Finished, Job: job, Blocks: sound[:min(len(sound), maxReportRuns)], Wrote: d.Wrote}
 		if d.Err != nil && len(sound) == 0 {
 			a.answer = Report{Kind: Unable, Job: job}

@@ -279,6 +279,9 @@ func (l *log) release() {
 		if len(agreed) < l.charter.Acceptors.Majority() || !hasRead || !l.mayRelease(leaver) {
 			continue
 		}
+		if last := leaver.pinned.Common(l.membership.InNoStore()); len(last) > 0 {
+			l.fail("a last copy is at risk: %s is released with %v, which the log has in no store", leaver.name, last)
+		}
 		next := *l.membership
 		next.Members = slices.Clone(next.Members)
 		next.Member(leaver.key).Standing = state.Released

@@ -200,7 +200,7 @@ func (n *node) send(report custody.Report, to []ledger.Key) {
 
 // begin does a task at one moment, and reports it at a later one. A node that is paused does neither until it wakes.
 func (n *node) begin(task custody.Task) {
-	n.Counts["task"]++
+	n.note("task", "%s: kind %d on %s, %v", n.name, task.Kind, task.Store, task.Blocks)
 	n.tasks[task.ID] = true
 	machine := n.machine
 	var later func(delay time.Duration, do func())

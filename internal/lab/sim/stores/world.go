@@ -130,7 +130,7 @@ func (w *World) unsettled() string {
 	for _, record := range membership.ListedStores() {
 		lacking := membership.Trimmed().Minus(record.Has.Common(w.store(record.Name).sound))
 		if len(lacking) > 0 || record.Leaving() || membership.AwaitsStocking(&record) {
-			return fmt.Sprintf("the store %s lacks %v, is leaving, or is not stocked: %+v", record.Name, lacking, record)
+			return fmt.Sprintf("the store %s lacks %v (leaving since %d, marked at %d, stocked at %d)", record.Name, lacking, record.LeavingSince, record.MarkedAt, record.StockedAt)
 		}
 	}
 	for _, n := range w.nodes {

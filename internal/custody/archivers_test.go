@@ -1,0 +1,91 @@
+package custody
+
+import (
+	"math/bits"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/ledger"
+)
+
+func TestNoPairCountsForTwoStoresAndEveryMajorityHasAPairForEach(t *testing.T) {
+	for _, stores := range [][]string{{"main", "second"}, {"main", "second", "third"}} {
+		for hospitals := 2 * len(stores); hospitals <= 18; hospitals++ {
+			m := members(3, hospitals-3, stores...)
+			dealt := map[[2]int]int{}
+			for _, store := range stores {
+				a, partners := NewArchivers(m, key(0), store), make([]uint, hospitals)
+				for i := range hospitals * hospitals {
+					if x, y := i/hospitals, i%hospitals; a.Pairs(key(x), key(y)) {
+						partners[x] |= 1 << y
+						dealt[[2]int{x, y}]++
+					}
+				}
+				for up := range uint(1) << hospitals {
+					paired := bits.OnesCount(up) != hospitals/2+1
+					for x := 0; !paired && x < hospitals; x++ {
+						paired = up>>x&1 == 1 && partners[x]&up != 0
+					}
+					if !paired {
+						t.Fatalf("of %d hospitals, the majority %b has no pair for %s of %v", hospitals, up, store, stores)
+					}
+				}
+				if a.Caveat() != "" {
+					t.Errorf("with %d hospitals: %s", hospitals, a.Caveat())
+				}
+			}
+			for pair, count := range dealt {
+				if count != 1 || len(dealt) != hospitals*(hospitals-1) {
+					t.Fatalf("of %d hospitals, %v count for %d stores", hospitals, pair, count)
+				}
+			}
+		}
+	}
+}
+
+func TestAmongManyHospitalsNoChangeOfMembersMovesAPair(t *testing.T) {
+	before, after := members(5, 20, "main", "second"), members(5, 20, "main", "second")
+	after.Members[1].Enrolment.Hospital = "a newcomer"
+	a, b := NewArchivers(before, key(0), "main"), NewArchivers(after, key(0), "main")
+	for x := 2; x < 25; x++ {
+		for y := 2; y < 25; y++ {
+			if a.Pairs(key(x), key(y)) != b.Pairs(key(x), key(y)) {
+				t.Fatalf("the pair %d and %d has moved", x, y)
+			}
+		}
+	}
+}
+
+func TestSmallClustersUseAnyPairAndSaySo(t *testing.T) {
+	for hospitals, want := range map[string]string{"abc": "could vouch for more than one store", "aab": "only two hospitals", "aaa": "every acceptor is of a", "a": "every acceptor is of a"} {
+		m := members(len(hospitals), 0, "main", "second")
+		for i := range m.Members {
+			m.Members[i].Enrolment.Hospital = hospitals[i : i+1]
+		}
+		for _, store := range []string{"main", "second"} {
+			a := NewArchivers(m, key(0), store)
+			if !a.Pairs(key(0), key(len(hospitals)-1)) || !strings.Contains(a.Caveat(), want) || len(a.Order(0)) != len(hospitals) {
+				t.Errorf("%s: the store %s has the rota %v, and the caveat %q", hospitals, store, a.Order(0), a.Caveat())
+			}
+			if hospitals == "aab" && a.Pairs(key(0), key(1)) || len(hospitals) > 1 && a.Pairs(key(1), key(1)) {
+				t.Errorf("%s: one hospital's word is enough", hospitals)
+			}
+		}
+	}
+}
+
+func TestADeadNodesShareIsSpreadOverTheRest(t *testing.T) {
+	a := NewArchivers(members(3, 8, "main"), key(0), "main")
+	standIns := map[ledger.Key]int{}
+	for turn := range uint64(8 * 7) {
+		if order := a.Order(turn); order[0] == key(3) {
+			standIns[order[1]]++
+		} else if !slices.Equal(order[8:], rotated([]ledger.Key{key(1), key(2), key(0)}, turn)) {
+			t.Fatalf("the acceptors do not come last in %v", order)
+		}
+	}
+	if len(standIns) != 7 {
+		t.Errorf("its stand-ins are %v", standIns)
+	}
+}
