@@ -28,7 +28,7 @@ const (
 	traffic    promise = "traffic"    // nor do hospitals take in more for each committed byte
 	work       promise = "work"       // nor do processors and disks do more
 	background promise = "background" // history takes what the live log leaves of a link, and at least the floor
-	archived   promise = "archive"    // the archive keeps up, takes in the log once, and has it read back once
+	archived   promise = "archive"    // each store keeps up, takes in the log once, and has it read back once
 )
 
 // A run has one load throughout. The cluster warms up, is calm, has its trouble, gets over it, and must be normal again.
@@ -220,7 +220,6 @@ func (c *cluster) judgeCosts(late tally) {
 }
 
 // judgeArchive leaves out what the acceptors read. That is their scrub, whose rate is fixed and is not scaled here.
-// It also leaves out a replica's one reading of the segments that it drops.
 func (c *cluster) judgeArchive() {
 	began := time.Now()
 	c.await(archived, "the archive to have every entry", func() bool { return c.archiveStatus().LagSeconds == 0 })
@@ -230,10 +229,12 @@ func (c *cluster) judgeArchive() {
 	if c.shortFor > 0 {
 		times *= 2 // hospitals fall behind unevenly, so any of the run's few segments may need a stand-in
 	}
-	uploaded := all.bytes(func(f Flow) bool { return f.To == c.bucket })
-	c.atMost(archived, "the bytes uploaded for each committed byte", uploaded/float64(all.committed), times)
-	readBack := all.bytes(func(f Flow) bool { return f.From == c.bucket && c.isHospital(f.To) }) - float64(c.rereads.beforeDrops(c.hospitals, int(uploaded)))
-	c.atMost(archived, "the bytes read back for each committed byte", readBack/float64(all.committed), times)
+	for _, s := range c.stores {
+		uploaded := all.perByte(func(f Flow) bool { return f.To == s.Machine })
+		c.atMost(archived, "the bytes uploaded to "+s.Name+" for each committed byte", uploaded, times)
+		readBack := all.perByte(func(f Flow) bool { return f.From == s.Machine && c.isHospital(f.To) })
+		c.atMost(archived, "the bytes read back from "+s.Name+" for each committed byte", readBack, times)
+	}
 }
 
 func (c *cluster) within(p promise, what string, took, bound time.Duration) {

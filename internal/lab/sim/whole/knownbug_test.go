@@ -34,12 +34,3 @@ func TestKnownBugALateReaderLeavesMuchOfItsLinkIdle(t *testing.T) {
 	s.trouble = func(c *cluster) { c.catchUp(10 * time.Second) }
 	playToMiss(t, s)
 }
-
-// This is the bound of judgeArchive as it first was, with nothing left out for what replicas read before a drop.
-func TestKnownBugReplicasThatDropReadTheArchiveManyTimes(t *testing.T) {
-	const what = "all the bytes that hospitals read back for each committed byte"
-	playToMiss(t, story{layout: layout{shares: fourHospitals, adjust: keepLittle}, misses: what, trouble: func(c *cluster) {
-		time.Sleep(10 * time.Second)
-		c.atMost(archived, what, c.tally().perByte(func(f Flow) bool { return f.From == c.bucket && c.isHospital(f.To) }), once)
-	}})
-}

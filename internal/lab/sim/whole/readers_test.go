@@ -174,18 +174,15 @@ func readOneHospital(c *cluster) {
 	c.atMost(traffic, "the bytes that the visitor took in for each", taken/returned, framing)
 }
 
-// rereads counts the bytes of bodies that each machine takes from the bucket. It leaves out an object's first reading, which is its check.
-// It counts apart the one whole reading that each machine owes a segment's three objects before it drops their blocks.
+// rereads counts the bytes of bodies that each machine takes from the stores. It leaves out an object's first reading, which is its check.
 type rereads struct {
-	mu         sync.Mutex
-	read       map[string]bool // by path, and by machine and path
-	bytes      map[string]int  // by machine
-	beforeDrop map[string]int  // likewise
+	mu    sync.Mutex
+	read  map[string]bool // by path
+	bytes map[string]int  // by machine
 }
 
 func (r *rereads) note(request *http.Request, answer http.Header) {
-	is := func(kind archive.Kind) bool { return strings.Contains(request.URL.Path, "/"+string(kind)+"/") }
-	if request.Method != http.MethodGet || !is(archive.Bodies) && !is(archive.Outlines) && !is(archive.Evidence) {
+	if request.Method != http.MethodGet || !isOf(archive.Bodies, request.URL.Path) {
 		return
 	}
 	r.mu.Lock()
@@ -193,17 +190,11 @@ func (r *rereads) note(request *http.Request, answer http.Header) {
 	if r.read == nil {
 		r.read = map[string]bool{}
 		r.bytes = map[string]int{}
-		r.beforeDrop = map[string]int{}
 	}
 	if r.read[request.URL.Path] {
 		machine, _, _ := strings.Cut(request.RemoteAddr, ":")
 		length, _ := strconv.Atoi(answer.Get("Content-Length")) // a refusal has none
-		if own := machine + request.URL.Path; request.Header.Get("Range") == "" && !r.read[own] {
-			r.read[own] = true
-			r.beforeDrop[machine] += length
-		} else if is(archive.Bodies) {
-			r.bytes[machine] += length
-		}
+		r.bytes[machine] += length
 	}
 	r.read[request.URL.Path] = true
 }
@@ -212,16 +203,4 @@ func (r *rereads) by(machine string) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.bytes[machine]
-}
-
-// beforeDrops allows each hospital no more than the part of the archive that is beyond its retention, and a segment that straddles the edge.
-// So nothing is left out in a story that is too short for a drop.
-func (r *rereads) beforeDrops(hospitals []*hospital, uploaded int) (bytes int) {
-	const segmentBytes = 8 * mb
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, h := range hospitals {
-		bytes += min(r.beforeDrop[h.Name], max(0, uploaded-int(h.config.RetainBytes)+segmentBytes))
-	}
-	return bytes
 }

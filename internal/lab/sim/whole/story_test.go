@@ -267,7 +267,9 @@ func stopTheLog(c *cluster) {
 
 // Every upload is late, and no stand-in would help.
 func slowBucket(c *cluster) {
-	setLink(c.bucket, logRate/2)
+	for _, s := range c.stores {
+		setLink(s.Machine, logRate/2)
+	}
 	time.Sleep(7 * time.Second)
 }
 
@@ -277,8 +279,8 @@ func slowOneUploader(c *cluster) {
 	c.await(archived, "an upload to begin", func() bool {
 		lately := c.during(pollEvery)
 		for _, h := range c.hospitals {
-			if lately.flows[Flow{h.Machine, c.bucket, bucketPort}] > trickle {
-				c.network.Path(h.Machine, c.bucket).Set(Speed{BytesPerSecond: trickle})
+			if lately.flows[Flow{h.Machine, c.stores[0].Machine, bucketPort}] > trickle {
+				c.network.Path(h.Machine, c.stores[0].Machine).Set(Speed{BytesPerSecond: trickle})
 				return true
 			}
 		}

@@ -54,10 +54,10 @@ func (c *cluster) fromPackers(f Flow) bool { return f.Port == clientPort && c.is
 // toAcceptors counts a copy alike whether its packer or another acceptor sent it.
 // It leaves out the spares, since a newcomer's history is not a cost of lateness.
 func (c *cluster) toAcceptors(f Flow) bool {
-	return f.From != c.bucket && slices.ContainsFunc(c.seats[:acceptors], func(m *member) bool { return m.Machine == f.To })
+	return !c.isStore(f.From) && slices.ContainsFunc(c.seats[:acceptors], func(m *member) bool { return m.Machine == f.To })
 }
 
-func (c *cluster) toHospitals(f Flow) bool { return f.From != c.bucket && c.isHospital(f.To) }
+func (c *cluster) toHospitals(f Flow) bool { return !c.isStore(f.From) && c.isHospital(f.To) }
 
 func (c *cluster) isHospital(m *Machine) bool {
 	return slices.ContainsFunc(c.hospitals, func(h *hospital) bool { return h.Machine == m })
