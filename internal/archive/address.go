@@ -19,7 +19,7 @@ import (
 
 var (
 	commonSettings = []string{"expire", "from", "lost"}
-	s3Settings     = []string{"endpoint", "region", "sse", "kms_key"}
+	s3Settings     = []string{"endpoint", "region", "profile", "sse", "kms_key"}
 )
 
 // An Address says where an archive is: file:///PATH or s3://BUCKET/PREFIX, with the settings of docs/design/storage.md as its query.
@@ -29,6 +29,7 @@ type Address struct {
 
 	endpoint   *url.URL // nil if the address names none
 	region     string
+	profile    string             // in the AWS files; empty for the usual keys
 	encryption encrypt.ServerSide // may be nil
 
 	expire    time.Duration
@@ -107,7 +108,10 @@ func (a *Address) setCommon(query url.Values) (err error) {
 }
 
 func (a *Address) setS3(query url.Values) (err error) {
-	a.region = query.Get("region")
+	a.region, a.profile = query.Get("region"), query.Get("profile")
+	if query.Has("profile") && a.profile == "" {
+		return errors.New("profile must name one in the AWS credentials file")
+	}
 	if query.Has("endpoint") {
 		if a.endpoint, err = parseEndpoint(query.Get("endpoint")); err != nil {
 			return fmt.Errorf("its endpoint %w", err)

@@ -15,17 +15,19 @@ import (
 const amazonEndpoint = "https://s3.amazonaws.com"
 
 // usualEndpoint returns the store that AWS's own tools would use here. A site that has pointed those at its own store must not reach Amazon.
-func usualEndpoint() (*url.URL, error) {
+// A profile that the address names goes before the environment, which is set for another store.
+func usualEndpoint(profile string) (*url.URL, error) {
 	source := "AWS_ENDPOINT_URL_S3"
 	if os.Getenv(source) == "" {
 		source = "AWS_ENDPOINT_URL"
 	}
 	text := os.Getenv(source)
-	if text == "" {
-		source = "endpoint_url in the AWS profile"
-		var err error
-		if text, err = profileEndpoint(); err != nil {
+	if text == "" || profile != "" {
+		ofProfile, err := profileEndpoint(profile)
+		if err != nil {
 			return nil, fmt.Errorf("%w: give endpoint=URL", err)
+		} else if ofProfile != "" {
+			source, text = "endpoint_url in the AWS profile", ofProfile
 		}
 	}
 	endpoint, err := parseEndpoint(cmp.Or(text, amazonEndpoint))
@@ -36,13 +38,13 @@ func usualEndpoint() (*url.URL, error) {
 }
 
 // profileEndpoint returns the endpoint that the AWS configuration file gives, or nothing.
-func profileEndpoint() (string, error) {
+func profileEndpoint(name string) (string, error) {
 	home, _ := os.UserHomeDir() // with no home there is no such file
 	file, err := ini.LooseLoad(cmp.Or(os.Getenv("AWS_CONFIG_FILE"), filepath.Join(home, ".aws", "config")))
 	if err != nil {
 		return "", fmt.Errorf("the AWS configuration file cannot be read: %w", err)
 	}
-	name := cmp.Or(os.Getenv("AWS_PROFILE"), "default")
+	name = cmp.Or(name, os.Getenv("AWS_PROFILE"), "default")
 	for _, profile := range []*ini.Section{file.Section("profile " + name), file.Section(name)} {
 		if profile.HasKey("services") {
 			return "", errors.New("the AWS profile has a services section, which Kestrel does not read")
@@ -59,7 +61,11 @@ var errNoKeys = errors.New("there are no keys for the store")
 // chain of sources would hide why one has failed, and send the request unsigned.
 type keys struct{ credentials.Provider }
 
-func newKeys() *credentials.Credentials {
+// newKeys takes those of a profile from the files alone, so that two stores can have keys of their own.
+func newKeys(profile string) *credentials.Credentials {
+	if profile != "" {
+		return credentials.New(keys{&credentials.FileAWSCredentials{Profile: profile}})
+	}
 	if inEnvironment, _ := new(credentials.EnvAWS).Retrieve(); inEnvironment.AccessKeyID != "" || inEnvironment.SecretAccessKey != "" {
 		return credentials.New(keys{new(credentials.EnvAWS)})
 	}
