@@ -14,21 +14,56 @@ import (
 // Segments pass between stores as verified blocks. Every other object passes as its bytes, since only its own readers can
 // judge it: the copy is checked against the hash in its name, and is then exactly as good as the original.
 
-// LooseKinds is every kind of object that is no part of a segment. A kind comes after those that its objects name.
-var LooseKinds = []Kind{eras, charters, Headers, chunks, snapshots, replay, OldRecords, Records}
+// An Object is the whole of a name in a store.
+type Object struct {
+	Kind Kind
+	Name
+}
 
-// Objects yields the names of a kind's objects, of every era, whatever their sizes in the store.
-func (a *Archive) Objects(ctx context.Context, kind Kind) iter.Seq2[Name, error] {
-	return func(yield func(Name, error) bool) {
-		c := a.everyEra(kind)
-		for {
-			bounded, cancel := context.WithTimeout(ctx, ReadTimeout)
-			more, err := c.next(bounded)
-			cancel()
-			if err != nil {
-				yield(Name{}, err)
+// IsLaterThan reports whether an object's name shows that it was stored after a block was made.
+func (o Object) IsLaterThan(block *ledger.Header) bool {
+	switch o.Kind {
+	case Records, OldRecords:
+		return o.High > ledger.Height(block.Time/1000)
+	case snapshots, chunks, replay, Headers:
+		return o.High > block.Height && o.Era >= block.Round.Generation.Era()
+	}
+	return false
+}
+
+// looseKinds is every kind of object that is no part of a segment. The recoveries come first, since they say which segments are given up.
+var looseKinds = []Kind{eras, charters, Headers, chunks, snapshots, replay, OldRecords, Records}
+
+// Loose yields every object that no copying of the log's blocks would bring to another store, whatever its size in this one:
+// those that are no part of a segment, and the segments that a recovery has given up.
+func (r *Reader) Loose(ctx context.Context) iter.Seq2[Object, error] {
+	var cursors []*cursor
+	for _, kind := range looseKinds {
+		cursors = append(cursors, r.archive.everyEra(kind))
+	}
+	for era := range r.lineage.Latest() {
+		kept := ledger.Height(maxHeight)
+		for _, recovery := range r.lineage.Recoveries() {
+			if recovery.Era() > era {
+				kept = min(kept, recovery.Base.Height)
 			}
-			if !more || !yield(c.name, nil) {
+		}
+		for _, kind := range []Kind{Bodies, Outlines, Evidence} {
+			cursors = append(cursors, r.archive.oneEra(kind, era, min(kept+1, maxHeight)))
+		}
+	}
+	return func(yield func(Object, error) bool) {
+		for len(cursors) > 0 {
+			bounded, cancel := context.WithTimeout(ctx, ReadTimeout)
+			more, err := cursors[0].next(bounded)
+			cancel()
+			switch {
+			case err != nil:
+				yield(Object{}, err)
+				return
+			case !more:
+				cursors = cursors[1:]
+			case !yield(Object{cursors[0].kind, cursors[0].name}, nil):
 				return
 			}
 		}
@@ -40,7 +75,8 @@ var ErrNotCopied = errors.New("it has not been copied")
 
 // CheckCopy fails with ErrNotCopied if another store gives an object, and this one gives none with the same content.
 // An object that neither store has whole is nothing to copy. One that the other store withholds is an error, since it may be whole.
-func (a *Archive) CheckCopy(ctx context.Context, from *Archive, kind Kind, n Name) error {
+func (a *Archive) CheckCopy(ctx context.Context, from *Archive, o Object) error {
+	kind, n := o.Kind, o.Name
 	data, err := a.lackedObject(ctx, from, kind, n)
 	if data != nil {
 		return fmt.Errorf("object %s: %w", n.path(kind), ErrNotCopied)
@@ -50,7 +86,8 @@ func (a *Archive) CheckCopy(ctx context.Context, from *Archive, kind Kind, n Nam
 
 // CopyObject stores what [Archive.CheckCopy] would find lacking, and reports whether it has. The caller checks the marker.
 // The copy keeps the object's name, unless a rotten or false object has that here.
-func (a *Archive) CopyObject(ctx context.Context, from *Archive, kind Kind, n Name) (wrote bool, _ error) {
+func (a *Archive) CopyObject(ctx context.Context, from *Archive, o Object) (wrote bool, _ error) {
+	kind, n := o.Kind, o.Name
 	data, err := a.lackedObject(ctx, from, kind, n)
 	if data == nil {
 		return false, err
@@ -79,8 +116,8 @@ func (a *Archive) lackedObject(ctx context.Context, from *Archive, kind Kind, n 
 		return nil, err
 	}
 	found := false
-	listErr := a.each(ctx, kind, n.High, func(twin Name) bool {
-		if twin.Range == n.Range && twin.Bytes == n.Bytes && twin.Hash != n.Hash {
+	listErr := merge(ctx, rightSized(func(twin Name) bool {
+		if twin.Range == n.Range && twin.Era == n.Era && twin.Bytes == n.Bytes && twin.Hash != n.Hash {
 			var own []byte
 			if own, err = a.getBytes(ctx, kind, twin); err == nil {
 				found = bytes.HasPrefix(own, a.label()) && bytes.Equal(own[headBytes:], data[headBytes:])
@@ -89,7 +126,7 @@ func (a *Archive) lackedObject(ctx context.Context, from *Archive, kind Kind, n 
 			}
 		}
 		return twin.High == n.High && !found && err == nil
-	})
+	}), a.oneEra(kind, n.Era, n.High))
 	if err = errors.Join(err, listErr); found || err != nil {
 		return nil, err
 	}

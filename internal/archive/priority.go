@@ -42,6 +42,12 @@ func (c Class) Apply(ctx context.Context) context.Context {
 	return context.WithValue(ctx, classKey{}, c)
 }
 
+// ClassOf returns the class of a context's requests.
+func ClassOf(ctx context.Context) Class {
+	class, _ := ctx.Value(classKey{}).(Class)
+	return class
+}
+
 // SetBehind says whether the store is falling behind the log, though it takes uploads.
 func (a *Archive) SetBehind(behind bool) {
 	if a.traffic.behind.Swap(behind) != behind {
@@ -66,7 +72,7 @@ func (t *traffic) begin(ctx context.Context, bytes uint64) (end func(), _ error)
 	if bytes < leastQueuedBytes {
 		return func() {}, nil
 	}
-	class, _ := ctx.Value(classKey{}).(Class)
+	class := ClassOf(ctx)
 	for {
 		changed, rested := t.admit(class)
 		if changed == nil {

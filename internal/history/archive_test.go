@@ -63,7 +63,7 @@ func (c *historyCluster) archived(address string, through ledger.Height) Config 
 			}
 		})
 	}
-	return Config{Archive: a, Archiver: new(fakeArchiver)}
+	return Config{Archive: archive.Only(a), Archiver: new(fakeArchiver)}
 }
 
 func TestNewcomerLivesOffTheArchive(t *testing.T) {

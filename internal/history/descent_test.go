@@ -79,7 +79,7 @@ func TestAPeersGhostIsNeverReturned(t *testing.T) {
 func TestAnArchivedGhostHidesNothing(t *testing.T) {
 	haunted(t, func(c *historyCluster, ghost *ledgertest.Log) {
 		config := c.archived("file://"+c.TempDir(), 100)
-		_, err := config.Archive.Put(c.Context(), ledger.Hash{1}, c.log.Lineage, archive.Spans{*ghost.Span(ghostAt, ghostAt)})
+		_, err := config.Archive.Store("main").Put(c.Context(), ledger.Hash{1}, c.log.Lineage, archive.Spans{*ghost.Span(ghostAt, ghostAt)})
 		c.must(err)
 		c.keepFrom.Store(90)
 		spare := c.start(3, config).follow(99, 100)

@@ -23,7 +23,7 @@ func TestASilentStoreHoldsUpNoReadThatPeersCanServe(t *testing.T) {
 		c.must(err)
 		c.keepFrom.Store(21)
 		c.start(1, Config{}).followOutlines(1, 30, true)
-		n := c.start(0, Config{Archive: silent, Archiver: new(fakeArchiver)}).followOutlines(11, 30, false)
+		n := c.start(0, Config{Archive: archive.Only(silent), Archiver: new(fakeArchiver)}).followOutlines(11, 30, false)
 		n.notePeersLack(21)
 		for _, from := range []ledger.Height{5, 12} { // it has the outline of the second
 			ctx, cancel := context.WithTimeout(c.Context(), 5*time.Second)

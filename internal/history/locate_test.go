@@ -87,7 +87,7 @@ func TestAHintThatCannotBeCheckedDiscardsNothing(t *testing.T) {
 func TestAnArchivedGhostMovesNoPosition(t *testing.T) {
 	haunted(t, func(c *historyCluster, ghost *ledgertest.Log) {
 		config := c.archived("file://"+c.TempDir(), 100)
-		_, err := config.Archive.Put(c.Context(), ledger.Hash{1}, c.log.Lineage, archive.Spans{*ghost.Span(ghostAt, ghostAt)})
+		_, err := config.Archive.Store("main").Put(c.Context(), ledger.Hash{1}, c.log.Lineage, archive.Spans{*ghost.Span(ghostAt, ghostAt)})
 		c.must(err)
 		c.keepFrom.Store(90)
 		c.start(0, Config{}).commitAll(ghost)

@@ -46,7 +46,7 @@ func TestNeitherPeersNorTheArchiveHoldUpTheOther(t *testing.T) {
 		return "", archive.ErrNotArchived
 	}
 	synctest.Test(t, func(t *testing.T) {
-		h := &History{archive: new(archive.Reader)}
+		h := &History{archive: new(archive.SetReader)}
 		for i, step := range []struct {
 			peers, archive source
 			want           string

@@ -88,13 +88,8 @@ func (h *History) archivedEvidence(ctx context.Context, heights blockstore.Range
 	} else if !archive.Unusable(segmentErr) || heights.High >= h.evidenceFrom() {
 		return nil, segmentErr
 	}
-	for name, err := range h.config.Archive.SealedAt(ctx, heights.High) {
-		if err != nil {
-			return nil, err
-		}
-		if tile, err := h.config.Archive.GetSealed(ctx, name); err == nil && narrowAndCheck(tile) == nil {
-			return tile, nil
-		}
+	if tile, err := h.archive.Sealed(ctx, heights.High, narrowAndCheck); !archive.Lacks(err) {
+		return tile, err
 	}
 	return nil, segmentErr
 }

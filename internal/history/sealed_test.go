@@ -47,7 +47,7 @@ func (c *historyCluster) sealed(dir string) Config {
 
 func (c *historyCluster) seal(config Config, through ledger.Height) {
 	c.log.State.Membership.Archive = ledger.Hash{1}
-	_, err := config.Archive.PutSealed(c.Context(), ledger.Hash{1}, evidenceOf(c.log, 1, through))
+	_, err := config.Archive.Store("main").PutSealed(c.Context(), ledger.Hash{1}, evidenceOf(c.log, 1, through))
 	c.must(err)
 	c.keepFrom.Store(uint64(through + 1))
 	c.record(func(custody *state.Custody) { custody.EvidenceFrom = through + 1 })
@@ -126,7 +126,7 @@ func TestASealedTileLeadsThroughALostSegment(t *testing.T) {
 		for i := range forged.Proposals {
 			forged.Proposals[i].Signature[0] ^= 1
 		}
-		_, err := config.Archive.PutSealed(c.Context(), ledger.Hash{1}, forged)
+		_, err := config.Archive.Store("main").PutSealed(c.Context(), ledger.Hash{1}, forged)
 		c.must(err)
 		c.seal(config, 120)
 		n := c.start(0, config).follow(121, 126)

@@ -135,7 +135,7 @@ func TestABareSegmentHidesNoBetterOne(t *testing.T) {
 			spans = append(spans, *c.log.Span(h-9, h))
 		}
 		for _, segment := range []archive.Spans{spans, {*c.log.Span(1, longLog-2)}} {
-			_, err := config.Archive.Put(c.Context(), ledger.Hash{1}, c.log.Lineage, segment)
+			_, err := config.Archive.Store("main").Put(c.Context(), ledger.Hash{1}, c.log.Lineage, segment)
 			c.must(err)
 		}
 		c.keepFrom.Store(longLog - 1)

@@ -62,7 +62,7 @@ func TestEntriesThatHaveRottedInTheStoreAreGoneOnceTheyAreWrittenOff(t *testing.
 		c.log.State.Membership.Archive = marker
 		c.record(func(custody *state.Custody) { custody.ExpiredBelow = 21 })
 		c.keepFrom.Store(31)
-		n := c.start(0, Config{Archive: a, Archiver: new(fakeArchiver)}).follow(31, 40)
+		n := c.start(0, Config{Archive: archive.Only(a), Archiver: new(fakeArchiver)}).follow(31, 40)
 		c.await("it has all the evidence", func() bool { return n.store.Inventory().Proven.Has(1) })
 		if _, err := n.Read(c.Context(), 12, 1); !errors.Is(err, archive.ErrWithheld) || errors.As(err, new(*GoneError)) {
 			c.Errorf("before the write-off a read gives %v", err)

@@ -1,0 +1,221 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/ledger"
+)
+
+// The scrub goes round each store twice: quickly by its listing, which finds what has been deleted or cut short, and slowly by
+// reading it. On a large log the reading is a sample. It need be no more, since a block is lost only if every store loses it.
+
+const (
+	// listEvery keeps the acceptors' listings to a thirtieth of the bytes of the peak. They still go over 200 times as fast as the log.
+	listEvery = 4 * time.Second
+
+	// The acceptors share this rate of reading from each store while the log is idle.
+	idleBytesPerSecond = 2 << 20
+	// While the log grows they share this rate, and one part in growthShare of the log's.
+	busyBytesPerSecond = 512 << 10
+	growthShare        = 64
+	// The log counts as growing for this long after its last entry.
+	busyFor = 3 * time.Second
+)
+
+// listingChore lists a lot at each step.
+type listingChore struct {
+	store *Store
+	rota  rota
+}
+
+func newListing(s *Store) chore {
+	return (&listingChore{store: s, rota: rota{lotBlocks: listBlocks}}).step
+}
+
+func (l *listingChore) step(ctx context.Context, w *watch) time.Duration {
+	s, began := l.store, time.Now()
+	blocks := l.rota.next(w)
+	if blocks.Len() == 0 {
+		s.problems.set(unlisted, nil)
+		return disk.LeastScrubPause
+	}
+	r, err := s.List(ctx, w.marker, blocks)
+	s.tell(w.marker, r)
+	if err != nil {
+		s.problems.set(unlisted, s.unlessAway(ctx, w.marker, err))
+		return disk.LeastScrubPause
+	}
+	s.problems.set(unlisted, nil)
+	l.rota.take(blocks.High + 1)
+	return max(pace.TimeFor(float64(blocks.Len()), listBlocks/listEvery.Seconds()), restFactor*time.Since(began))
+}
+
+// tell passes on what the scrub has found.
+func (s *Store) tell(marker ledger.Hash, r Result) {
+	if len(r.Sound)+len(r.Missing) > 0 {
+		s.config.Found(s.name, marker, r)
+	}
+}
+
+// unlessAway returns the failure of a chore, unless the whole store is away, which is another problem.
+func (s *Store) unlessAway(ctx context.Context, marker ledger.Hash, err error) error {
+	if err == nil || s.checkMarker(ctx, marker) != nil {
+		return nil
+	}
+	return err
+}
+
+// readingChore reads a segment at each step that the rate allows.
+type readingChore struct {
+	store *Store
+	rota  rota
+
+	debt         float64 // bytes that were read, and that the rate has yet to allow
+	paidAt       time.Time
+	head         ledger.Header // the log's at that time
+	grewAt       time.Time
+	roundBegan   time.Time
+	failingSince time.Time // zero if the last step succeeded
+}
+
+func newReading(s *Store) chore {
+	return (&readingChore{store: s, rota: rota{lotBlocks: segmentBlocks}}).step
+}
+
+func (c *readingChore) step(ctx context.Context, w *watch) time.Duration {
+	s := c.store
+	if wait := c.pay(w); wait > 0 {
+		return min(wait, choreEvery)
+	} else if c.roundBegan.IsZero() {
+		c.roundBegan = time.Now()
+	}
+	blocks := c.rota.next(w)
+	if blocks.Len() == 0 {
+		return c.endRound(w)
+	}
+	var next ledger.Height
+	r, err := s.marked(ctx, w.marker, func(r *Result) error {
+		bytes, err := bounded(ctx, func(ctx context.Context) (bytes uint64, err error) {
+			next, bytes, err = s.readOne(ctx, blocks, r)
+			return bytes, err
+		})
+		c.debt = float64(bytes) * float64(w.acceptors)
+		if len(r.Sound) > 0 {
+			s.sample.add(bytes, r.Sound.Count())
+		}
+		return err
+	})
+	s.tell(w.marker, r)
+	if err != nil && !errors.Is(err, ErrNotLinked) {
+		c.noteFailure(s.unlessAway(ctx, w.marker, err))
+		return disk.LeastScrubPause
+	}
+	c.noteFailure(nil)
+	c.rota.take(next)
+	return stepPause
+}
+
+// pay takes off the debt what the rate has allowed since the last step. It returns how long the rest will take.
+func (c *readingChore) pay(w *watch) time.Duration {
+	now, head := time.Now(), w.status.Committed
+	if c.paidAt.IsZero() {
+		c.paidAt, c.head = now, head
+		return choreEvery / 4 // to see whether the log grows
+	}
+	if head.End() > c.head.End() {
+		if c.grewAt.IsZero() && c.roundBegan.IsZero() { // acceptors that all began with a segment would far exceed the rate
+			c.debt = rand.Float64() * segmentBytes //nolint:gosec // any spread will do
+		}
+		c.grewAt = now
+		c.debt -= float64(head.Height-c.head.Height) * c.store.sample.blockBytes() / growthShare
+	}
+	rate := float64(idleBytesPerSecond)
+	if now.Sub(c.grewAt) < busyFor {
+		rate = busyBytesPerSecond
+	}
+	c.store.sample.setRate(rate)
+	rate = c.store.scrubRate(w.has.Count())
+	c.debt = max(0, c.debt-rate*now.Sub(c.paidAt).Seconds())
+	c.paidAt, c.head = now, head
+	return pace.TimeFor(c.debt, rate)
+}
+
+// endRound returns the rest after this node has read all of a small store. The acceptors together have then read it several times.
+func (c *readingChore) endRound(w *watch) time.Duration {
+	pass := time.Since(c.roundBegan) / time.Duration(w.acceptors)
+	c.roundBegan = time.Time{}
+	c.noteFailure(nil)
+	rest := min(restFactor*pass, disk.LongestScrubPause)
+	if period := c.store.config.ScrubPeriod; period > 0 {
+		rest = min(rest, period/restFactor)
+	}
+	return max(rest, disk.LeastScrubPause)
+}
+
+// noteFailure reports a reading that keeps failing with no verdict on the object, since the scrub gets no further.
+func (c *readingChore) noteFailure(err error) {
+	switch {
+	case err == nil:
+		c.failingSince = time.Time{}
+		c.store.problems.set(unscrubbed, nil)
+	case c.failingSince.IsZero():
+		c.failingSince = time.Now()
+	case time.Since(c.failingSince) > archive.MaxLag:
+		c.store.problems.set(unscrubbed, fmt.Errorf("the archive is failing to give what it lists: %w", err))
+	}
+}
+
+// A sample is what the scrub has read of one store. The lots are taken evenly, so it tells the store's size.
+type sample struct {
+	mu            sync.Mutex
+	bytes, blocks uint64
+	rate          float64 // that the acceptors share, but for the log's growth and ScrubPeriod
+}
+
+func (s *sample) add(bytes, blocks uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if bytes > 0 {
+		s.bytes, s.blocks = s.bytes+bytes, s.blocks+blocks
+	}
+}
+
+func (s *sample) setRate(rate float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rate = rate
+}
+
+// blockBytes returns the mean size of a block, or 0 if none has been read.
+func (s *sample) blockBytes() float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return float64(s.bytes) / float64(max(s.blocks, 1))
+}
+
+// scrubRate returns the bytes a second that the acceptors together read from a store of so many blocks.
+func (s *Store) scrubRate(blocks uint64) float64 {
+	s.sample.mu.Lock()
+	rate := max(s.sample.rate, busyBytesPerSecond)
+	s.sample.mu.Unlock()
+	if period := s.config.ScrubPeriod; period > 0 {
+		rate = max(rate, float64(blocks)*s.sample.blockBytes()/period.Seconds())
+	}
+	return rate
+}
+
+// ScrubTakes returns about how long the acceptors would take to read the whole store once. It is 0 until this node has scrubbed some.
+func (s *Store) ScrubTakes() time.Duration {
+	const longest = 250 * 365 * 24 * time.Hour // a Duration holds that
+	_, has := s.config.Watched(s.name)
+	seconds := float64(has.Count()) * s.sample.blockBytes() / s.scrubRate(has.Count())
+	return time.Duration(min(seconds, longest.Seconds()) * float64(time.Second))
+}
