@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +24,8 @@ type testArchive struct {
 	names   map[archive.Kind][]archive.Name
 	objects [][][]byte
 	away    error
+
+	leaving, unstocked atomic.Bool
 }
 
 func (a *testArchive) call(step func()) error {
@@ -63,12 +66,37 @@ func (a *testArchive) GetRecords(_ context.Context, _ archive.Kind, n archive.Na
 
 func inArchivingWorld(t *testing.T, test func(*world, *testArchive)) {
 	inWorld(t, func(w *world) {
-		a := &testArchive{names: map[archive.Kind][]archive.Name{}}
-		w.archive = a
+		w.archives = []*testArchive{newTestArchive()}
 		w.keepAll()
-		test(w, a)
+		test(w, w.archives[0])
 	})
 }
+
+func withTwoStores(t *testing.T, test func(w *world, first, second *testArchive)) {
+	inWorld(t, func(w *world) {
+		w.archives = []*testArchive{newTestArchive(), newTestArchive()}
+		w.keepAll()
+		test(w, w.archives[0], w.archives[1])
+	})
+}
+
+func newTestArchive() *testArchive { return &testArchive{names: map[archive.Kind][]archive.Name{}} }
+
+// listing returns a node's [Config.Archives].
+func listing(archives []*testArchive, keeps func() bool) func() []ArchiveStore {
+	if len(archives) == 0 {
+		return nil
+	}
+	return func() (stores []ArchiveStore) {
+		for i, a := range archives {
+			name := []string{"main", "second"}[i]
+			stores = append(stores, ArchiveStore{Name: name, Archive: a, Found: keeps(), Safe: keeps() && !a.leaving.Load(), Stocked: !a.unstocked.Load()})
+		}
+		return stores
+	}
+}
+
+func (a *testArchive) setAway(err error) { a.change(func() { a.away = err }) }
 
 // keepAll restarts the keepers, as those of a log that does not discard.
 func (w *world) keepAll() {
@@ -209,6 +237,67 @@ func TestOldRecordsThatRotAreMadeAgainFromTheSmallObjects(t *testing.T) {
 		var pass time.Duration
 		a.change(func() { pass = time.Duration(len(a.objects))*archiveEvery + archive.MaxLag })
 		time.Sleep(3 * pass) // the one that is under way, one that finds the rot, and one of the small objects
+		w.wantUsers("n1", "dr-a")
+	})
+}
+
+func (w *world) saysUnread(keeper string) bool {
+	return slices.ContainsFunc(w.report(keeper), func(line *api.Disclosure) bool { return line.Detail == unread })
+}
+
+func TestRecordsAreDroppedOnlyOnceEnoughSafeStoresHaveThem(t *testing.T) {
+	for name, spoil := range map[string]func(*testArchive, bool){
+		"away":    func(a *testArchive, spoilt bool) { a.setAway(map[bool]error{true: errors.New("no route")}[spoilt]) },
+		"leaving": func(a *testArchive, spoilt bool) { a.leaving.Store(spoilt) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withTwoStores(t, func(w *world, _, second *testArchive) {
+				spoil(second, true)
+				w.flood()
+				if !w.node("n1").store.overBound() {
+					t.Error("records were dropped with one copy")
+				}
+				spoil(second, false)
+				w.rest()
+				if w.node("n1").store.overBound() {
+					t.Error("no records were dropped with two copies")
+				}
+			})
+		})
+	}
+}
+
+func TestEitherStoreAloneGivesEveryRecord(t *testing.T) {
+	for lost := range 2 {
+		withTwoStores(t, func(w *world, _, _ *testArchive) {
+			w.node("n6").Note(lookup("ann", "dr-a"))
+			w.flood()
+			w.must(w.node("n6").Record(w.Context(), lookup("ann", "dr-b")))
+			w.rest()
+			w.archives[lost].setAway(errors.New("no route"))
+			w.loseEveryDisk()
+			w.wantUsers("n1", "dr-a", "dr-b")
+
+			w.archives[1-lost].unstocked.Store(true)
+			if !w.saysUnread("n1") {
+				t.Error("a store that is still being filled passes for the whole archive")
+			}
+		})
+	}
+}
+
+func TestAStoreThatLosesDroppedRecordsIsGivenThemFromTheOther(t *testing.T) {
+	withTwoStores(t, func(w *world, first, second *testArchive) {
+		w.node("n6").Note(lookup("ann", "dr-a"))
+		w.flood()
+		first.change(func() { clear(first.names) })
+		w.wantUsers("n1", "dr-a")
+
+		var pass time.Duration
+		second.change(func() { pass = time.Duration(len(second.objects))*archiveEvery + archive.MaxLag })
+		time.Sleep(3 * pass)
+		second.setAway(errors.New("no route"))
+		w.loseEveryDisk()
 		w.wantUsers("n1", "dr-a")
 	})
 }

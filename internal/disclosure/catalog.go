@@ -13,6 +13,7 @@ import (
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/ask"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
@@ -29,16 +30,10 @@ const (
 
 var errObjectsGone = errors.New("the archive has lost records of access")
 
-// An Archive is as [archive.Archive].
-type Archive interface {
-	PutRecords(ctx context.Context, kind archive.Kind, batches [][]byte) error
-	ListRecords(ctx context.Context, kind archive.Kind, after archive.Name, limit int) ([]archive.Name, error)
-	GetRecords(ctx context.Context, kind archive.Kind, n archive.Name) ([][]byte, error)
-}
-
-// A catalog says which batches this node has read back, and verified, in one kind of the archive's objects.
+// A catalog says which batches this node has read back, and verified, in one kind of one store's objects.
 // One goroutine changes it. Its file only spares a start from reading every object again.
 type catalog struct {
+	store   string
 	kind    archive.Kind
 	latest  map[ledger.Hash]ledger.Height // the last objects that were read, with their seconds. It is nil until the file is read
 	changed bool                          // since it was saved
@@ -70,6 +65,18 @@ func (c *catalog) has(b *batch) bool {
 	return c.have[b.series()][b.Run].Has(b.Number)
 }
 
+// covers reports whether the catalog has every batch that another has.
+func (c *catalog) covers(other *catalog) bool {
+	other.mu.Lock()
+	defer other.mu.Unlock()
+	for id, have := range other.have {
+		if len(c.lacking(id, have)) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
 func (c *catalog) empty() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -93,7 +100,7 @@ func (c *catalog) reset() {
 }
 
 // refresh reads the objects that are new to a catalog. It enters an object's batches once take has had them.
-func (r *Recorder) refresh(ctx context.Context, c *catalog, take func([]*batch) error) error {
+func (r *Recorder) refresh(ctx context.Context, from Archive, c *catalog, take func([]*batch) error) error {
 	if c.latest == nil {
 		c.load(r.config.Folder)
 	}
@@ -104,7 +111,7 @@ func (r *Recorder) refresh(ctx context.Context, c *catalog, take func([]*batch) 
 		delete(unlisted, n.Hash)
 		return c.latest[n.Hash] == 0
 	}
-	err := r.eachObject(ctx, c.kind, since, isNew, func(n archive.Name, sound []hashed, _ bool) error {
+	err := r.eachObject(ctx, from, c.kind, since, isNew, func(n archive.Name, sound []hashed, _ bool) error {
 		batches := make([]*batch, len(sound))
 		for i := range sound {
 			batches[i] = sound[i].batch
@@ -137,12 +144,12 @@ func (c *catalog) since() ledger.Height {
 }
 
 // eachObject passes the genuine batches of each wanted object to found, in order, and says whether the object was damaged.
-func (r *Recorder) eachObject(ctx context.Context, kind archive.Kind, since ledger.Height,
+func (r *Recorder) eachObject(ctx context.Context, from Archive, kind archive.Kind, since ledger.Height,
 	wanted func(archive.Name) bool, found func(_ archive.Name, _ []hashed, damaged bool) error,
 ) error {
 	for after := (archive.Name{Range: disk.Range{High: since}}); ; {
 		listed, err := ask.Within(ctx, callTimeout, func(ctx context.Context) ([]archive.Name, error) {
-			return r.config.Archive.ListRecords(ctx, kind, after, listedAtOnce)
+			return from.ListRecords(ctx, kind, after, listedAtOnce)
 		})
 		if err != nil || len(listed) == 0 {
 			return err
@@ -153,7 +160,7 @@ func (r *Recorder) eachObject(ctx context.Context, kind archive.Kind, since ledg
 			batches, damaged := make([][]hashed, len(names)), make([]bool, len(names))
 			for i, n := range names {
 				reads.Go(func() (err error) {
-					batches[i], err = r.readObject(ctx, kind, n)
+					batches[i], err = r.readObject(ctx, from, kind, n)
 					damaged[i] = archive.Unusable(err)
 					if damaged[i] {
 						return nil
@@ -175,9 +182,9 @@ func (r *Recorder) eachObject(ctx context.Context, kind archive.Kind, since ledg
 	}
 }
 
-func (r *Recorder) readObject(ctx context.Context, kind archive.Kind, n archive.Name) (sound []hashed, _ error) {
+func (r *Recorder) readObject(ctx context.Context, from Archive, kind archive.Kind, n archive.Name) (sound []hashed, _ error) {
 	encoded, err := ask.Within(ctx, archive.ReadTimeout, func(ctx context.Context) ([][]byte, error) {
-		return r.config.Archive.GetRecords(ctx, kind, n)
+		return from.GetRecords(ctx, kind, n)
 	})
 	if err != nil {
 		return nil, err
@@ -228,7 +235,12 @@ func (s *savedRun) Code(c *ledger.Codec) {
 	s.numbers.Code(c)
 }
 
-func (c *catalog) fileName() string { return filepath.Join(Folder, "archived."+string(c.kind)) }
+func (c *catalog) fileName() string {
+	if c.store == state.MainStore {
+		return filepath.Join(Folder, "archived."+string(c.kind))
+	}
+	return filepath.Join(Folder, "archived."+string(c.kind)+"."+c.store)
+}
 
 // load leaves the catalog empty if its file cannot be read.
 func (c *catalog) load(folder disk.Folder) {

@@ -2,7 +2,7 @@
 //
 // A node adds up events in memory (pending.go), and signs them in batches that form a hash chain (batch.go). It saves each
 // batch (store.go), and hands it to two keepers. The keepers are the acceptors, which pass all batches to each other and to
-// each newcomer (spread.go, push.go, keep.go, takeover.go), and store them in the archive (archive.go, catalog.go).
+// each newcomer (spread.go, push.go, keep.go, takeover.go), and store them in the archive (archive*.go, remote.go, catalog.go, scrub.go).
 // Any keeper can then say who was given a key's entries (report.go, search.go),
 // and where a chain has a gap (gaps.go).
 //
@@ -22,7 +22,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
@@ -73,9 +72,9 @@ type Config struct {
 	MustAnnounce func() bool
 	// KeepsAll reports whether this node may drop only what is archived, whatever MaxBytes says. It may be nil.
 	KeepsAll func() bool
-	Archive  Archive // or nil
-	// ArchiveFound reports whether this node is a keeper, and the place is the log's archive. ArchiveSafe says that it may have the only copy.
-	ArchiveFound, ArchiveSafe func() bool
+	// Archives returns the log's stores, and Copies how many of them must have a batch before it is dropped. Both are cheap, or both nil.
+	Archives func() []ArchiveStore
+	Copies   func() int
 	// Dial returns a client of a member, and the way to close its idle connections.
 	Dial func(Member) (_ api.AccessClient, hangUp func())
 }
@@ -93,9 +92,7 @@ type Recorder struct {
 	start               start
 	announcement        *announcement
 	notes               notes
-	recent, old         catalog
-	catalogued          bool                  // the last round with the archive succeeded
-	archiveFailure      atomic.Pointer[error] // if the rounds have long failed
+	archived            remotes
 
 	sealing, relaying    schedule
 	spreading, regrouped await.Signal
@@ -127,9 +124,8 @@ type chain struct {
 func New(config Config) *Recorder {
 	self := config.Credentials.Key
 	r := &Recorder{
-		config: config,
-		store:  &store{folder: config.Folder, maxBytes: max(config.MaxBytes, leastBytes), keepsAll: config.KeepsAll},
-		recent: catalog{kind: archive.Records}, old: catalog{kind: archive.OldRecords},
+		config:  config,
+		store:   &store{folder: config.Folder, maxBytes: max(config.MaxBytes, leastBytes), keepsAll: config.KeepsAll},
 		routine: chain{id: seriesID{self, false}}, outOfScope: chain{id: seriesID{self, true}},
 		sealing: newSchedule(), relaying: newSchedule(), spreading: await.NewSignal(), regrouped: await.NewSignal(),
 		keepers: map[Member]*keeper{}, closed: await.NewSignal(), announcement: newAnnouncement(),
@@ -208,9 +204,7 @@ func (r *Recorder) Run(ctx context.Context) {
 	_, _ = r.seal(&r.routine, true) // if either fails, a search shows the chain as cut
 	_ = r.spread(grace, hedgeAfter)
 	r.relay(grace, &tasks)
-	if r.catalogued && r.config.ArchiveFound() {
-		_ = r.storeUnarchived(grace) // or else another keeper does, or the next run
-	}
+	r.archiveAtStop(grace)
 	tasks.Wait()
 	r.setKeepers(nil)
 }

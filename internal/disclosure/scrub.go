@@ -8,6 +8,7 @@ import (
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/ask"
 	"example.com/kestrel/internal/ranges"
+	"example.com/kestrel/ledger"
 )
 
 // A scrub reads one kind of object over and over, a few in each round. What a whole pass has found takes the catalog's place.
@@ -18,18 +19,59 @@ type scrub struct {
 	restUntil time.Time
 }
 
-// scrubRound also takes back any batch whose large object is lost, so that it is stored in another.
-func (r *Recorder) scrubRound(ctx context.Context) error {
-	if err := r.scrubSome(ctx, &r.old, 1, takeNone); err != nil {
+// scrubRound gives the other stores any batch that it meets and they lack. So a store's lost object is made again from another's.
+// It also takes back any batch whose large object is lost in every store, so that it is stored in a new one.
+func (r *Recorder) scrubRound(ctx context.Context, from remote, all []remote) error {
+	err := r.scrubSome(ctx, from.Archive, &from.old, 1, func(batches []*batch) error {
+		r.share(ctx, from, all, archive.OldRecords, batches)
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	discards := r.config.KeepsAll == nil || !r.config.KeepsAll()
-	return r.scrubSome(ctx, &r.recent, readAtOnce, func(batches []*batch) error {
+	return r.scrubSome(ctx, from.Archive, &from.recent, readAtOnce, func(batches []*batch) error {
+		r.share(ctx, from, all, archive.Records, batches)
 		return r.restore(slices.DeleteFunc(batches, func(b *batch) bool { return discards && !b.OutOfScope }))
 	})
 }
 
-func (r *Recorder) scrubSome(ctx context.Context, c *catalog, count int, take func([]*batch) error) error {
+// share gives each other store those batches of one object that it lacks.
+func (r *Recorder) share(ctx context.Context, from remote, all []remote, kind archive.Kind, batches []*batch) {
+	for _, to := range all {
+		if to.Name != from.Name && to.catalogued {
+			to.note(r.give(ctx, to, kind, batches))
+		}
+	}
+}
+
+func (r *Recorder) give(ctx context.Context, to remote, kind archive.Kind, batches []*batch) error {
+	c, take := &to.old, takeNone
+	if kind == archive.Records {
+		c, take = &to.recent, r.restore
+	}
+	if !slices.ContainsFunc(batches, func(b *batch) bool { return !c.has(b) }) {
+		return nil
+	} else if err := r.refresh(ctx, to.Archive, c, take); err != nil { // another keeper may have given them
+		return err
+	}
+	var encoded [][]byte
+	bytes := 0
+	for _, b := range batches {
+		if !c.has(b) {
+			encoded = append(encoded, ledger.Marshal(b))
+			bytes += len(encoded[len(encoded)-1])
+		}
+	}
+	if len(encoded) == 0 {
+		return nil
+	} else if err := r.put(ctx, to.Archive, kind, encoded, bytes); err != nil {
+		return err
+	}
+	return r.refresh(ctx, to.Archive, c, take)
+}
+
+func (r *Recorder) scrubSome(ctx context.Context, from Archive, c *catalog, count int, take func([]*batch) error) error {
 	s := &c.scrub
 	if c.empty() || time.Now().Before(s.restUntil) {
 		return nil
@@ -38,13 +80,13 @@ func (r *Recorder) scrubSome(ctx context.Context, c *catalog, count int, take fu
 		s.found.reset()
 	}
 	names, err := ask.Within(ctx, callTimeout, func(ctx context.Context) ([]archive.Name, error) {
-		return r.config.Archive.ListRecords(ctx, c.kind, s.after, count)
+		return from.ListRecords(ctx, c.kind, s.after, count)
 	})
 	if err != nil {
 		return err
 	}
 	for _, n := range names {
-		sound, err := r.readObject(ctx, c.kind, n)
+		sound, err := r.readObject(ctx, from, c.kind, n)
 		if err != nil && !archive.Unusable(err) {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/pack"
@@ -35,8 +36,8 @@ type world struct {
 
 	protocol6 atomic.Bool
 
-	archive  Archive // of the nodes that are started from now on
-	keepsAll bool    // likewise
+	archives []*testArchive // of the nodes that are started from now on
+	keepsAll bool           // likewise
 }
 
 type testNode struct {
@@ -107,10 +108,11 @@ func (w *world) start(name string, on *vfs.Mem) {
 	credentials.Enrolment = &e
 	n := &testNode{disk: on}
 	keepers := func() []Member { return *cmp.Or(n.stale.Load(), w.keepers.Load()) }
-	keepsAll := w.keepsAll
+	keepsAll, stores := w.keepsAll, len(w.archives)
 	keeps := func() bool { return slices.Contains(groupOf(keepers()), e.Key) }
 	n.Recorder = New(Config{
-		Archive: w.archive, ArchiveFound: keeps, ArchiveSafe: keeps, KeepsAll: func() bool { return keepsAll && keeps() },
+		Archives: listing(w.archives, keeps), Copies: func() int { return min(stores, state.DefaultCopies) },
+		KeepsAll:     func() bool { return keepsAll && keeps() },
 		LacksEntries: n.lacksEntries.Load, MustAnnounce: func() bool { return !w.protocol6.Load() },
 		Credentials: credentials, Lineage: w.log.Lineage, Folder: disk.Folder{FS: on, Dir: "data", Log: w.log.ID},
 		Keepers: keepers, Group: func() Group { return groupOf(keepers()) },
