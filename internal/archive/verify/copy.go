@@ -124,11 +124,28 @@ func (c *copier) copyOne(ctx context.Context, from *Store, blocks ranges.Range) 
 	case !archive.Unusable(err):
 		return 0, err
 	}
+	if from != c.to {
+		from.confirmLoss(ctx, blocks)
+	}
 	next, err = from.salvaged.linked.AfterAny(ctx, blocks.Low)
 	if archive.Lacks(err) {
 		return blocks.High + 1, nil
 	}
 	return next, err
+}
+
+// confirmLoss looks at the first of some blocks as the scrub would, if the store is taken to have it.
+func (s *Store) confirmLoss(ctx context.Context, blocks ranges.Range) {
+	marker, has := s.config.Watched(s.name)
+	if run, ok := has.Around(blocks.Low); ok && marker != (ledger.Hash{}) {
+		r, _ := s.marked(ctx, marker, func(r *Result) error { // the scrub will meet any failure itself
+			_, _, err := s.readOne(ctx, run.Overlap(blocks), r)
+			return err
+		})
+		if len(r.Missing) > 0 {
+			s.tell(marker, r)
+		}
+	}
 }
 
 // findBest returns a whole segment, or else its evidence where that will do.

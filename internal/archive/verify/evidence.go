@@ -86,7 +86,7 @@ func (e *evidenceChore) step(ctx context.Context, w *watch) time.Duration {
 			e.stored, e.next = e.stored.Union(c.result.Sound), min(e.next, gap.Low)
 		}
 	}
-	return max(choreEvery/4, pace.TimeFor(float64(bytes)*float64(w.acceptors), idleBytesPerSecond))
+	return max(choreEvery/4, pace.TimeFor(float64(bytes)*float64(w.acceptors), s.config.ScrubRate))
 }
 
 // readEvidence is [Store.readOne] for the evidence alone.

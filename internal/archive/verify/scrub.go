@@ -21,11 +21,10 @@ const (
 	// listEvery keeps the acceptors' listings to a thirtieth of the bytes of the peak. They still go over 200 times as fast as the log.
 	listEvery = 4 * time.Second
 
-	// The acceptors share this rate of reading from each store while the log is idle.
-	idleBytesPerSecond = 2 << 20
-	// While the log grows they share this rate, and one part in growthShare of the log's.
-	busyBytesPerSecond = 512 << 10
-	growthShare        = 64
+	defaultScrubRate = 2 << 20
+	// While the log grows the acceptors read at one part in busyShare of that rate, and one part in growthShare of the log's.
+	busyShare   = 4
+	growthShare = 64
 	// The log counts as growing for this long after its last entry.
 	busyFor = 3 * time.Second
 )
@@ -137,9 +136,9 @@ func (c *readingChore) pay(w *watch) time.Duration {
 		c.grewAt = now
 		c.debt -= float64(head.Height-c.head.Height) * c.store.sample.blockBytes() / growthShare
 	}
-	rate := float64(idleBytesPerSecond)
+	rate := c.store.config.ScrubRate
 	if now.Sub(c.grewAt) < busyFor {
-		rate = busyBytesPerSecond
+		rate /= busyShare
 	}
 	c.store.sample.setRate(rate)
 	rate = c.store.scrubRate(w.has.Count())
@@ -204,7 +203,7 @@ func (s *sample) blockBytes() float64 {
 // scrubRate returns the bytes a second that the acceptors together read from a store of so many blocks.
 func (s *Store) scrubRate(blocks uint64) float64 {
 	s.sample.mu.Lock()
-	rate := max(s.sample.rate, busyBytesPerSecond)
+	rate := max(s.sample.rate, s.config.ScrubRate/busyShare)
 	s.sample.mu.Unlock()
 	if period := s.config.ScrubPeriod; period > 0 {
 		rate = max(rate, float64(blocks)*s.sample.blockBytes()/period.Seconds())

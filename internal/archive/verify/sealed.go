@@ -48,5 +48,5 @@ func (c *sealedChore) step(ctx context.Context, w *watch) time.Duration {
 	if c.next = tile.High + 1; c.next >= below {
 		c.next = 1
 	}
-	return max(evidencePause, pace.TimeFor(float64(bytes)*float64(w.acceptors), busyBytesPerSecond))
+	return max(evidencePause, pace.TimeFor(float64(bytes)*float64(w.acceptors), c.store.config.ScrubRate/busyShare))
 }

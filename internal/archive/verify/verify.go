@@ -23,6 +23,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -62,6 +63,8 @@ type Config struct {
 
 	Discard   bool // the log goes on without the stores, so they may never have got some blocks
 	Deletable bool // the operator accepts a store that fails the probe
+	// ScrubRate is the bytes a second that the acceptors together read from each store of an idle log. Zero is 2 MiB.
+	ScrubRate float64
 	// ScrubPeriod, if it is not zero, speeds the scrub up so that it reads each store once in that time.
 	ScrubPeriod time.Duration
 
@@ -81,7 +84,7 @@ type Config struct {
 
 	// Watched returns a store's marker, and the blocks that it is taken to have. The marker is zero unless this node finds the store present.
 	Watched func(store string) (marker ledger.Hash, has ranges.Ranges)
-	// Found takes what the scrub has found. It must not block.
+	// Found takes what the scrub has found, or a copy has found of its source. It must not block.
 	Found func(store string, marker ledger.Hash, r Result)
 }
 
@@ -98,6 +101,7 @@ func New(config Config) *Verifier {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	config.ScrubRate = cmp.Or(config.ScrubRate, defaultScrubRate)
 	v := &Verifier{config: config, stores: map[string]*Store{}}
 	v.chain = chain{&v.config}
 	for _, name := range config.Stores.Names() {

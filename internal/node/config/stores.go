@@ -23,6 +23,14 @@ func (f *File) StoreAddresses() map[string]string {
 	return storeAddresses(f.History.Archive, f.History.Stores)
 }
 
+// StoreSettings is as [Node.StoreSettings].
+func (f *File) StoreSettings() state.StoreSettings {
+	return state.NewStoreSettings(slices.Collect(maps.Keys(f.StoreAddresses())), f.History.Copies)
+}
+
+// RemoveStores leaves the file with no address of the archive, as a scoped node's must be.
+func (f *File) RemoveStores() { f.History.Archive, f.History.Stores, f.History.Copies = "", nil, 0 }
+
 func storeAddresses(main string, others map[string]string) map[string]string {
 	all := map[string]string{}
 	maps.Copy(all, others)
@@ -39,7 +47,7 @@ func (f *File) checkStores(report func(setting string, err error)) {
 		report("history.archive", err)
 	}
 	for _, name := range slices.Sorted(maps.Keys(f.History.Stores)) {
-		report("history.stores", CheckStore(name, f.History.Stores[name]))
+		report("history.stores", checkStore(name, f.History.Stores[name]))
 	}
 	count := len(f.StoreAddresses())
 	if count > state.MaxStores {
@@ -50,8 +58,8 @@ func (f *File) checkStores(report func(setting string, err error)) {
 	}
 }
 
-// CheckStore checks the name and address of a store other than the main one.
-func CheckStore(name, address string) error {
+// checkStore checks the name and address of a store other than the main one.
+func checkStore(name, address string) error {
 	switch _, err := archive.ParseAddress(address); {
 	case name == state.MainStore:
 		return fmt.Errorf("the store %q is the one that history.archive gives: choose another name", name)
