@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,7 +17,7 @@ import (
 // It takes the caller's status, so that one answer is of one moment.
 func (n *node) archiveStatus(status *paxos.Status) *api.ArchiveStatus {
 	membership := status.Membership
-	isArchiver := n.keeper != nil && n.keeper.Standing().IsArchiver
+	isArchiver := n.archiver != nil && n.archiver.Standing().IsArchiver
 	knowsCopies := status.Leads() && membership.HasArchive()
 	if !isArchiver && !knowsCopies {
 		return nil
@@ -28,13 +29,26 @@ func (n *node) archiveStatus(status *paxos.Status) *api.ArchiveStatus {
 		OwnStores: settings.List(), OwnCopies: uint32(settings.Copies),
 	}
 	if isArchiver {
-		res.LagMs = uint64(n.keeper.Standing().Lag.Milliseconds()) //nolint:gosec // not negative
-		res.Caveats = append(n.keeper.Caveats(), storeCaveats(membership, settings)...)
+		res.LagMs = uint64(n.archiver.Standing().Lag.Milliseconds()) //nolint:gosec // not negative
+		res.Caveats = append(n.archiver.Caveats(), storeCaveats(membership, settings)...)
+		for _, s := range res.Stores {
+			n.addOwnFindings(s)
+		}
 	}
 	if knowsCopies {
 		res.OnlyCopyBelow = new(uint64(status.ArchiveOnlyBelow()))
 	}
 	return res
+}
+
+// addOwnFindings adds to a store's description what this node has found of it.
+func (n *node) addOwnFindings(s *api.StoreStatus) {
+	standing := n.archiver.Store(s.Name)
+	s.Away = standing.Marker == ledger.Hash{}
+	s.OnlyBackup = !s.Away && !standing.Reliable
+	s.LagMs = uint64(standing.Lag.Milliseconds()) //nolint:gosec // not negative
+	s.RefillS = uint64(math.Ceil(standing.Refill.Seconds()))
+	s.ScrubS = uint64(math.Ceil(n.archiver.ScrubTakes(s.Name).Seconds()))
 }
 
 // describeStores says what the log records of each store that it lists.

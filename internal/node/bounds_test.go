@@ -31,7 +31,7 @@ func largestListing() *ledger.Listing {
 	return l
 }
 
-// Each row is the most that can be made of something, and a thing that must carry it. The archive's segments are in package archiver.
+// Each row is the most that can be made of something, and a thing that must carry it. The archive's segments are in package upload.
 func TestWhateverCanBeMadeCanBeCarried(t *testing.T) {
 	listing := largestListing()
 	name := strings.Repeat("n", ledger.MaxStringBytes)

@@ -23,7 +23,7 @@ func (n *node) holding() paxos.Holding {
 	// A former acceptor keeps its old bodies, and fetches no new ones.
 	membership := n.Status().Membership
 	self := membership.Member(n.seat.Node)
-	if n.config.Archive == "" && h.Through >= membership.KeepFrom && (self == nil || self.Acceptor || !self.Matchmaker) {
+	if !n.config.HasStores() && h.Through >= membership.KeepFrom && (self == nil || self.Acceptor || !self.Matchmaker) {
 		h.Synced = h.Through
 	}
 	h.Due = min(progress.Due, outlines)
@@ -38,8 +38,8 @@ func (n *node) holding() paxos.Holding {
 // withArchive adds to a holding what the archive lets this node do without.
 func (n *node) withArchive(h paxos.Holding) paxos.Holding {
 	history := n.replicator.History
-	if n.keeper != nil {
-		standing := n.keeper.Standing()
+	if n.archiver != nil {
+		standing := n.archiver.Standing()
 		h.Dispensable = max(h.Dispensable, standing.Below)
 		h.Archive = standing.Marker
 		h.ArchiveFault = standing.Faulty
@@ -61,10 +61,10 @@ func (n *node) withReading(h paxos.Holding) paxos.Holding {
 		return h
 	case !status.IsLeaver() || status.Charter.Acceptors.Has(status.Seat):
 		return h
-	case n.keeper == nil && (n.config.GatewayOnly || n.scoped()): // nobody counts on its copy
+	case n.archiver == nil && (n.config.GatewayOnly || n.scoped()): // nobody counts on its copy
 		return h.WithReadBelow(math.MaxUint64)
-	case n.keeper == nil: // it has dropped nothing, and its status says that it needs an address
+	case n.archiver == nil: // it has dropped nothing, and its status says that it needs an address
 		return h.WithReadBelow(0)
 	}
-	return h.WithReadBelow(n.keeper.ReadBelow())
+	return h.WithReadBelow(n.archiver.ReadBelow())
 }

@@ -33,7 +33,7 @@ func (n *node) openReplicator() error {
 	}
 	relay := follow.NewRelay(relayConfig, n.Status())
 	bodyFetcher := follow.NewBodyFetcher(follow.FetchConfig{
-		Self: self, Archived: n.config.Archive != "", Lineage: n.lineage, Packs: n.packs, Link: n.link, Health: health, Logger: n.log,
+		Self: self, Archived: n.config.HasStores(), Lineage: n.lineage, Packs: n.packs, Link: n.link, Health: health, Logger: n.log,
 		Outline: n.store.ReadBlock, Send: r.Send, View: n.fetchView, Scoped: n.scoped(),
 		Held: func() disk.Ranges { return n.store.Inventory().Held },
 	})

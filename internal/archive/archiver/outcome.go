@@ -125,7 +125,11 @@ func (a *Archiver) Doubted() ranges.Ranges {
 	if o := a.outcome.Load(); !o.at.IsZero() {
 		return o.verdict.Doubted
 	}
-	return a.config.Status().Membership.InNoStore()
+	membership := a.config.Status().Membership
+	if membership.ReadsBack() { // it has yet to look at the store
+		return membership.Trimmed()
+	}
+	return membership.InNoStore()
 }
 
 // Failing reports whether some store is away, behind, or short of what was left to it.

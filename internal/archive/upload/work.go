@@ -199,14 +199,14 @@ func (u *Uploader) refuse(c *claim, now time.Time) {
 }
 
 // begin runs the slow part of a duty on a goroutine of its own, and then done under the lock.
-func (u *Uploader) begin(ctx context.Context, d *duty, heights disk.Range, slow func(context.Context) error, done func(error)) {
+func (u *Uploader) begin(ctx context.Context, class archive.Class, d *duty, heights disk.Range, slow func(context.Context) error, done func(error)) {
 	bounded, cancel := context.WithTimeout(ctx, taskTimeout)
 	t := &task{heights, cancel}
 	u.running = append(u.running, t)
 	d.running = true
 	u.tasks.Go(func() {
 		defer cancel()
-		err := slow(u.paced(bounded))
+		err := slow(class.Apply(u.paced(bounded)))
 		if errors.Is(bounded.Err(), context.Canceled) {
 			err = context.Canceled
 		}
@@ -223,7 +223,7 @@ func (u *Uploader) startUpload(ctx context.Context, p *segment, heights disk.Ran
 	u.uploads++
 	marker := u.marker
 	attestation := p.uploaded
-	u.begin(ctx, &p.upload, heights, func(ctx context.Context) (err error) {
+	u.begin(ctx, archive.Upload, &p.upload, heights, func(ctx context.Context) (err error) {
 		// The turn comes round again for as long as no one checks the segment. Another copy would not help.
 		if attestation.Marker == marker && attestation.First <= heights.Low && u.check(ctx, &attestation) == nil {
 			return nil
@@ -264,7 +264,7 @@ func (u *Uploader) startCheck(ctx context.Context, c *claim) {
 	uploader := u.colleague(c.uploader())
 	u.checks++
 	uploader.checks++
-	u.begin(ctx, &c.check, c.heights(), func(ctx context.Context) error { return u.check(ctx, &c.Attestation) }, func(err error) {
+	u.begin(ctx, archive.Check, &c.check, c.heights(), func(ctx context.Context) error { return u.check(ctx, &c.Attestation) }, func(err error) {
 		u.checks--
 		uploader.checks--
 		switch {

@@ -13,6 +13,9 @@ import (
 // StoreAddresses returns the URL of each store of the archive, by its name in the log.
 func (n *Node) StoreAddresses() map[string]string { return storeAddresses(n.Archive, n.Stores) }
 
+// HasStores reports whether this node has an address for any store.
+func (n *Node) HasStores() bool { return n.Archive != "" || len(n.Stores) > 0 }
+
 // StoreSettings returns the stores and copies that this node would have a log begin with.
 func (n *Node) StoreSettings() state.StoreSettings {
 	return state.NewStoreSettings(slices.Collect(maps.Keys(n.StoreAddresses())), n.Copies)

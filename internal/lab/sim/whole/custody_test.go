@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/kestrel/client"
+	"example.com/kestrel/admin"
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/ledger"
@@ -114,11 +114,11 @@ func (c *cluster) height() ledger.Height {
 }
 
 // storeStatus is an acceptor's word.
-func (c *cluster) storeStatus(s *store) client.StoreStatus {
+func (c *cluster) storeStatus(s *store) admin.StoreStatus {
 	if listed := c.archiveStatus().Store(s.Name); listed != nil {
 		return *listed
 	}
-	return client.StoreStatus{}
+	return admin.StoreStatus{}
 }
 
 // awaitWhole waits for as long as the store gains, and then requires that it alone has all that is trimmed.
