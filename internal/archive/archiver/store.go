@@ -83,7 +83,8 @@ func (s *store) stand(status *paxos.Status, verdict *custody.Verdict, v *custody
 	if status.Following && s.archivers.Has(s.archiver.self) && (record == nil || !record.Leaving()) {
 		standing.archivers = s.archivers
 	}
-	if standing.isBackup = s.backup.is(membership, present, verdict); standing.isBackup {
+	standing.isBackup = s.backup.is(membership, present, verdict)
+	if standing.isBackup {
 		copied, known := s.backup.copied(v.Marker)
 		standing.has = standing.has.Union(copied)
 		if failure := s.backup.failure.Load(); failure != nil && present {
