@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"example.com/kestrel/internal/archive"
@@ -17,10 +18,10 @@ const spanBytes = 512 << 10
 
 var errUnreadable = errors.New("no node can give the blocks")
 
-// fromNodes stores the top of a gap, whose blocks are the likeliest to be on nodes.
-// No node may have the top, while this one was off and holds blocks further down. So it then stores each run that it holds.
+// fromNodes stores what any nodes have at the ends of a gap.
+// No node may have those, while this one was off and holds blocks in the middle. So it then stores each run that it holds.
 func (c *copier) fromNodes(ctx context.Context, gap ranges.Range) error {
-	if err := c.downFrom(ctx, gap); err != nil {
+	if err := c.fromBothEnds(ctx, gap); err != nil {
 		return err
 	}
 	for _, held := range c.to.config.Held() {
@@ -37,7 +38,7 @@ func (c *copier) fromNodes(ctx context.Context, gap ranges.Range) error {
 // If they are the last that it has before a hole, it first tries with its peers: nodes that went off together each have a share.
 func (c *copier) fromHeld(ctx context.Context, blocks ranges.Range, beforeHole bool) error {
 	if beforeHole {
-		if err := c.downFrom(ctx, blocks); err != nil {
+		if err := c.fromBothEnds(ctx, blocks); err != nil {
 			return err
 		}
 	}
@@ -48,7 +49,7 @@ func (c *copier) fromHeld(ctx context.Context, blocks ranges.Range, beforeHole b
 			continue
 		}
 		for _, run := range c.result.Sound.Holes(own) {
-			if err := c.downFrom(ctx, run); err != nil {
+			if err := c.fromBothEnds(ctx, run); err != nil {
 				return err
 			}
 		}
@@ -68,11 +69,37 @@ func (c *copier) ownTop(blocks ranges.Range) (own ranges.Range, entries bool) {
 	return own, entries
 }
 
+// fromBothEnds begins at the top of some blocks, since the newest are the likeliest to be on nodes.
+// A segment must end on a certificate. Just below a loss the top may have none, and the blocks can then be had only from the bottom.
+func (c *copier) fromBothEnds(ctx context.Context, blocks ranges.Range) error {
+	if err := c.downFrom(ctx, blocks); err != nil {
+		return err
+	}
+	for left := c.result.Sound.Holes(blocks); len(left) > 0; left = c.result.Sound.Holes(blocks) {
+		_, err := bounded(ctx, func(ctx context.Context) (struct{}, error) {
+			spans, _ := c.readSpans(ctx, left[0].Bottom(segmentBlocks), segmentBytes)
+			return struct{}{}, c.putSpans(ctx, spans)
+		})
+		if errors.Is(err, errUnreadable) {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // downFrom stores segments from the top of some blocks, until it meets a block that no node has.
 // It tries a whole segment, and then ever fewer blocks.
 func (c *copier) downFrom(ctx context.Context, blocks ranges.Range) error {
 	for top := c.topSegment(blocks); top.Len() > 0 && ctx.Err() == nil; {
-		_, err := bounded(ctx, func(ctx context.Context) (struct{}, error) { return struct{}{}, c.upload(ctx, top) })
+		_, err := bounded(ctx, func(ctx context.Context) (struct{}, error) {
+			spans, err := c.readSpans(ctx, top, math.MaxInt)
+			if err == nil {
+				err = c.putSpans(ctx, spans)
+			}
+			return struct{}{}, err
+		})
 		switch {
 		case errors.Is(err, errUnreadable):
 			top = top.Top(top.Len() / 2)
@@ -105,19 +132,32 @@ func (c *copier) blockBytes(h ledger.Height) int {
 	return spanBytes
 }
 
-// upload stores blocks from nodes as one segment, which goes on to the first block that they have a certificate for.
-func (c *copier) upload(ctx context.Context, blocks ranges.Range) error {
-	var spans archive.Spans
-	for next := blocks.Low; next <= blocks.High; next = spans[len(spans)-1].Certificate.Tip.Height + 1 {
+// readSpans gets the bottom of some blocks from nodes, until it has about maxBytes. The last span goes on to a block that they have a certificate for.
+// If it fails, it still returns the spans before the failure.
+func (c *copier) readSpans(ctx context.Context, blocks ranges.Range, maxBytes int) (spans archive.Spans, _ error) {
+	for blocks.Len() > 0 && maxBytes > 0 {
 		bytes := 0 // so that the read makes one span, and does not stray far into the next segment
-		for h := next; h <= blocks.High && bytes < spanBytes; h++ {
+		for h := blocks.Low; h <= blocks.High && bytes < spanBytes; h++ {
 			bytes += c.blockBytes(h)
 		}
-		span, err := c.to.config.Read(ctx, next, min(bytes, spanBytes))
-		if err != nil {
-			return errUnreadable
+		span, err := c.to.config.Read(ctx, blocks.Low, min(bytes, spanBytes))
+		if err != nil && blocks.Len() > 1 { // a shorter read may end before the block that no node has
+			span, err = c.to.config.Read(ctx, blocks.Low, 1)
 		}
-		spans = append(spans, *span)
+		if err != nil {
+			return spans, errUnreadable
+		}
+		for _, b := range span.Blocks {
+			maxBytes -= blockstore.WholeBytes(b)
+		}
+		spans, blocks.Low = append(spans, *span), span.Certificate.Tip.Height+1
+	}
+	return spans, nil
+}
+
+func (c *copier) putSpans(ctx context.Context, spans archive.Spans) error {
+	if len(spans) == 0 {
+		return errUnreadable
 	}
 	name, err := c.to.archive.Put(ctx, c.marker, c.to.config.Lineage, spans)
 	return c.stored(name.Range, err)

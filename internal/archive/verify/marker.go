@@ -21,6 +21,8 @@ const (
 	probeTimeout = 40 * time.Second
 )
 
+var errNotProbed = errors.New("the place has another marker than the log records, and has not been probed")
+
 // A Sighting is the outcome of one look at a store's place.
 type Sighting struct {
 	// Marker is the one that is there. It is zero if the place answers and has none, or if Err is set.
@@ -43,6 +45,8 @@ func (s *Store) Look(ctx context.Context, recorded ledger.Hash) Sighting {
 		return Sighting{}
 	} else if err != nil {
 		return Sighting{Err: err}
+	} else if recorded != (ledger.Hash{}) && marker != recorded { // a probe writes, and tries to delete
+		return Sighting{Marker: marker, Flaw: errNotProbed}
 	}
 	verdict, err := s.probe(ctx, marker)
 	if err != nil {
