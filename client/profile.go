@@ -11,8 +11,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/BurntSushi/toml"
-
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/ledger"
@@ -73,7 +71,7 @@ func LoadProfile(path string) (*Profile, error) {
 		return nil, fmt.Errorf("profile %s: %w", path, err)
 	}
 	var f profileFile
-	meta, err := toml.Decode(string(text), &f)
+	meta, err := textfile.DecodeTOML(text, &f)
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("profile %s: %w", path, err)

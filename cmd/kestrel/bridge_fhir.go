@@ -66,7 +66,7 @@ func (f *fhirFlags) check() error {
 		return cli.Usagef("give either --system, to say which of a patient's identifiers the hospitals share, or --any-system, " +
 			"if clients give no other: hospitals' own record numbers would mix patients")
 	case f.bridge.BaseURL == "":
-	case err != nil || base.Host == "" || base.Scheme != "http" && base.Scheme != "https" || base.RawQuery != "":
+	case err != nil || base.Host == "" || base.Scheme != "http" && base.Scheme != "https" || base.RawQuery != "" || base.User != nil:
 		return cli.Usagef("--base-url must be like https://orders.example/fhir")
 	}
 	return nil

@@ -148,8 +148,8 @@ func (f *sinkFlags) checkWebhook() error {
 func (f *sinkFlags) checkKafka() error {
 	for _, broker := range f.brokers {
 		host, _, err := net.SplitHostPort(broker)
-		if err != nil {
-			return fmt.Errorf("--kafka takes HOST:PORT: %w", err)
+		if err != nil || strings.Contains(broker, "@") { // no error may quote a password
+			return errors.New("--kafka takes HOST:PORT, with no user or password: give those as --kafka-user and --secret-file")
 		}
 		if f.tls == nil && !f.insecure && !onThisMachine(host) {
 			f.tls = &tls.Config{MinVersion: tls.VersionTLS12}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +21,9 @@ import (
 var (
 	commonSettings = []string{"expire", "from", "lost"}
 	s3Settings     = []string{"endpoint", "region", "sse", "kms_key"}
+
+	// likeASetting matches the names that an error may repeat. Any other may be a piece of a password.
+	likeASetting = regexp.MustCompile(`^[a-z_]{1,12}$`)
 )
 
 // An Address says where an archive is: file:///PATH or s3://BUCKET/PREFIX, with the settings of docs/design/storage.md as its query.
@@ -72,11 +76,13 @@ func ParseAddress(text string) (*Address, error) {
 // parseSettings refuses a setting that it does not know, since a mistyped one might have asked for encryption.
 func parseSettings(rawQuery string, known []string) (url.Values, error) {
 	query, err := url.ParseQuery(rawQuery)
-	if err != nil {
-		return nil, err
+	if err != nil { // its error quotes the text
+		return nil, errors.New("its settings have a ; or a stray %: put & between settings, and write % as %25")
 	}
 	for setting, values := range query {
 		switch {
+		case !slices.Contains(known, setting) && (values[0] == "" || !likeASetting.MatchString(setting)):
+			return nil, fmt.Errorf("its query has something that is no setting: there are %s", strings.Join(known, ", "))
 		case !slices.Contains(known, setting):
 			return nil, fmt.Errorf("it has no setting %q: there are %s", setting, strings.Join(known, ", "))
 		case len(values) > 1 && setting != "lost":

@@ -22,6 +22,7 @@ func TestBadAddressesAreRefused(t *testing.T) {
 		"file:///a?from=12,000", "file:///a?from=0x10", "file:///a?lost=1-2@", "file:///a?from=1&from=2", "file:///a#b?expire=1h", "s3://orders/log&sse=s3",
 		store + "/tenant", store + "?sse=s3", store + "9999999", store + "&region=north?sse=s3", store + "&secret=hunter2",
 		"s3://orders?endpoint=http://me:hunter2@127.0.0.1", "s3://orders?endpoint=", "s3://127.0.0.1:9000/orders", "s3://b",
+		"s3://orders?endpoint=http://me:a&hunter2@127.0.0.1", "s3://orders?hunter2", "s3://orders?hunter2==", "s3://orders?lost=hunter2", "s3://orders?from=hunter2",
 	} {
 		if _, err := ParseAddress(address); err == nil || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("%q: %v", address, err)
@@ -85,11 +86,11 @@ func TestNoRequestIsSentWithoutKeys(t *testing.T) {
 	}
 	const keys = "[default]\naws_access_key_id = id\naws_secret_access_key = secret\n"
 	for says, settings := range map[string]map[string]string{
-		"no such file":               nil,
-		"set both":                   {"ACCESS_KEY_ID": "id", "FILE": keys},
-		`"site" does not exist`:      {"PROFILE": "site", "FILE": keys},
-		"partial static credentials": {"FILE": "[default]\naws_access_key_id = id\n"},
-		"there are no keys":          {"FILE": "[default]\nregion = north\n"},
+		`no AWS file has`:        nil,
+		"set both":               {"ACCESS_KEY_ID": "id", "FILE": keys},
+		`has the profile "site"`: {"PROFILE": "site", "FILE": keys},
+		"needs both":             {"FILE": "[default]\naws_access_key_id = id\n"},
+		"there are no keys":      {"FILE": "[default]\nregion = north\n"},
 	} {
 		if err := markerWith(settings); !errors.Is(err, errNoKeys) || errors.Is(err, fs.ErrNotExist) || !strings.Contains(err.Error(), says) || requests.Load() > 0 {
 			t.Errorf("with %v there are %d requests, and: %v", settings, requests.Load(), err)

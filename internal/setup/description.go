@@ -79,7 +79,7 @@ func ReadDescription(path string) (*Description, error) {
 
 func parseDescription(text string) (*Description, error) {
 	var file descriptionFile
-	meta, err := toml.Decode(text, &file)
+	meta, err := textfile.DecodeTOML([]byte(text), &file)
 	if err != nil {
 		return nil, err
 	}

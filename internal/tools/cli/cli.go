@@ -115,7 +115,7 @@ func Run(ctx context.Context, root *cobra.Command, args []string) int {
 	if err == nil {
 		return ExitDone
 	}
-	root.PrintErrf("%s: %v\n", root.Name(), err)
+	root.PrintErrf("%s: %v\n", root.Name(), HidePasswords(err.Error(), args...))
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
 	}
