@@ -105,7 +105,7 @@ func (n *node) copyProblems() []string {
 	if n.reached.copies == nil || acceptors.Has(n.seat) || !slices.Contains(acceptors.Nodes(), n.seat.Node) {
 		return nil
 	}
-	return []string{fmt.Sprintf("%s: its files are copies, which may be old, so it leaves elections to the others. "+
+	return []string{fmt.Sprintf("%s: its files are copies or cannot be told from copies, and may be old, so it leaves elections to the others. "+
 		"If it has only been moved, and has not run elsewhere since, delete %q and restart it", n.config.Name, n.reached.copies)}
 }
 

@@ -64,7 +64,7 @@ Take another, whose founders' disks were imaged at that moment, and are put back
 Every bit that the founders can read is the same in both, and the clock can be too. So whatever goes on in the first forks the second.
 That assumes nothing of messages or formats, so no protocol version can close it. It would take a witness outside the group at every general restart, or a counter in hardware.
 
-The same holds where there is no birthmark to judge: a backup made before the node ran this release, or a file system that keeps no time of birth.
+The same holds where there is no birthmark to judge: a backup made before the node ran this release. A file system that keeps no time of birth [has a stamp](bug-copies-with-no-time-of-birth.md).
 
 It holds too for copies of the founders' folders from before their first start (BM02), as real processes showed: `TestKnownBugCopiesFromBeforeTheFirstStartForkTheLog`.
 Such a folder may rightly be copied into place once, and its second copy is the same as its first. So a rule that stops the second makes the first wait for a person.
