@@ -52,7 +52,7 @@ docs/use/hl7.md has the fields and the acknowledgements.`,
 	// sender puts the shared identifier first. See journal/bugs/hl7/bug-default-keys-mixed-patients.md.
 	flags.BoolVar(&f.anyAuthority, "any-authority", false, "key messages by the first identifier in PID-3, if every hospital's senders put the shared one there")
 	flags.StringVar(&f.in.IdentifierType, "identifier-type", "", "take only a PID-3 identifier with this type `CODE`, such as NI, for the key (default: any type)")
-	flags.Uint64Var(&f.in.ResendWindow, "resend-window", hl7.DefaultResendWindow, "recognise a resend until the log has grown by this many `ENTRIES`")
+	flags.Uint64Var(&f.in.ResendWindow, "resend-window", hl7.DefaultResendWindow, "answer AR unless a resend can be sought in at least this many of the log's `ENTRIES`")
 	flags.BoolVar(&f.in.RequireFinalCR, "require-final-cr", true,
 		"refuse a message whose last segment has no carriage return, since it may be cut short; give =false for a sender that cannot add one")
 	// Lets training messages through. Off, since they would be stored as real orders; turn it on only for a test log. No gain was measured.

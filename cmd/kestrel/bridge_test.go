@@ -162,14 +162,15 @@ func TestBridgeAnswers(t *testing.T) {
 	wantAck(t, impatient.insist(late), "\rMSA|AA|m5|", "\rZKR|2|")
 	c.wantMessages(3)
 
-	// The window is as long as it says, and no longer. A condition looks back beyond it.
+	// A resend and a condition both look back beyond the window.
 	short := c.inbound(c.ProfilePath(), "--resend-window", "2")
 	short.answers(hl7Message("ORM", "m6", "cy"), "\rZKR|3|")
 	short.answers(late, "already", "\rZKR|2|")
 	short.answers(hl7Message("ORM", "m7", "ann", "ZKC|0"), "\rZKW|0|")
 	short.answers(hl7Message("ORM", "m8", "cy"), "\rZKR|4|")
 	short.answers(hl7Message("ORM", "m8", "cy"), "already")
-	short.answers(late, "|appended", "\rZKR|5|")
+	short.answers(late, "already", "\rZKR|2|")
+	short.answers(hl7Message("ORM^O01", "m5", "bob", "NTE|its control id is free again"), "|appended", "\rZKR|5|")
 
 	beyond := hl7Message("RDE^O11", "m9", "ann", "ZKC|9")
 	short.answers(beyond, "\rMSA|AE|m9|", "beyond the end")

@@ -23,6 +23,7 @@ func (s *server) parseChange(r *request) (*change, error) {
 	ch := &change{
 		kind: r.kind, content: contentOf(resource), hospital: s.log.Hospital(), user: r.by.user,
 		idempotencyKey: r.Header.Get("Idempotency-Key"), isUpdate: r.Method == http.MethodPut,
+		source: sourceOf(resource), isTimed: isTimed(resource),
 	}
 	if ch.key, err = s.Patients.keyOf(resource); err != nil {
 		return nil, &problem{http.StatusUnprocessableEntity, "business-rule", r.kind + ".subject: " + err.Error(), r.kind + ".subject"}
@@ -51,6 +52,11 @@ func (s *server) parseChange(r *request) (*change, error) {
 	}
 	ch.query = query.Encode()
 	return ch, ch.checkMatching()
+}
+
+// isTimed reports whether a dispense says at what time of day it was prepared or handed over.
+func isTimed(resource r4.Object) bool {
+	return strings.Contains(resource.Text("whenPrepared")+resource.Text("whenHandedOver"), "T")
 }
 
 // resource returns the body, if it is a valid resource of the type in the path.

@@ -20,8 +20,10 @@ type change struct {
 	*content
 	hospital, user string
 	idempotencyKey string
-	hasClaim       bool   // that key is known to be its patient's
-	senderID       string // in the body of a create; it is not the resource's id, but tells two of the sender's resources apart
+	hasClaim       bool    // that key is known to be its patient's
+	senderID       string  // in the body of a create; it is not the resource's id, but tells two of the sender's resources apart
+	source         *source // of a body that was taken from the log
+	isTimed        bool    // a dispense has a time of day, which tells it from the next fill
 	flaws          []flaw
 
 	isUpdate bool
@@ -67,6 +69,8 @@ func (ch *change) hash(id string) string {
 func (ch *change) made(e *entry) bool {
 	if e.kind != ch.kind || !e.equal(ch.content) {
 		return false
+	} else if ch.kind == medicationDispense && e.hospital != ch.hospital && e.versionID.number == 1 { // each hospital hands over its own
+		return false
 	}
 	created := ch.id == "" && e.senderID == ch.senderID && e.request == ch.hash("")
 	updated := ch.isUpdate && cmp.Or(ch.id, e.id) == e.id && e.request == ch.hash(e.id)
@@ -75,11 +79,13 @@ func (ch *change) made(e *entry) bool {
 
 // mayBeAnothers reports whether a request just like this one could be a second act, and no resend.
 // Racers who have read the same ETag may well give the same identifier, and nothing at all names a resource that has none.
+// An identifier names an order. A dispense's identifier may be its prescription's, which all the fills share.
 func (ch *change) mayBeAnothers() bool {
 	if ch.idempotencyKey != "" || ch.senderID != "" {
 		return false
 	}
-	return ch.ifVersion != nil || ch.ifChart != nil || !ch.isUpdate && len(ch.identifiers) == 0 && ch.matching == nil
+	isNamed := len(ch.identifiers) > 0 && (ch.kind != medicationDispense || ch.isTimed)
+	return ch.ifVersion != nil || ch.ifChart != nil || !ch.isUpdate && !isNamed && ch.matching == nil
 }
 
 // judgeRepeat answers with an entry of the resource that a request just like this one has written.
@@ -93,7 +99,9 @@ func (ch *change) judgeRepeat(e *entry) (verdict, error) {
 }
 
 func (ch *change) judge(c *chart, resendWindow uint64) (verdict, error) {
-	if err := ch.checkIdempotencyKey(c); err != nil {
+	if v, decided, err := ch.judgeEcho(c); decided {
+		return v, err
+	} else if err := ch.checkIdempotencyKey(c); err != nil {
 		return verdict{}, err
 	}
 	id := ch.id
@@ -218,10 +226,10 @@ func (ch *change) isGlobal() bool {
 }
 
 // created reports whether a resource began with a request just like this one. Several hospitals may pass on
-// one resource that has a global identifier, but on a condition they are racers.
+// one order that has a global identifier, but on a condition they are racers.
 func (ch *change) created(e *entry) bool {
 	sent := *ch
-	if ch.ifChart == nil && ch.isGlobal() {
+	if ch.kind == medicationRequest && ch.ifChart == nil && ch.isGlobal() {
 		sent.hospital = e.hospital
 	}
 	return e.versionID.number == 1 && sent.made(e)
@@ -316,6 +324,9 @@ func (ch *change) judgeUpdate(c *chart, versions []*entry, resendWindow uint64) 
 	case isBlind && !ch.hasEnded && slices.ContainsFunc(versions, func(e *entry) bool { return e.hasEnded }):
 		return verdict{}, problemf(http.StatusConflict, "business-rule",
 			"the %s has been cancelled or has ended, so an update that leaves it open needs If-Match", ch.kind)
+	case isBlind && !ch.hasEnded && ch.isOvertaken(versions):
+		return verdict{}, problemf(http.StatusConflict, "business-rule",
+			"this version is from before a restore, and the %s has been updated since: read it, and send what still stands with If-Match", ch.kind)
 	}
 	if isBlind && versions[0].versionID.number > 1 { // its first copy may be among the versions that are out of reach
 		if err := c.checkCovers(resendWindow); err != nil {

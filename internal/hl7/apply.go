@@ -35,7 +35,7 @@ type slot struct {
 	last *chart        // as of this bridge's last append, if that was the slot's last attempt
 }
 
-// A chart stands in for a lookup: it has a hash of the id of each of a patient's messages in the window, up to a mark.
+// A chart stands in for a lookup: it has a hash of the id of each of a patient's messages, up to a mark.
 // If it is stale, the append that is conditional on its mark fails.
 type chart struct {
 	key       string
@@ -150,18 +150,19 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	id := maphash.Comparable(s.seed, o.digest.id)
 	known := slot.last
 	slot.last = nil
-	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id) && (!known.cancelled || !o.digest.places())
+	_, mayBeEcho := o.deliveredFrom()
+	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id) && (!known.cancelled || !o.digest.places()) &&
+		!mayBeEcho && !s.mayBeOrphan(o, known.mark.Era)
 	var history *history
 	if !usable || o.since != nil && *o.since != (condition{Mark: known.mark}) {
 		var err error
 		if history, err = s.confirmedHistory(ctx, o); err != nil {
 			return answer{}, err
 		}
-		a, decided, err := s.decide(o, history)
-		if a == markBeyond {
-			return s.refuseMark(ctx, o, history)
-		} else if decided || err != nil {
-			return a, err
+		if a, err := s.answerByHistory(ctx, o, history); err != nil {
+			return answer{}, err
+		} else if a != nil {
+			return *a, nil
 		}
 		known = &chart{key: strings.Clone(o.key), mark: history.asOf}
 		for _, e := range history.entries {
@@ -185,6 +186,21 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 		slot.last = known
 	}
 	return accept("appended", known.mark.Era, position, s.index.Hospital()), nil
+}
+
+// answerByHistory returns nil if the patient's entries let an order in.
+func (s *server) answerByHistory(ctx context.Context, o order, history *history) (*answer, error) {
+	if a, err := s.answerEcho(ctx, o, history); a != nil || err != nil {
+		return a, err
+	}
+	a, decided, err := s.decide(o, history)
+	if a == markBeyond {
+		a, err = s.refuseMark(ctx, o, history)
+	}
+	if decided || err != nil {
+		return &a, err
+	}
+	return s.refuseOrphan(ctx, o, history)
 }
 
 // confirmedHistory looks an order's patient up, and checks any first copy that it finds against the log.
@@ -221,8 +237,8 @@ type keyIndex interface {
 	Hospital() string
 }
 
-// lookup returns the first entry that fails the order's condition, if any does, and then the hospital's own entries for the patient
-// in the resend window or under the condition. It reads no more, or another hospital could bury the patient in entries.
+// lookup returns the first entry that fails the order's condition, if any does, and then the hospital's own entries for the patient,
+// as far back as the index goes. It reads no more, or another hospital could bury the patient in entries.
 // It takes the word of the hospital's own node, which could anyway write a message twice or pass its condition.
 func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*history, error) {
 	end := s.end.Load()
@@ -233,10 +249,8 @@ func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*history,
 		}
 		end = uint64(position)
 	}
-	own := client.LookupOptions{
-		Fresh: true, From: ledger.Position(end - min(end, s.ResendWindow)), Origin: index.Hospital(),
-		OwnWord: true, Briefs: client.BriefDigests,
-	}
+	own := client.LookupOptions{Fresh: true, Origin: index.Hospital(), OwnWord: true, Briefs: client.BriefDigests}
+	needed := ledger.Position(end - min(end, s.ResendWindow))
 	var covered *history
 	if o.since != nil {
 		// This lookup comes first. So if the winner is a copy of the order, the second lookup finds that too.
@@ -246,9 +260,9 @@ func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*history,
 			return nil, err
 		}
 		own.Fresh = false
-		own.From = min(own.From, o.since.from())
+		needed = min(needed, o.since.from())
 	}
-	history, err := s.resume(ctx, index, o.key, own)
+	history, err := s.resume(ctx, index, o.key, own, needed)
 	if err != nil {
 		return nil, err
 	}
@@ -307,7 +321,7 @@ func (o order) judge(history *history, window ledger.Position) (_ answer, decide
 		a.segment = placeSegment("ZKW", era, cancellation.position, cancellation.origin)
 		return a, true
 	case o.since == nil:
-		return answer{}, false
+		return o.judgeByOldCancellation(history, seen)
 	case o.since.Era != era && o.since.Position > 0: // "no entry at all" means the same in every era
 		return refuse(codeLocked, "the condition failed: ZKC-1 is of another era, and the log is in era %d: look the patient up again", era), true
 	case o.since.Position > history.asOf.Position:
@@ -332,7 +346,20 @@ func (o order) judge(history *history, window ledger.Position) (_ answer, decide
 			"look the patient up, and send the message with the new mark under the same control id", history.completeFrom)
 		return answer{status: "AR", code: codeLocked, text: text}, true
 	}
-	return answer{}, false
+	return o.judgeByOldCancellation(history, seen)
+}
+
+// judgeByOldCancellation keeps out an order whose cancellation came first, however long ago. That cannot be AE:
+// a bridge whose index is shorter may have let a copy in. A sender whose mark covers the cancellation has seen it.
+func (o order) judgeByOldCancellation(history *history, seen ledger.Position) (_ answer, decided bool) {
+	end := history.asOf.Position
+	cancellation := o.digest.overtakenBy(history.entries, end, end, seen)
+	if cancellation == nil || cancellation.position < seen {
+		return answer{}, false
+	}
+	text := fmt.Sprintf("it was not tried, because an order's cancellation came first, long ago, at position %d: "+
+		"if it is still wanted, give it a new order number, or a mark", cancellation.position)
+	return answer{status: "AR", code: codeLocked, text: text, segment: placeSegment("ZKW", history.asOf.Era, cancellation.position, cancellation.origin)}, true
 }
 
 // firstCopy returns the entry of which the order is a resend, or nil.

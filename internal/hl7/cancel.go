@@ -120,19 +120,41 @@ func (c control) sameOrder(other control) bool {
 	return shared && !c.placer.contradicts(other.placer) && !c.filler.contradicts(other.filler)
 }
 
-// controls returns one for each ORC segment that places or cancels an order. The standard lets the OBR that follows give the numbers.
+// An instruction is a control, or the change of an order, which no digest lists.
+type instruction struct {
+	control
+	changes bool
+	entered stamp // ORC-9
+}
+
+// controls returns one for each ORC segment that places or cancels an order.
 func (m message) controls() (controls []control) {
-	var c *control // of the last ORC, if it has one
+	for _, i := range m.instructions() {
+		if !i.changes {
+			controls = append(controls, i.control)
+		}
+	}
+	return controls
+}
+
+// instructions returns one for each ORC segment that places, changes or cancels an order. The standard lets the OBR that follows give the numbers.
+func (m message) instructions() (instructions []instruction) {
+	var c *instruction // of the last ORC, if it has one
 	for _, segment := range m {
 		name := piece(segment, "|", 0)
 		if name == "ORC" {
 			code := component(piece(segment, "|", 1), 0)
 			places := slices.Contains(placingCodes, code) && m.code() != "RDS" // a dispense is a fact, whatever its code
+			changes := slices.Contains(changingCodes, code) && m.code() != "RDS"
+			cancels := slices.Contains(cancellingCodes, code)
 			c = nil
-			if places || slices.Contains(cancellingCodes, code) {
+			if places || changes || cancels {
 				parent := piece(segment, "|", orcParent)
-				controls = append(controls, control{cancels: !places, child: code == "CH" || strings.Trim(parent, `"^& `) != "", parent: parentIn(parent)})
-				c = &controls[len(controls)-1]
+				instructions = append(instructions, instruction{
+					control: control{cancels: cancels, child: code == "CH" || strings.Trim(parent, `"^& `) != "", parent: parentIn(parent)},
+					changes: changes, entered: parseStamp(piece(segment, "|", orcTime)),
+				})
+				c = &instructions[len(instructions)-1]
 			}
 		}
 		if c != nil && (name == "ORC" || name == "OBR") {
@@ -140,7 +162,12 @@ func (m message) controls() (controls []control) {
 			c.filler = c.filler.or(piece(segment, "|", fillerNumber))
 		}
 	}
-	return controls
+	return instructions
+}
+
+// bearsOn reports whether a stored message can cancel or change the orders of another. What it says of one dose bears only on doses.
+func (d *digest) bearsOn(other *digest) bool {
+	return d.code != administration && (d.code != give || other.code == give)
 }
 
 func (d *digest) places() bool {
@@ -170,7 +197,7 @@ func (d *digest) overtakenBy(entries []earlier, end, reach, seen ledger.Position
 	open := make([][]placing, len(placed))
 	early := make([]*earlier, len(placed))
 	for i, e := range entries {
-		if e.digest == nil || e.digest.code == administration || e.digest.code == give && d.code != give {
+		if e.digest == nil || !e.digest.bearsOn(d) {
 			continue
 		}
 		sameType := e.digest.code == d.code

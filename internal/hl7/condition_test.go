@@ -201,13 +201,3 @@ func TestKnownBugABridgeWithNoNodeOfItsOwnNeedsTheArchive(t *testing.T) {
 func (x *fakeIndex) End(context.Context, bool) (ledger.Position, error) {
 	return ledger.Position(len(x.entries)), nil
 }
-
-func TestANewBridgeReadsNothingBeforeItsResendWindow(t *testing.T) {
-	x := &fakeIndex{archivedTo: 1}
-	x.add("north", anOrder)
-	x.add("south", "later")
-	s := &server{Inbound: Inbound{ResendWindow: 1}}
-	o, _ := s.check([]byte(numbered("18")))
-	_, err := s.lookup(t.Context(), x, o)
-	check(t, err)
-}

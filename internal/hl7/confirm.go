@@ -30,9 +30,14 @@ func (s *server) confirm(ctx context.Context, o order, position ledger.Position)
 	return nil
 }
 
-func (s *server) readEntry(ctx context.Context, position ledger.Position) (*ledger.Entry, error) {
+var errNotOwed = fmt.Errorf("%w: the bridge's key is not given that entry", client.ErrUnavailable)
+
+func (s *server) readEntry(ctx context.Context, position ledger.Position) (*client.Entry, error) {
 	for e, err := range s.Client.Read(ctx, client.Query{From: position, Before: position + 1, Follow: true}) { // the node may be behind
-		return &e.Entry, err
+		return &e, err
+	}
+	if s.scoped && ctx.Err() == nil {
+		return nil, errNotOwed
 	}
 	return nil, client.ErrUnavailable
 }

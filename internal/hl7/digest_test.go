@@ -31,7 +31,7 @@ func digestedStay(origin string, messages int) *server {
 	x := &slow.fakeIndex
 	x.archivedTo, x.digestedTo = ledger.Position(messages), ledger.Position(messages)
 	s.index, s.Logger = x, slog.New(slog.DiscardHandler)
-	s.entryAt = func(ctx context.Context, _ ledger.Position) (*ledger.Entry, error) {
+	s.entryAt = func(ctx context.Context, _ ledger.Position) (*client.Entry, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
@@ -62,8 +62,8 @@ func TestNoNewOrderWaitsForTheArchive(t *testing.T) {
 func TestAFalseDigestDoesNotPassForAReceipt(t *testing.T) {
 	s := digestedStay("north", 5)
 	for payload, want := range map[string]string{withID(3): "MSA|AA", withID(4): "MSA|AR"} {
-		s.entryAt = func(context.Context, ledger.Position) (*ledger.Entry, error) {
-			return &ledger.Entry{Origin: "north", Key: "ann", Payload: []byte(payload)}, nil
+		s.entryAt = func(context.Context, ledger.Position) (*client.Entry, error) {
+			return &client.Entry{Entry: ledger.Entry{Origin: "north", Key: "ann", Payload: []byte(payload)}}, nil
 		}
 		if got := resend(t, s, withID(3), 1); !strings.Contains(got, want) {
 			t.Errorf("the answer is %q, want %q", got, want)
@@ -83,11 +83,11 @@ func TestNoResendIsAcknowledgedUntilItsFirstCopyIsRead(t *testing.T) {
 		}
 		wants(withID(3), "AR", "could not be read")
 		wants(batchOf(withID(1), withID(2), withID(3)), "AR", "could not be read")
-		s.entryAt = func(context.Context, ledger.Position) (*ledger.Entry, error) { return nil, &client.GoneError{First: 5} }
+		s.entryAt = func(context.Context, ledger.Position) (*client.Entry, error) { return nil, &client.GoneError{First: 5} }
 		wants(withID(3), "AR", "position 3, which the log has discarded")
-		s.entryAt = func(ctx context.Context, _ ledger.Position) (*ledger.Entry, error) {
+		s.entryAt = func(ctx context.Context, _ ledger.Position) (*client.Entry, error) {
 			time.Sleep(s.Timeout / 2)
-			return &ledger.Entry{Origin: "north", Key: "ann", Payload: []byte(withID(3))}, ctx.Err()
+			return &client.Entry{Entry: ledger.Entry{Origin: "north", Key: "ann", Payload: []byte(withID(3))}}, ctx.Err()
 		}
 		wants(withID(3), "AA", "already appended at position 3")
 	})

@@ -36,7 +36,7 @@ type Inbound struct {
 	Client         *client.Client // a writer and a reader
 	Authority      string         // the assigning authority of the PID-3 identifier that is the key; empty takes the first identifier
 	IdentifierType string         // its identifier type code, such as NI; empty takes any
-	ResendWindow   uint64         // a resend is recognised until the log has grown by this many entries
+	ResendWindow   uint64         // the index must cover this many entries, and a control id may be used again after them
 	Timeout        time.Duration  // for one message, after which the sender is asked to send it again; 0 is never
 	AllowTraining  bool           // take training and test messages too
 	RequireFinalCR bool           // refuse a message whose last segment is not terminated
@@ -50,7 +50,9 @@ type server struct {
 	notes    bridge.Notes
 	scoped   bool // the client's key is
 	appendIf func(context.Context, order, ledger.Mark) (ledger.Position, error)
-	entryAt  func(context.Context, ledger.Position) (*ledger.Entry, error) // verified
+	entryAt  func(context.Context, ledger.Position) (*client.Entry, error) // verified
+	survived func() ledger.Position                                        // no restore has lost an entry before it
+	started  time.Time
 
 	stop     context.CancelCauseFunc
 	end      atomic.Uint64 // a length that the log has had
@@ -69,6 +71,8 @@ func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 	s.scoped = in.Client != nil && in.Client.Scoped()
 	s.appendIf = s.appendByWriter
 	s.entryAt = s.readEntry
+	s.survived = func() ledger.Position { return in.Client.MostSurvived(0) }
+	s.started = time.Now()
 	for i := range s.slots {
 		s.slots[i].lock = make(chan struct{}, 1)
 	}
@@ -248,6 +252,10 @@ func (s *server) answerError(err error) answer {
 		why = errPartlyRead.Error()
 	case errors.Is(err, errUnconfirmed):
 		why = errUnconfirmed.Error()
+	case errors.Is(err, errLaterUnread):
+		why = errLaterUnread.Error()
+	case errors.Is(err, errEchoUnread):
+		why = errEchoUnread.Error()
 	case errors.Is(err, errUnread):
 		why = errUnread.Error()
 	}

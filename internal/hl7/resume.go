@@ -46,8 +46,8 @@ type keptLookup struct {
 	bytes   int
 }
 
-// resume is index.Lookup, but does not read again what has been kept.
-func (s *server) resume(ctx context.Context, index keyIndex, key string, options client.LookupOptions) (*history, error) {
+// resume is index.Lookup, but does not read again what has been kept. A history that begins after the needed position is not kept.
+func (s *server) resume(ctx context.Context, index keyIndex, key string, options client.LookupOptions, needed ledger.Position) (*history, error) {
 	id := lookupID{key, options.Origin, options.Briefs, options.User != ""}
 	from := options.From
 	before := s.kept.find(id, from)
@@ -88,7 +88,7 @@ func (s *server) resume(ctx context.Context, index keyIndex, key string, options
 	case err != nil:
 		s.kept.keep(read)
 		return nil, fmt.Errorf("%w: %w", errPartlyRead, err)
-	case read.history.completeFrom > from: // the next node that is asked may reach further back
+	case read.history.completeFrom > needed: // the next node that is asked may reach further back
 		s.kept.forget(id)
 	case pages > 1: // the key may be flooded, and then the next try must fit in a gap
 		s.kept.keep(read)

@@ -206,12 +206,12 @@ func TestAKeptLookupAnswersOnlyForWhatItCovers(t *testing.T) {
 		return s
 	}
 	for name, s := range map[string]*server{"from later": kept("", 1, 2, x.entries[1]), "of one hospital": kept("north", 0, 2, x.entries[1])} {
-		if h, err := s.resume(t.Context(), x, "ann", client.LookupOptions{}); err != nil || len(h.entries) != 3 {
+		if h, err := s.resume(t.Context(), x, "ann", client.LookupOptions{}, 0); err != nil || len(h.entries) != 3 {
 			t.Errorf("after a lookup %s, the whole history is %+v, %v", name, h, err)
 		}
 	}
 	x.completeFrom = 2 // so neither lookup has position 1
-	if h, err := kept("", 0, 1, x.entries[0]).resume(t.Context(), x, "ann", client.LookupOptions{}); err != nil || h.completeFrom != 2 {
+	if h, err := kept("", 0, 1, x.entries[0]).resume(t.Context(), x, "ann", client.LookupOptions{}, 0); err != nil || h.completeFrom != 2 {
 		t.Errorf("a history with a gap is %+v, %v", h, err)
 	}
 }

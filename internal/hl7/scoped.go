@@ -23,7 +23,7 @@ func (s *server) lookUpCondition(ctx context.Context, index keyIndex, o order) (
 		options.User = recordable(o.user())
 		options.Purpose = recordable("to judge the condition of HL7 message " + o.header(mshControlID))
 	}
-	covered, err := s.resume(ctx, index, o.key, options)
+	covered, err := s.resume(ctx, index, o.key, options, options.From)
 	if outside, ok := errors.AsType[*client.ScopeError](err); ok && o.since.scoped {
 		return &history{entries: []earlier{{position: outside.Position}}}, nil
 	}

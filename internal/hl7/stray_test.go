@@ -190,8 +190,8 @@ type sparseLog struct {
 	digested   bool
 }
 
-func (l *sparseLog) entryAt(_ context.Context, p ledger.Position) (*ledger.Entry, error) {
-	e := l.entries[slices.IndexFunc(l.entries, func(e client.Entry) bool { return e.Position == p })].Entry
+func (l *sparseLog) entryAt(_ context.Context, p ledger.Position) (*client.Entry, error) {
+	e := l.entries[slices.IndexFunc(l.entries, func(e client.Entry) bool { return e.Position == p })]
 	e.Key = "ann"
 	return &e, nil
 }

@@ -1,0 +1,68 @@
+package hl7
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/ledger"
+)
+
+// An engine may pass a delivered message on to a bridge. That echo has the delivering bridge's control id, so no digest knows it for a resend.
+// But it names its entry, in that id or in a ZKR segment.
+
+var deliveryIDForm = regexp.MustCompile(`^(\d+)-[A-Z2-7]+$`)
+
+var errEchoUnread = errors.New("this seems to be a delivered message, and its entry could not be read, which may need the archive: see kestrel status")
+
+// deliveredFrom returns the position of the entry that a message may have been delivered as.
+func (m message) deliveredFrom() (_ ledger.Position, ok bool) {
+	digits := ""
+	if id := m.header(mshControlID); len(id) == controlIDLetters && deliveryIDForm.MatchString(id) {
+		digits = piece(id, "-", 0)
+	} else if places := m.segments("ZKR"); len(places) > 0 {
+		digits = piece(places[len(places)-1], "|", 1)
+	}
+	position, err := strconv.ParseUint(digits, 10, 64)
+	return ledger.Position(position), err == nil
+}
+
+// answerEcho answers an order that is a delivered message, and returns nil for any other.
+// A reply of another type, such as a dispense, may keep the order's control id.
+func (s *server) answerEcho(ctx context.Context, o order, history *history) (*answer, error) {
+	position, ok := o.deliveredFrom()
+	if !ok || position >= history.asOf.Position || o.firstCopy(history) != nil {
+		return nil, nil
+	}
+	e, err := s.entryAt(ctx, position)
+	switch {
+	case errors.Is(err, errNotOwed): // so it was not delivered here
+		return nil, nil
+	case errors.As(err, new(*client.GoneError)):
+		return nil, fmt.Errorf("%w: this seems to have been delivered from position %d, which the log has discarded, so a person must settle it",
+			client.ErrIncomplete, position)
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", errEchoUnread, err)
+	}
+	payload := bytes.TrimPrefix(e.Payload, []byte(byteOrderMark))
+	original, malformed := parse(payload)
+	switch {
+	case malformed != nil || original.code() != o.code():
+	case slices.Equal(original.body(), o.body()):
+		return new(accept("delivered from the log, and already appended", history.asOf.Era, position, e.Origin)), nil
+	case o.header(mshControlID) == deliveryID(e):
+		return new(refuse(codeDuplicate, "the entry at position %d was delivered under this control id, and this message differs from it: "+
+			"if it is new, give it a control id of its own", position)), nil
+	}
+	return nil, nil
+}
+
+// body returns the segments that delivery and routing leave as they are.
+func (m message) body() []string {
+	return slices.DeleteFunc(slices.Clone(m[1:]), func(segment string) bool { return piece(segment, "|", 0) == "ZKR" })
+}
