@@ -43,14 +43,20 @@ func (s *server) refuseOrphan(ctx context.Context, o order, history *history) (*
 	if !s.mayBeOrphan(o, era) {
 		return nil, nil
 	}
-	instructions, sent, survived := o.instructions(), parseStamp(o.header(mshTime)), s.survived()
+	// An order's first cancellation is taken whatever its time, since a clock that was put back must not leave the order live.
+	instructions := slices.DeleteFunc(o.instructions(), func(i instruction) bool { return i.cancels && !history.cancels(i.control) })
+	if len(instructions) == 0 {
+		return nil, nil
+	}
+	changes := slices.ContainsFunc(instructions, func(i instruction) bool { return i.changes })
+	sent, survived := parseStamp(o.header(mshTime)), s.survived()
 	// A digest does not list the orders that its message changes. So any message of the type is read, back to when this one was sent.
 	seekChanges := !sent.surelyAfter(s.started)
 	for _, e := range slices.Backward(history.entries) {
 		if e.digest == nil || e.position < survived || !e.digest.bearsOn(o.digest) {
 			continue
 		}
-		mayChange := e.digest.code == o.digest.code && (len(e.digest.controls) == 0 || len(instructions) > len(o.digest.controls))
+		mayChange := e.digest.code == o.digest.code && (len(e.digest.controls) == 0 || changes)
 		if !e.digest.namesAnyOf(instructions) && (!seekChanges || !mayChange) {
 			continue
 		}
@@ -61,7 +67,7 @@ func (s *server) refuseOrphan(ctx context.Context, o order, history *history) (*
 		} else if err != nil {
 			return nil, fmt.Errorf("%w: %w", errLaterUnread, err)
 		}
-		if o.isOlderThan(split(string(later.Payload)), later.Time) {
+		if o.isOlderThan(instructions, split(string(later.Payload)), later.Time) {
 			a := refuse(codeLocked, "the log has been restored, and the message at position %d has cancelled or changed an order since this one was written: "+
 				"look the patient up, and send what still stands with a mark", e.position)
 			a.segment = placeSegment("ZKW", era, e.position, e.origin)
@@ -72,20 +78,24 @@ func (s *server) refuseOrphan(ctx context.Context, o order, history *history) (*
 	return nil, nil
 }
 
+func (h *history) cancels(order control) bool {
+	return slices.ContainsFunc(h.entries, func(e earlier) bool { return e.digest != nil && e.digest.cancelsOrder(order) })
+}
+
 func (d *digest) namesAnyOf(instructions []instruction) bool {
 	return slices.ContainsFunc(instructions, func(i instruction) bool { return slices.ContainsFunc(d.controls, i.sameOrder) })
 }
 
-// isOlderThan reports whether another message, which was appended at the given time, has the later word on one of the message's orders.
+// isOlderThan reports whether another message, which was appended at the given time, has the later word on an order of the given instructions.
 //
 // A cancellation has it unless the times show otherwise. Some senders cancel a number and place it again within one second,
 // and only a cancellation that came promptly is taken for such a one. Any other word counts only by its own sender's clock.
-func (m message) isOlderThan(other message, appended time.Time) bool {
+func (m message) isOlderThan(instructions []instruction, other message, appended time.Time) bool {
 	sent, otherSent := parseStamp(m.header(mshTime)), parseStamp(other.header(mshTime))
 	id, otherID := m.id(), other.id()
 	sameSource := id[0] == otherID[0] && id[1] == otherID[1] && m.code() == other.code()
 	theirs := other.instructions()
-	return slices.ContainsFunc(m.instructions(), func(own instruction) bool {
+	return slices.ContainsFunc(instructions, func(own instruction) bool {
 		return slices.ContainsFunc(theirs, func(rival instruction) bool {
 			earlier := sent.before(otherSent) || own.entered.before(rival.entered)
 			switch {

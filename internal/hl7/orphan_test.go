@@ -68,12 +68,13 @@ func TestAnOrphanDoesNotUndoALaterMessage(t *testing.T) {
 		{cancelled, "0900 ORC|NW|8", "AA"},
 		{cancelled, "0900 ORC|NW|7 RDS", "AA"},
 		{cancelled, "0900 ORC|XO|7 RAS", "AA"},
-		{cancelled, "0900 ORC|CA|7", "AE"},
+		{[]string{"0800 ORC|NW|7", "1100 ORC|CA|7", "1130 ORC|NW|7"}, "0900 ORC|CA|7", "AE"},
+		{[]string{"0150 ORC|NW|7"}, "0110 ORC|CA|7", "AA"}, // the clocks have gone back
 		{cancelled[1:], "0900 ORC|CA|7", "AA"},
 		{[]string{"1100 ORC|NW|7", "120000+0000 ORC|CA|7"}, "120000+0000 ORC|NW|7", "AA"}, // a change, in one second
 		{[]string{"1100 ORC|NW|7", "120030+0000 ORC|CA|7"}, "1200+0000 ORC|NW|7", "AA"},
-		{[]string{"1100 ORC|NW|7", "0630-0500 ORC|CA|7"}, "1000+0000 ORC|NW|7", "AE"},
-		{[]string{"1100 ORC|NW|7", "0630-0500 ORC|CA|7"}, "0700 ORC|NW|7", "AA"},
+		{[]string{"0600-0500 ORC|NW|7", "0630-0500 ORC|CA|7"}, "1000+0000 ORC|NW|7", "AE"},
+		{[]string{"0600-0500 ORC|NW|7", "0630-0500 ORC|CA|7"}, "0700 ORC|NW|7", "AA"},
 		{[]string{"1100 ORC|NW|7", "1130 ORC|CA|7|||||||202701041130"}, "2300+0000 ORC|NW|7|||||||202701040900", "AE"}, // stamped again
 		{[]string{"1100 ORC|NW|7"}, "0900 ORC|NW|7", "AE"},
 		{[]string{"1100 ORC|NW|7"}, "1100 ORC|XO|7", "AA"},

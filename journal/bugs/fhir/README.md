@@ -24,6 +24,7 @@ The FHIR bridge. These causes recur:
 - [A scoped bridge could never read a long history](bug-scoped-read-never-ended.md)
 - [A search that left out HL7 orders passed for the whole chart](bug-search-left-out-hl7-orders.md)
 - [A second fill of a prescription got 200 and was not stored](bug-second-fill-was-lost.md)
+- [A second fill under one prescription's number got 200 and was not stored](bug-second-fill-under-one-number.md)
 - [A second, identical dispense with no identifier got 200 and was not stored](bug-identical-dispense-was-lost.md)
 - [A write was answered with a replaced version, on one node's word](bug-write-was-answered-with-a-replaced-version.md)
 - [An ETag from before a restore matched another HL7 message](bug-etag-outlived-a-restore.md)
