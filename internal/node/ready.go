@@ -30,6 +30,9 @@ const (
 	verdictPoll         = 10 * time.Millisecond
 )
 
+// errUnhealthy gives no detail, since anyone may ask.
+var errUnhealthy = errors.New("the cluster is not healthy: see kestrel status")
+
 // readiness records the steps of a node's start. Each is needed only once, so load or a change of leader does not take every node from its clients at once.
 type readiness struct {
 	heardLeader atomic.Pointer[time.Time] // when it first did, or nil
@@ -95,20 +98,21 @@ func (r *readiness) checkRoles(status *paxos.Status, self *state.Member, bodiesS
 	return errors.New("copying history")
 }
 
-// stopProbe returns the check of /safe-to-stop. It passes if the log could do without this node and its disk, and still commit.
-// If the node has a role, that is as true of any other one node. The verdict is on a block that was committed after the call began.
+// stopProbe returns the check of /safe-to-stop. It passes if the log could do without any one node and its disk, and still commit.
+// The verdict is on a block that was committed after the call began.
 func (n *node) stopProbe() func(context.Context) error {
 	checks := rate.NewLimiter(stopChecksPerSecond, 1)
 	return func(ctx context.Context) error {
 		status := n.Status()
-		self := status.Membership.Member(n.seat.Node)
-		if status.Released() {
-			return nil
-		} else if err := n.ready(); err != nil || self == nil || !self.HasRole() && !self.IsLeaver() {
+		switch err := n.ready(); {
+		case err != nil:
 			return err
-		} else if err := canSpareOne(status, 1); err != nil {
-			return err
+		case status.Relayed:
+			return errors.New("this node does not hear the leader itself: ask an acceptor or a spare")
+		case status.HealthyThrough == 0:
+			return errUnhealthy
 		}
+		n.Wake()
 		ctx, cancel := context.WithTimeout(ctx, stopCheckTimeout+stopCheckTrips*status.QuorumTrip)
 		defer cancel()
 		if checks.Wait(ctx) != nil {
@@ -135,7 +139,6 @@ func (n *node) awaitSpare(ctx context.Context) error {
 }
 
 // canSpareOne requires the leader's word that the cluster is healthy through a height, and groups that have a majority without one seat.
-// Its errors give no detail, since anyone may ask.
 func canSpareOne(status *paxos.Status, through ledger.Height) error {
 	for _, group := range []ledger.Group{status.Charter.Acceptors, status.Charter.Matchmakers()} {
 		if len(group) == group.Majority() {
@@ -143,7 +146,7 @@ func canSpareOne(status *paxos.Status, through ledger.Height) error {
 		}
 	}
 	if status.HealthyThrough < through || status.Leader == (ledger.Seat{}) {
-		return errors.New("the cluster is not healthy: see kestrel status")
+		return errUnhealthy
 	}
 	return nil
 }

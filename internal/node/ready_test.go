@@ -43,7 +43,7 @@ func TestAnAcceptorIsReadyOnceItHasItsSeatAndAllHistoryThatCanBeHad(t *testing.T
 	} {
 		status, self := acceptorStatus(c.held)
 		if c.unseated {
-			status.Seat.Incarnation[0]++
+			status.Seat.Incarnation++
 		}
 		if err := new(readiness).checkRoles(status, self, c.bodiesStuck, c.restStuck); (err == nil) != c.ready {
 			t.Errorf("%s: %v", name, err)

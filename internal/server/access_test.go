@@ -101,7 +101,7 @@ func TestMonitoringNeedsACertificateAndProfilesAnOperator(t *testing.T) {
 	n := start(t)
 	system, operator, stranger := n.system("north"), n.as(enrol.Identity{Operator: true}, false), n.curl()
 	stranger.http.Transport.(*http.Transport).TLSClientConfig.GetClientCertificate = nil
-	for path, want := range map[string]int{"/metrics": 200, "/healthz": 200, "/readyz": 200, "/debug/pprof/heap": 403, "/debug/pprof/": 403} {
+	for path, want := range map[string]int{"/metrics": 200, "/healthz": 200, "/readyz": 200, "/safe-to-stop": 200, "/debug/pprof/heap": 403, "/debug/pprof/": 403} {
 		if got, err := system.get(path); got != want {
 			t.Errorf("%s gave a writer %d, want %d: %v", path, got, want, err)
 		}

@@ -74,7 +74,7 @@ func rule(procedure string, c *call) (uses resource, right string, has bool) {
 	case api.LogReportProcedure, api.LogEvidenceProcedure:
 		return otherCalls, "an auditor, a writer, a reader or an operator", id.Auditor || id.Writer || id.Reader || id.Operator || id.Node
 	case api.LogHeadProcedure, api.LogLineageProcedure, api.LogMembersProcedure, api.LogStatusProcedure,
-		"/metrics", "/healthz", "/readyz", healthProcedure, reflectionProcedure, alphaReflectionProcedure:
+		"/metrics", "/healthz", "/readyz", "/safe-to-stop", healthProcedure, reflectionProcedure, alphaReflectionProcedure:
 		return otherCalls, "a member", id.Writer || id.Reader || id.Operator || id.Node || id.Monitor || id.Auditor
 	default:
 		return otherCalls, operatorRight, id.Operator && !c.passedOn()
