@@ -97,7 +97,7 @@ func TestBlameAndRestoresWorkOnceOldHeadersAreDropped(t *testing.T) {
 	c = startClusterWith(t, options)
 	c.run("after\n", "append").exits(cli.ExitDone)
 	c.run("", "read --raw --limit 1").exits(cli.ExitDone).prints("the first order\n")
-	wants(c.run("", "status --json"), cli.ExitDone, `"protocol":8`)
+	wants(c.run("", "status --json"), cli.ExitDone, `"protocol":9`)
 }
 
 func TestTheStatusAsksForAnAnchorAndStaysHealthy(t *testing.T) {

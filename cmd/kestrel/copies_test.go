@@ -200,7 +200,7 @@ func TestItTakesTwoHospitalsToWaiveALeaversCopies(t *testing.T) {
 func TestANodeWithNoAddressForTheArchiveGetsNoRole(t *testing.T) {
 	t.Parallel()
 	f := startFaulty(t, faults.Options{Spares: 2, Archive: true})
-	f.reconfigure("n4", func(settings *config.File) { settings.History.Archive = "" })
+	f.reconfigure("n4", func(settings *config.File) { settings.RemoveStores() })
 	f.reconfigure("n5", func(settings *config.File) { settings.History.Archive = "file://" + t.TempDir() })
 	f.archiveOrders(1)
 	f.run("", "member", "replace", "n1=n4").exits(cli.ExitUsage, "the log has an archive")
@@ -215,7 +215,7 @@ func TestANodeWithNoAddressForTheArchiveGetsNoRole(t *testing.T) {
 func TestAnAcceptorThatLosesTheArchivesAddressCallsNothingDiscarded(t *testing.T) {
 	t.Parallel()
 	f, orders := archiveOnly(t, faults.Options{})
-	f.reconfigure("n1", func(settings *config.File) { settings.History.Archive = "" })
+	f.reconfigure("n1", func(settings *config.File) { settings.RemoveStores() })
 	o := kestrel(t, "", "read", "--raw", "--limit", "1", "--node", "n1", "--profile", f.OperatorPath(), "--timeout", "3s")
 	if o.exits(cli.ExitLater); strings.Contains(o.stderr, "discarded") {
 		t.Errorf("it says: %s", o.stderr)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -34,6 +35,9 @@ func (f *storesFlag) Set(text string) error {
 	if !named || !state.ValidStoreName(name) { // an address has a colon before its first =
 		name, address = storeNames[f.given], text
 	}
+	if address == "" { // as from a script's unset variable
+		return errors.New("it is empty: give it a value, or leave it out")
+	}
 	f.given++
 	if _, twice := (*f.others)[name]; twice || name == state.MainStore && *f.main != "" {
 		return fmt.Errorf("the store %s is given twice", name)
@@ -48,6 +52,7 @@ func (f *storesFlag) Set(text string) error {
 	return nil
 }
 
-func (*storesFlag) String() string { return "" }
+// String repeats no address, since a mistaken one may be a secret. It is empty only if the flag was not given.
+func (f *storesFlag) String() string { return only(f.given > 0, countStores(f.given)) }
 
 func (*storesFlag) Type() string { return "URL" }
