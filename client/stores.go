@@ -107,9 +107,10 @@ func checkStoresForSwitch(words []*api.StatusResponse) error {
 	for _, s := range words {
 		a := s.GetArchive()
 		settings := state.NewStoreSettings(a.GetOwnStores(), int(a.GetOwnCopies()))
+		sharing[settings]++
 		if !settings.Continues() {
 			unready = append(unready, s)
-		} else if sharing[settings]++; sharing[settings] > len(s.GetAcceptors())/2 {
+		} else if sharing[settings] > len(s.GetAcceptors())/2 {
 			return nil
 		}
 	}

@@ -26,7 +26,7 @@ var (
 	likeASetting = regexp.MustCompile(`^[a-z_]{1,12}$`)
 )
 
-// An Address says where an archive is: file:///PATH or s3://BUCKET/PREFIX, with the settings of docs/design/storage.md as its query.
+// An Address says where an archive is: file:///PATH or s3://BUCKET/PREFIX, with the settings of docs/design/archive.md as its query.
 type Address struct {
 	bucket string // empty for a folder
 	path   string

@@ -1,6 +1,6 @@
 // Package custody decides when a node's copy of a block may go, and has the stores of the archive filled and mended.
 // It does no I/O and has no clock, goroutine or lock. The node gives a [Machine] events, carries out its [Effects], and obeys its [Verdict].
-// docs/design/storage.md describes the design, and internal/lab/sim/stores tests it.
+// docs/design/archive.md describes the design, and internal/lab/sim/stores tests it.
 //
 // The invariant is that no block loses its last sound copy. These rules keep it:
 //

@@ -99,7 +99,7 @@ func (m *Machine) sealFindings(listed []*store) state.Findings {
 		}
 	}
 	from := membership.Custody.EvidenceFrom
-	run, ok := atLeast(membership.CopiesNeeded(), sets).Within(below(membership.KeepFrom)).Around(from)
+	run, ok := ranges.InAtLeast(membership.CopiesNeeded(), sets).Within(below(membership.KeepFrom)).Around(from)
 	if end := (run.High + 1) / sealBlocks * sealBlocks; ok && end > from {
 		return state.Findings{{Fact: state.Sealed, Blocks: ranges.Range{Low: from, High: end - 1}}}
 	}

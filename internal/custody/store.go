@@ -230,19 +230,7 @@ func inAtLeast(copies int, stores []*store, counts func(*store) bool) ranges.Ran
 			sets = append(sets, s.has())
 		}
 	}
-	return atLeast(copies, sets)
-}
-
-// atLeast returns the blocks that are in some number of the sets, which is not zero.
-func atLeast(copies int, sets []ranges.Ranges) ranges.Ranges {
-	in := make([]ranges.Ranges, copies) // in[i] is the blocks that more than i of the sets so far have
-	for _, set := range sets {
-		for i := copies - 1; i > 0; i-- {
-			in[i] = in[i].Union(in[i-1].Common(set))
-		}
-		in[0] = in[0].Union(set)
-	}
-	return in[copies-1]
+	return ranges.InAtLeast(copies, sets)
 }
 
 // sourcesOf returns the names of the present stores that the log says have some of the blocks, those with the most first.

@@ -138,7 +138,7 @@ func (m *Machine) dispensable(listed []*store) (ledger.Height, ledger.Hash) {
 	if marker == (ledger.Hash{}) {
 		marker = listed[slices.IndexFunc(listed, func(s *store) bool { return s.record.Marker != ledger.Hash{} })].record.Marker
 	}
-	if run, ok := atLeast(membership.CopiesNeeded(), sets).Around(membership.KeepFrom); ok {
+	if run, ok := ranges.InAtLeast(membership.CopiesNeeded(), sets).Around(membership.KeepFrom); ok {
 		return run.High + 1, marker
 	}
 	return membership.KeepFrom, marker

@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -30,7 +29,7 @@ func (n *node) archiveStatus(status *paxos.Status) *api.ArchiveStatus {
 	}
 	if isArchiver {
 		res.LagMs = uint64(n.archiver.Standing().Lag.Milliseconds()) //nolint:gosec // not negative
-		res.Caveats = append(n.archiver.Caveats(), storeCaveats(membership, settings)...)
+		res.Caveats = append(n.archiver.Caveats(), upgradeSteps(membership, settings)...)
 		for _, s := range res.Stores {
 			n.addOwnFindings(s)
 		}
@@ -80,26 +79,16 @@ func describeStoreAsks(membership *state.Membership) (asks []*api.StoreAsk) {
 	return asks
 }
 
-// storeCaveats says where the log's stores are fewer than they should be, and which step would change that.
-func storeCaveats(membership *state.Membership, settings state.StoreSettings) (caveats []string) {
+// upgradeSteps says what keeps a log that has an archive from listing its stores.
+func upgradeSteps(membership *state.Membership, settings state.StoreSettings) []string {
 	switch {
-	case membership.ReadsBack() && membership.HasArchive() && !settings.Continues():
+	case !membership.ReadsBack() || !membership.HasArchive():
+	case !settings.Continues():
 		return []string{"nodes read back all that they drop, and a dead leaver takes a waiver. To end that, " + api.SecondStoreStep}
-	case membership.ReadsBack() && membership.HasArchive() && membership.Protocol >= ledger.Protocol9:
+	case membership.Protocol >= ledger.Protocol9:
 		return []string{"the log lists its stores once most acceptors have the same names in history.stores, and the same history.copies"}
-	case membership.ReadsBack():
-		return nil
-	case len(membership.Stores) < membership.CopiesNeeded():
-		caveats = append(caveats, "one store is only a backup, so no entry leaves a node: add another with kestrel archive add, or run kestrel archive copies 1")
-	case membership.CopiesNeeded() == 1:
-		caveats = append(caveats, "entries leave the nodes with one copy in the archive, so rot there can lose them")
 	}
-	for _, name := range settings.List() {
-		if !slices.ContainsFunc(membership.Stores, func(s state.Store) bool { return s.Name == name }) {
-			caveats = append(caveats, fmt.Sprintf("the log does not list the store %s, so nothing is put there: run kestrel archive add %[1]s, or take it out of node.toml", name))
-		}
-	}
-	return caveats
+	return nil
 }
 
 // collectStores has a series for each store that the log lists.

@@ -82,3 +82,15 @@ func (rs Ranges) Count() (heights uint64) {
 	}
 	return heights
 }
+
+// InAtLeast returns the heights that are in some number of the sets, which is not zero.
+func InAtLeast(count int, sets []Ranges) Ranges {
+	in := make([]Ranges, count) // in[i] is the heights that more than i of the sets so far have
+	for _, set := range sets {
+		for i := count - 1; i > 0; i-- {
+			in[i] = in[i].Union(in[i-1].Common(set))
+		}
+		in[0] = in[0].Union(set)
+	}
+	return in[count-1]
+}

@@ -1,5 +1,5 @@
 // Package upload puts the log's new blocks in the stores, and finds which of them two hospitals have attested.
-// docs/design/storage.md describes it. No append waits for anything here.
+// docs/design/archive.md describes it. No append waits for anything here.
 //
 // Every node cuts the committed log into the same segments, and the membership gives each segment an uploader and
 // a checker of different hospitals. Each signs a [ledger.Attestation]. A pair of signatures counts if it ends on

@@ -1,5 +1,5 @@
 // Package verify does all of a node's slow work on the archive's stores, but for the uploads of new blocks.
-// It decides nothing about custody: it does what it is asked, and says what it has found. docs/design/storage.md describes it.
+// It decides nothing about custody: it does what it is asked, and says what it has found. docs/design/archive.md describes it.
 //
 // Invariant: a block is given as sound, or as missing, only if the store had the expected marker both before and after it
 // was read. An unmounted folder lacks everything, and a copy of a store in another place has everything.

@@ -143,26 +143,13 @@ func (r *Membership) owedIn(copies int) ranges.Ranges {
 	return r.Trimmed().Without(ranges.Range{Low: 1, High: r.Custody.ExpiredBelow - 1}).Minus(heldBy(stores, copies))
 }
 
-// StoredBelow returns the height up to which a trim may go: the end of the unbroken run from KeepFrom that enough stores have.
-// It counts only the stores that are not leaving, and that the caller finds reliable.
-func (r *Membership) StoredBelow(reliable func(*Store) bool) ledger.Height {
-	counted := slices.DeleteFunc(slices.Clone(r.Stores), func(s Store) bool { return s.Leaving() || !reliable(&s) })
-	if run, ok := heldBy(counted, r.CopiesNeeded()).Around(r.KeepFrom); ok {
-		return run.High + 1
-	}
-	return r.KeepFrom
-}
-
 // heldBy returns the blocks that at least some number of the stores have.
 func heldBy(stores []Store, copies int) ranges.Ranges {
-	atLeast := make([]ranges.Ranges, copies) // atLeast[i] is the blocks that more than i of the stores so far have
+	var sets []ranges.Ranges
 	for _, s := range stores {
-		for i := copies - 1; i > 0; i-- {
-			atLeast[i] = atLeast[i].Union(atLeast[i-1].Common(s.Has))
-		}
-		atLeast[0] = atLeast[0].Union(s.Has)
+		sets = append(sets, s.Has)
 	}
-	return atLeast[copies-1]
+	return ranges.InAtLeast(copies, sets)
 }
 
 // otherStores returns a list of the caller's own, without one store.

@@ -81,25 +81,15 @@ func twoStores(t *testing.T) clerk {
 	return c
 }
 
-func everyStore(*state.Store) bool { return true }
-
-func TestATrimMayPassOnlyWhatEnoughReliableStoresHave(t *testing.T) {
+func TestWhatATrimPassesIsShortUntilEnoughStoresHaveIt(t *testing.T) {
 	c := twoStores(t)
 	c.store("main", 10, 12)
-	if below := c.membership().StoredBelow(everyStore); below != 10 {
-		t.Errorf("with one copy a trim may go to %d", below)
-	}
 	c.store("second", 10, 11)
-	if below := c.membership().StoredBelow(everyStore); below != 12 {
-		t.Errorf("with two copies a trim may go to %d", below)
-	}
-	if below := c.membership().StoredBelow(func(s *state.Store) bool { return s.Name == "main" }); below != 10 {
-		t.Errorf("with one reliable store a trim may go to %d", below)
-	}
+	check(t, c.try(c.Witnessed(state.Deed{Kind: state.Trim, KeepFrom: 14})))
+	c.wantBlocks("short", c.membership().ShortOfCopies(), 12, 13)
+	c.wantBlocks("in no store", c.membership().InNoStore(), 13, 13)
 	c.agree(ledger.Copying(1))
-	if below := c.membership().StoredBelow(everyStore); below != 13 {
-		t.Errorf("with copies 1 a trim may go to %d", below)
-	}
+	c.wantBlocks("short", c.membership().ShortOfCopies(), 13, 13)
 }
 
 func TestBlocksThatAStoreLacksAreShortUntilALaterReading(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
@@ -52,6 +53,10 @@ func (f *File) checkStores(report func(setting string, err error)) {
 	for _, name := range slices.Sorted(maps.Keys(f.History.Stores)) {
 		report("history.stores", checkStore(name, f.History.Stores[name]))
 	}
+	if !slices.ContainsFunc(slices.Collect(maps.Values(f.StoreAddresses())), malformed) {
+		report("history.stores", archive.CheckAddresses(f.StoreAddresses()))
+	}
+	report("history.scrub_period", checkDuration(time.Duration(f.History.ScrubPeriod)))
 	count := len(f.StoreAddresses())
 	if count > state.MaxStores {
 		report("history.stores", fmt.Errorf("a log has at most %d stores, with history.archive", state.MaxStores))
@@ -59,6 +64,11 @@ func (f *File) checkStores(report func(setting string, err error)) {
 	if copies := f.History.Copies; copies < 0 || copies > max(count, state.DefaultCopies) {
 		report("history.copies", errors.New("it must be from 1 to the number of stores"))
 	}
+}
+
+func malformed(address string) bool {
+	_, err := archive.ParseAddress(address)
+	return err != nil
 }
 
 // checkStore checks the name and address of a store other than the main one.

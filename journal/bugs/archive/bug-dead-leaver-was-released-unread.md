@@ -8,7 +8,7 @@ The command said that it could be switched off, and once it was erased acknowled
 **Cause.** Only the leaver read back what it alone held. If it could not, the leader either did without the reading or waited for ever.
 
 **Fix.** The leader's node reads for a leaver that is revoked, or has made no headway for 5 s. It stops at damage, so the leaver is kept, and mends the archive if it is started.
-[Where it begins](../../../docs/design/storage.md#leavers-that-cannot-read) goes by the node's word as a leaver, and is else the start of the archive. It ends at the lowest position from which most acceptors have had their share since the departure.
+[Where it begins](../../../docs/design/archive.md#when-a-copy-may-go) goes by the node's word as a leaver, and is else the start of the archive. It ends at the lowest position from which most acceptors have had their share since the departure.
 That end stays put on a busy log, since those acceptors read back whatever they drop. If no one gets on for 30 s, the status says so, and names the waiver. No message changes.
 
 **Two attempts believed a seated heartbeat, and both failed.**
