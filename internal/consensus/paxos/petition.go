@@ -34,6 +34,16 @@ func (r *reconciler) seek(deed state.Deed) *petition {
 	return p
 }
 
+// enforce seeks witnesses for each pending revocation. It runs only while no round above the certified one is known,
+// so the certified groups are the only ones whose quorums an election could need.
+func (r *reconciler) enforce() {
+	for _, node := range r.membership().PendingRevocations() {
+		if r.proposedMembership().BeingRevoked(node) && !r.leader.queued(state.Enforce) {
+			r.seek(state.Deed{Kind: state.Enforce, Node: node})
+		}
+	}
+}
+
 // pursuePetitions drops the petitions that are old or overtaken, and asks again for the others.
 func (r *reconciler) pursuePetitions() {
 	r.queueWitnessed()
@@ -56,7 +66,7 @@ func (r *reconciler) ask(p *petition) {
 	charter := r.view.led
 	deed := p.change.Deed()
 	r.send(&Petition{Round: charter.Round, Deed: deed}, unsigned(charter.Acceptors, p.change.Witnesses)...)
-	if deed.Kind == state.Release {
+	if deed.Kind.NeedsClearances() {
 		deed.Clearance = true
 		r.send(&Petition{Round: charter.Round, Deed: deed}, unsigned(charter.Matchmakers(), p.change.Clearances)...)
 	}
@@ -80,11 +90,14 @@ func (r *reconciler) onWitnessed(m *Witnessed) error {
 	change := &r.petitions[i].change
 	by := m.Witness.By
 	list := &change.Clearances
-	counts := r.view.led.Matchmakers().Has(by) && deed.Kind == state.Release
+	counts := r.view.led.Matchmakers().Has(by) && deed.Kind.NeedsClearances()
 	if !m.Deed.Clearance {
 		// One witness that does not count would spoil the list.
 		list = &change.Witnesses
 		counts = r.view.led.Acceptors.Has(by) && (deed.Kind != state.Release || r.stays(by.Node))
+	}
+	if deed.Kind == state.Enforce && !r.membership().Outlasts(by.Node, deed.Node) {
+		return nil
 	}
 	if !counts || hasSigned(*list, by) {
 		return nil

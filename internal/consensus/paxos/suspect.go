@@ -50,7 +50,9 @@ type suspicion struct {
 
 // outgoing lists the seated members that are leaving or revoked.
 func outgoing(membership *state.Membership) []ledger.Key {
-	return membership.Keys(func(m *state.Member) bool { return m.IsLeaver() || m.HasRole() && membership.IsRevoked(m.Key()) })
+	return membership.Keys(func(m *state.Member) bool {
+		return m.IsLeaver() || m.HasRole() && (membership.IsRevoked(m.Key()) || membership.BeingRevoked(m.Key()))
+	})
 }
 
 // suspects reports whether a node is to be treated as dead in elections and campaigns.

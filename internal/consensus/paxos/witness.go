@@ -12,7 +12,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A witness checks what the leader only suggests: a trim, a finding, a release, a lapse or a self-healing. Each seat checks
+// A witness checks what the leader only suggests: a trim, a finding, a release, a lapse, a self-healing or an enforcement. Each seat checks
 // the grounds for itself, and the control record carries their signatures. Package state has the rules by
 // which every node then checks that record. The leader's side is in petition.go.
 type witness struct {
@@ -47,6 +47,8 @@ func (w *witness) onPetition(from ledger.Key, m *Petition) {
 // findsTrue reports whether this node has itself seen the grounds for a deed.
 func (w *witness) findsTrue(deed state.Deed) bool {
 	switch {
+	case deed.Kind == state.Enforce: // the grounds are that this seat could vote
+		return !w.view.unfit()
 	case deed.Clearance:
 		return deed.Kind == state.Release && w.matchmaker.clears(deed.Node)
 	case deed.Kind == state.Trim:

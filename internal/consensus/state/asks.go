@@ -12,8 +12,8 @@ import (
 // A matter is what an ask is for.
 type matter struct {
 	verb   ledger.Verb
-	leaver ledger.Key
-	number uint64 // the days, the version, or the block in which the leaver lost its roles
+	leaver ledger.Key // or the node whose revocation is pending: see enforce.go
+	number uint64     // the days, the version, the block in which the leaver lost its roles, or the block that asked for the revocation
 }
 
 // An ask awaits another hospital's. An operator has at most one for each verb and leaver.

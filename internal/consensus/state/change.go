@@ -16,7 +16,7 @@ type Change struct {
 
 	NodeInfo     NodeInfo             // Admit
 	AdminRequest *ledger.AdminRequest // Request
-	Node         ledger.Key           // Heal, Release, Revoke, Lapse
+	Node         ledger.Key           // Heal, Release, Revoke, Lapse, Enforce
 	Spare        ledger.Key           // Heal
 	KeepFrom     ledger.Height        // Trim
 	Archive      ledger.Hash          // Trim
@@ -24,10 +24,10 @@ type Change struct {
 	Matchmakers  ledger.Group         // Succeed, Recover
 	Ready        []ledger.Statement   // Succeed: the matchmakers' own word that they are there
 
-	// Heal, Release, Trim, Attest, Lapse: see deed.go.
+	// Heal, Release, Trim, Attest, Lapse, Enforce: see deed.go.
 	Last       ledger.Height
 	Witnesses  []ledger.Witness // acceptors'
-	Clearances []ledger.Witness // matchmakers', for a Release
+	Clearances []ledger.Witness // matchmakers', for a Release or an Enforce
 }
 
 // A ChangeKind says which of a change's fields count.
@@ -47,12 +47,18 @@ const (
 	// From protocol version 7 on:
 	Attest ChangeKind = 9  // record a finding about old blocks
 	Lapse  ChangeKind = 10 // take back the roles of a newcomer that cannot be seated
+
+	// From protocol version 9 on:
+	Enforce ChangeKind = 16 // put a pending revocation in force
 )
 
 // witnessed reports whether a change of the kind is a deed.
 func (k ChangeKind) witnessed() bool {
-	return k == Heal || k == Release || k == Trim || k == Attest || k == Lapse
+	return k == Heal || k == Release || k == Trim || k == Attest || k == Lapse || k == Enforce
 }
+
+// NeedsClearances reports whether matchmakers too witness a deed of the kind.
+func (k ChangeKind) NeedsClearances() bool { return k == Release || k == Enforce }
 
 // Seats reports whether the change may give a role to a node that has none.
 func (change *Change) Seats() bool {
@@ -89,6 +95,7 @@ func (r *Membership) withAll(changes []Change, at Place) (*Membership, error) {
 			return nil, err
 		}
 		if kind := changes[i].Kind; kind != Trim && kind != Attest && kind != Admit {
+			next.enforceUnseated(at.Height)
 			next.showAsks()
 		}
 	}
@@ -101,7 +108,7 @@ func (r *Membership) make(change *Change, at Place) error {
 		return r.admit(change.NodeInfo, at)
 	case Request:
 		return r.decide(change, at)
-	case Heal, Release, Trim, Attest, Lapse:
+	case Heal, Release, Trim, Attest, Lapse, Enforce:
 		return r.perform(change, at)
 	case Succeed:
 		return r.succeed(change, at)
@@ -217,7 +224,7 @@ func (change *Change) Code(c *ledger.Codec) {
 	case Heal:
 		change.Node.Code(c)
 		change.Spare.Code(c)
-	case Release:
+	case Release, Enforce:
 		change.Node.Code(c)
 		ledger.List(c, &change.Clearances)
 	case Trim:

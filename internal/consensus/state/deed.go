@@ -11,7 +11,7 @@ import (
 // DeedBlocks is for how many blocks a witness is good. A seat signs only if it has committed the block before those.
 const DeedBlocks = 4096
 
-// A Deed is a change that the cluster makes by itself: a trim, a finding, a release, a lapse or a self-healing. Its grounds
+// A Deed is a change that the cluster makes by itself: a trim, a finding, a release, a lapse, a self-healing or an enforcement. Its grounds
 // (a copy in the archive, a whole disk, a silent member) are facts that no block can show. So it needs
 // witnesses from a majority of the round's acceptors, each of whom signs only what it has checked itself.
 type Deed struct {
@@ -24,6 +24,7 @@ type Deed struct {
 
 	// Clearance makes it a matchmaker's part in a release: "from my floor up I list
 	// no booking of the leaver, and I have synced the blocks that keep me from making one."
+	// In an enforcement it says only that the matchmaker is up.
 	Clearance bool
 }
 
@@ -57,6 +58,8 @@ func (r *Membership) CheckDeed(d Deed, at Place) error {
 		return errors.New("its finding adds nothing, or is dated after its witnesses looked")
 	case d.Kind == Trim, d.Kind == Attest:
 		return nil
+	case d.Kind == Enforce:
+		return r.checkEnforce(d.Node, at)
 	case m == nil || m.Changed > seen:
 		return fmt.Errorf("%s is no member, or its roles have changed since the witnesses looked", r.NameOf(d.Node))
 	case d.Kind == Lapse:
@@ -114,6 +117,9 @@ func (r *Membership) perform(change *Change, at Place) error {
 	if change.Kind == Attest { // there are several a second, so they are no actions
 		r.attest(change.Finding, at.Height)
 		return nil
+	}
+	if change.Kind == Enforce { // the request is the action
+		return r.enforceWitnessed(change, at)
 	}
 	action := Action{Kind: change.Kind, Height: at.Height, Time: change.Time}
 	for _, w := range change.Witnesses {

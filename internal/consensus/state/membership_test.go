@@ -78,7 +78,11 @@ func (c clerk) do(step string) error {
 	case "heal":
 		return c.try(c.Witnessed(state.Deed{Kind: state.Heal, Node: c.key(words[1]), Spare: c.key(words[2])}))
 	case "revoke":
-		return c.try(c.Request(c.operatorOf(words[1]), ledger.Revoking(c.key(words[1]))))
+		err := c.try(c.Request(c.operatorOf(words[1]), ledger.Revoking(c.key(words[1]))))
+		if err != nil || !c.membership().BeingRevoked(c.key(words[1])) {
+			return err
+		}
+		return c.try(c.Witnessed(state.Deed{Kind: state.Enforce, Node: c.key(words[1])}))
 	case "cancel":
 		return c.try(c.Request(c.Operator, ledger.Cancelling(words[1])))
 	default:

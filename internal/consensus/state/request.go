@@ -255,7 +255,7 @@ func (r *Membership) replace(order Order, at Place) Refusal {
 
 func (r *Membership) checkNewcomer(m *Member) Refusal {
 	switch {
-	case r.IsRevoked(m.Key()):
+	case r.condemned(m.Key()):
 		return refuse(revoked, m.Name())
 	case m.GatewayOnly:
 		return refuse(gatewayOnly, m.Name())

@@ -67,7 +67,8 @@ func (r *Membership) hasRevoked(operator *ledger.Enrolment, key ledger.Key) bool
 		return r.revokedBy(key, operator.Hospital)
 	}
 	of, _ := r.revocations(key)
-	return r.Deposed(key) || slices.ContainsFunc(of, func(v Revocation) bool { return v.operator == operator.Key && !v.withdrawn })
+	return r.Deposed(key) || slices.ContainsFunc(of, func(v Revocation) bool { return v.operator == operator.Key && !v.withdrawn }) ||
+		slices.ContainsFunc(r.asks, func(a ask) bool { return a.revokes(key) && a.operator == operator.Key })
 }
 
 func (r *Membership) withdrawRevocations(gone func(operator ledger.Key) bool) {
@@ -93,7 +94,11 @@ func (r *Membership) revoke(key ledger.Key, operator *ledger.Enrolment, at Place
 		return refuse(ownKey, "")
 	case already >= maxRevoked:
 		return refuse(tooManyRevoked, operator.Hospital)
+	case r.needsWitnesses(key, operator.Hospital):
+		r.asks = append(slices.Clip(r.asks), ask{matter{ledger.VerbRevoke, key, uint64(at.Height)}, operator.Hospital, operator.Key})
+		return r.checkQuorums(at.Charter)
 	}
+	r.enforce(key, at.Height) // if a revocation is pending, this one seconds it
 	revocation := Revocation{Key: key, By: operator.Hospital}
 	if r.Protocol >= ledger.Protocol8 {
 		revocation.operator, revocation.at = operator.Key, at.Height
@@ -124,7 +129,7 @@ func (r *Membership) record(revocation Revocation, at ledger.Height) {
 // or are leavers. So the revoked among all such members must be a minority of the smallest group.
 func (r *Membership) checkQuorums(certified *ledger.Charter) Refusal {
 	check := func(role Role, size int) bool {
-		lost := r.Keys(func(m *Member) bool { return (role(m) || m.IsLeaver()) && r.IsRevoked(m.Key()) })
+		lost := r.Keys(func(m *Member) bool { return (role(m) || m.IsLeaver()) && r.condemned(m.Key()) })
 		return 2*len(lost) < size
 	}
 	if acceptors, matchmakers := r.smallestGroups(certified); !check(IsAcceptor, acceptors) || !check(IsMatchmaker, matchmakers) {

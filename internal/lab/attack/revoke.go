@@ -18,11 +18,14 @@ import (
 func init() {
 	const revoke = "internal/consensus/state/revoke.go"
 	register(Attack{
-		Name:       "brick",
-		Story:      "while a replacement is pending, operators revoke a majority of the acceptors that are still in office",
-		Cluster:    dev.Options{Acceptors: 7, Spares: 1},
-		Play:       playBrick,
-		WithoutFix: []plant.Edit{{File: revoke, Old: "(role(m) || m.IsLeaver()) &&", New: "role(m) &&"}},
+		Name:    "brick",
+		Story:   "while a replacement is pending, operators revoke a majority of the acceptors that are still in office",
+		Cluster: dev.Options{Acceptors: 7, Spares: 1},
+		Play:    playBrick,
+		WithoutFix: []plant.Edit{
+			{File: revoke, Old: "(role(m) || m.IsLeaver()) &&", New: "role(m) &&"},
+			{File: revoke, Old: "case r.needsWitnesses(", New: "case false && r.needsWitnesses("},
+		},
 	})
 	register(Attack{
 		Name:       "purge",

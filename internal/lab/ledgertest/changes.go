@@ -48,17 +48,20 @@ func (l *Log) Revoke(key ledger.Key) {
 	l.Change(l.Request(l.Operator, ledger.Revoking(key)), l.Request(l.Enrol(ledger.RoleOperator, "seconder"), ledger.Revoking(key)))
 }
 
-// Witnessed returns a trim, a release or a self-healing, as of the log's head. Every acceptor
-// that stays has witnessed it, and for a release every matchmaker has cleared it.
+// Witnessed returns a deed, as of the log's head. Every acceptor
+// that stays has witnessed it, and for a release or an enforcement the matchmakers have cleared it.
 func (l *Log) Witnessed(deed state.Deed) state.Change {
 	deed.Last = l.Head().Height + state.DeedBlocks
 	change, membership := deed.Change(), l.State.Membership
+	revoked := func(seat ledger.Seat) bool {
+		return deed.Kind == state.Enforce && !membership.Outlasts(seat.Node, deed.Node)
+	}
 	change.Witnesses = l.Witnesses(deed, slices.DeleteFunc(slices.Clone(l.Charter().Acceptors), func(seat ledger.Seat) bool {
-		return deed.Kind == state.Release && !membership.Member(seat.Node).Acceptor
+		return revoked(seat) || deed.Kind == state.Release && !membership.Member(seat.Node).Acceptor
 	})...)
-	if deed.Kind == state.Release {
+	if deed.Kind.NeedsClearances() {
 		deed.Clearance = true
-		change.Clearances = l.Witnesses(deed, l.Charter().Matchmakers()...)
+		change.Clearances = l.Witnesses(deed, slices.DeleteFunc(slices.Clone(l.Charter().Matchmakers()), revoked)...)
 	}
 	return change
 }
