@@ -20,6 +20,11 @@ type guard func(ctx context.Context, seen ledger.Height) error
 // revocable guards the quorum and the copies. With force, the other members' own word overrides the leader's, and one copy will do.
 func (c *operator) revocable(key ledger.Key, force bool) guard {
 	return func(ctx context.Context, seen ledger.Height) error {
+		if !force {
+			if err := c.currentRules(ctx, seen); err != nil {
+				return err
+			}
+		}
 		name, err := c.memberName(ctx, key, seen)
 		if name == "" {
 			return err

@@ -14,7 +14,7 @@ func (c *Client) SetScopeDays(ctx context.Context, days uint64) (seconded bool, 
 	if days == 0 || days > state.MaxScopeDays {
 		return false, fmt.Errorf("%w: a scope lasts from 1 to %d days", ErrInvalid, state.MaxScopeDays)
 	}
-	s := &submission{client: c.operator}
+	s := &submission{client: c.operator, guard: c.operator.currentRules}
 	err := s.run(ctx, ledger.Scoping(days))
 	return s.seconded, err
 }

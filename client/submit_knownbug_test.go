@@ -39,19 +39,3 @@ func TestKnownBugALeaderThatFeignsProgressKeepsACommandWaiting(t *testing.T) {
 	}
 	knownbug.Expect(t, context.Cause(ctx), "outlasted its timeout")
 }
-
-// A node of 0a5b7b2 calls a replacement done once its leaver has no seat and is released, as a dead newcomer is at once.
-func TestKnownBugOldNodesCanSayThatADeadNewcomerTookOver(t *testing.T) {
-	t.Parallel()
-	f := newFakeCluster(t, 3)
-	operator := enroltest.Credentials(t, f.authority, enrol.Identity{Name: "ops", Hospital: "hospital-n1", Operator: true})
-	f.profile.Certificate, f.profile.Key, f.profile.Enrolment = operator.Certificate, operator.PrivateKey, operator.Enrolment
-	f.do(func() {
-		f.nodes[0].stage, f.nodes[1].stage, f.nodes[2].stage = api.Stage_STAGE_DONE, api.Stage_STAGE_DONE, api.Stage_STAGE_COMMITTED
-	})
-	var broken error
-	if _, err := f.dial(client.Options{}).Replace(deadline(t), []client.Swap{{Old: "n4", New: "n5"}}, nil); err == nil {
-		broken = errors.New("the replacement is done, and no charter seats n5")
-	}
-	knownbug.Expect(t, broken, "no charter seats n5")
-}

@@ -17,21 +17,31 @@ import (
 	"example.com/kestrel/internal/lab/released"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/tools/cli"
+	"example.com/kestrel/ledger"
 )
 
-// unpack0a5b7b2 returns the stopped cluster that testdata/make-0a5b7b2.sh made. Its log has 600 orders, and then the messages m1 and m2.
-func unpack0a5b7b2(t *testing.T) (o dev.Options, orders string) {
+// eachRelease runs a test on each stopped cluster that testdata/make-released.sh made. Its log has 600 orders, and then the messages m1 and m2.
+func eachRelease(t *testing.T, test func(t *testing.T, o dev.Options, orders string)) {
 	t.Parallel()
-	o = dev.Options{Dir: t.TempDir(), DieWithParent: true}
-	check(t, released.Unpack(t.Context(), "testdata/0a5b7b2.tar.gz", o.Dir))
+	var orders string
 	for i := range 600 {
 		orders += fmt.Sprintln("order", i)
 	}
-	return o, orders
+	for _, release := range []string{"0a5b7b2", "55d34d04"} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			o := dev.Options{Dir: t.TempDir(), DieWithParent: true}
+			check(t, released.Unpack(t.Context(), "testdata/"+release+".tar.gz", o.Dir))
+			test(t, o, orders)
+		})
+	}
 }
 
-func TestTheEvidenceThat0a5b7b2SavedIsRead(t *testing.T) {
-	o, orders := unpack0a5b7b2(t)
+func TestTheEvidenceThatAReleaseSavedIsRead(t *testing.T) {
+	eachRelease(t, readSavedEvidence)
+}
+
+func readSavedEvidence(t *testing.T, o dev.Options, orders string) {
 	in := func(name string) string { return filepath.Join(o.Dir, name) }
 	run := func(args ...string) outcome { return kestrel(t, "", append(args, "--genesis", in("genesis.json"))...) }
 	for _, position := range []int{0, 299, 300, 599} {
@@ -54,13 +64,17 @@ func TestTheEvidenceThat0a5b7b2SavedIsRead(t *testing.T) {
 	}
 }
 
-func TestAClusterOf0a5b7b2GoesOnWithItsClients(t *testing.T) {
+func TestAReleasesClusterGoesOnWithItsClients(t *testing.T) {
 	slowtest.Mark(t)
-	o, orders := unpack0a5b7b2(t)
+	eachRelease(t, goOnWithClients)
+}
+
+func goOnWithClients(t *testing.T, o dev.Options, orders string) {
 	began := time.Now()
 	c := startClusterWith(t, o)
 	c.awaitDisclosure("patient-1", "the release's lookup", func(d admin.Disclosure) bool { return d.Kind == admin.DisclosedByLookup && d.Time.Before(began) })
 	c.run("", "read --raw --limit 600").exits(cli.ExitDone).prints(orders)
+	c.wantLifted()
 	c.run("order 0\n", "append --key patient-0 --writer ward --first-seq 1").exits(cli.ExitDone).prints("0\n")
 	c.inbound(c.ProfilePath()).answers(hl7Message("RDE^O11", "m1", "ann"), "\rMSA|AA|m1|already")
 
@@ -82,9 +96,12 @@ func TestAClusterOf0a5b7b2GoesOnWithItsClients(t *testing.T) {
 	posts.has(t, undelivered+"/1")
 }
 
-func TestTheArchiveOf0a5b7b2BeginsAnEra(t *testing.T) {
+func TestAReleasesArchiveBeginsAnEra(t *testing.T) {
 	slowtest.Mark(t)
-	o, orders := unpack0a5b7b2(t)
+	eachRelease(t, beginAnEra)
+}
+
+func beginAnEra(t *testing.T, o dev.Options, orders string) {
 	folders, err := filepath.Glob(filepath.Join(o.Dir, "n*", "data"))
 	check(t, err)
 	for _, folder := range folders {
@@ -94,5 +111,15 @@ func TestTheArchiveOf0a5b7b2BeginsAnEra(t *testing.T) {
 	if kestrel(t, "", "dev", "restore", "--json", "--dir", o.Dir).decode(&r); r.Era != 2 {
 		t.Errorf("the registrar's record of era 1 is lost: %+v", r)
 	}
-	startClusterWith(t, o).run("", "read --raw --limit 600").exits(cli.ExitDone).prints(orders)
+	c := startClusterWith(t, o)
+	c.run("", "read --raw --limit 600").exits(cli.ExitDone).prints(orders)
+	c.wantLifted()
+}
+
+// wantLifted requires the least live version: an older log is lifted to that, and no further.
+func (c *cluster) wantLifted() {
+	var status admin.Status
+	if c.run("", "status --json").decode(&status); status.Protocol != ledger.LeastLiveProtocol {
+		c.t.Errorf("the log is at protocol version %d", status.Protocol)
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/lab/knownbug"
 )
 
 func (w *world) cut(cut bool, names ...string) {
@@ -36,9 +35,9 @@ func (w *world) passesForWhole() bool {
 }
 
 func TestAKeeperHearsOfARunBeforeItsFirstAnswer(t *testing.T) {
-	for _, protocol6 := range []bool{false, true} {
+	for _, onlyGateways := range []bool{false, true} {
 		inWorld(t, func(w *world) {
-			w.protocol6.Store(protocol6)
+			w.onlyGateways.Store(onlyGateways)
 			w.restartUnseen("n6")
 			w.cut(false, "n1", "n2", "n3")
 			w.must(w.give("n6", "dr-a"))
@@ -85,19 +84,6 @@ func TestARunThatCannotSaveItsFirstBatchGivesNothingUntilItCan(t *testing.T) {
 		files.Intercept(nil)
 		w.must(w.give("n6", "dr-b"))
 		w.want("n1", "n6 ehr dr-b")
-	})
-}
-
-func TestKnownBugAtVersion6ARunThatNoKeeperHearsOfLeavesNoMissingLine(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.protocol6.Store(true)
-		w.restartUnseen("n6")
-		w.must(w.give("n6", "dr-a"))
-		var broken error
-		if w.passesForWhole() {
-			broken = errors.New("the report passes for whole")
-		}
-		knownbug.Expect(w.T, broken, "passes for whole")
 	})
 }
 

@@ -69,7 +69,7 @@ type Config struct {
 	Spare        func(bytes int) time.Duration                              // claims what appends leave of the link, and says how long to wait for it
 	Scopes       func(context.Context, pack.KeyHash) ([]scope.Scope, error) // as [scope.Patients.Scopes]
 	LacksEntries func() bool                                                // of a scoped node or a replica; it may be nil
-	// MustAnnounce reports whether no entry may be given until a keeper knows of this run. It is false if the acceptors may keep no records.
+	// MustAnnounce reports whether no entry may be given until a keeper knows of this run. It is false at a gateway-only node.
 	MustAnnounce func() bool
 	// KeepsAll reports whether this node may drop only what is archived, whatever MaxBytes says. It may be nil.
 	KeepsAll func() bool

@@ -33,7 +33,7 @@ type world struct {
 	calls   atomic.Int64
 	era     uint64 // of ann's last entry
 
-	protocol6 atomic.Bool
+	onlyGateways atomic.Bool
 
 	archive  Archive // of the nodes that are started from now on
 	keepsAll bool    // likewise
@@ -111,7 +111,7 @@ func (w *world) start(name string, on *vfs.Mem) {
 	keeps := func() bool { return slices.Contains(groupOf(keepers()), e.Key) }
 	n.Recorder = New(Config{
 		Archive: w.archive, ArchiveFound: keeps, ArchiveSafe: keeps, KeepsAll: func() bool { return keepsAll && keeps() },
-		LacksEntries: n.lacksEntries.Load, MustAnnounce: func() bool { return !w.protocol6.Load() },
+		LacksEntries: n.lacksEntries.Load, MustAnnounce: func() bool { return !w.onlyGateways.Load() },
 		Credentials: credentials, Lineage: w.log.Lineage, Folder: disk.Folder{FS: on, Dir: "data", Log: w.log.ID},
 		Keepers: keepers, Group: func() Group { return groupOf(keepers()) },
 		Succession: func() Succession {

@@ -58,19 +58,6 @@ func TestForceLeavesAQuorumAndOneCopy(t *testing.T) {
 	}
 }
 
-func TestARevocationAwaitsTheEndOfAnUpgrade(t *testing.T) {
-	for upgraded, refused := range map[string]bool{"": false, "b": true, "ab": true, "ac": true, "bc": false, "abc": false} {
-		s := seatedAs(1, "sound", "sound", "sound")
-		s.Leader = "b"
-		for _, name := range upgraded {
-			s.Members[name-'a'].Protocol = 8
-		}
-		if err := CheckRevocable(s, "a"); (err != nil) != refused {
-			t.Errorf("with %q upgraded: %v", upgraded, err)
-		}
-	}
-}
-
 func TestNoFullReplicaIsRevocableWhileTheArchiveIsFailing(t *testing.T) {
 	s := seatedAs(1, "sound", "sound", "sound")
 	s.Members = append(s.Members, admin.Member{Name: "full", Replica: true, Standing: "serving"}, admin.Member{Name: "scoped", Replica: true, Scoped: true, Standing: "serving"})

@@ -16,7 +16,6 @@ func newWatchedCluster(t *testing.T) (c *cluster, m *packer.Packer, sponsor, wat
 	c = newCluster(t, 2)
 	sponsor, watcher = c.homes[0], c.homes[1]
 	sponsor.roundTrip = 20 * time.Millisecond
-	watcher.follower.SetWatches(true)
 	return c, c.newPacker(), sponsor, watcher
 }
 

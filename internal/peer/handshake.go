@@ -22,7 +22,7 @@ const (
 )
 
 type hello struct {
-	version ledger.Protocol // the log's, as far as the sender knows
+	version ledger.Protocol // the log's, as far as the sender knows; this program says [ledger.LeastLiveProtocol] at least
 	log     ledger.Hash
 	lane    Lane
 	address string
@@ -36,7 +36,7 @@ func (h *hello) Code(c *ledger.Codec) {
 }
 
 func (n *Network) hello(lane Lane) hello {
-	return hello{version: n.config.Protocol(), log: n.config.Log, lane: lane, address: n.config.Advertise}
+	return hello{version: max(n.config.Protocol(), ledger.LeastLiveProtocol), log: n.config.Log, lane: lane, address: n.config.Advertise}
 }
 
 // parseHello requires a hello from a node of the given log whose messages this program can read.
@@ -55,6 +55,16 @@ func parseHello(frame []byte, log ledger.Hash) (hello, error) {
 		return h, fmt.Errorf("it asks for lane %d, which does not exist", uint8(h.lane))
 	}
 	return h, enrol.CheckAddress(h.address)
+}
+
+// checkFloor refuses an earlier program's node while this node's log, too, may be below [ledger.LeastLiveProtocol]. That peer would go by the old rules,
+// which this program cannot. Once the log is known to be at that version, such a peer is only behind: its disk is empty, or it keeps no log.
+func checkFloor(theirs, own ledger.Protocol) error {
+	if max(theirs, own) < ledger.LeastLiveProtocol {
+		return fmt.Errorf("it runs an earlier program at protocol version %d, and this one speaks none below %d. If that is the log's version, %s",
+			theirs, ledger.LeastLiveProtocol, ledger.BelowTheFloor)
+	}
+	return nil
 }
 
 func newTLS(credentials *enrol.Credentials) (server, client *tls.Config) {
@@ -79,7 +89,7 @@ func newHandshakeTimeout() *await.Timeout {
 func (n *Network) open(ctx context.Context, raw net.Conn, lane Lane, timeout *await.Timeout) (*conn, error) {
 	c := n.newConn(raw, true)
 	defer context.AfterFunc(ctx, c.close)()
-	if _, err := c.shakeHands(n.hello(lane), timeout); err != nil {
+	if _, err := n.shakeHands(c, lane, timeout); err != nil {
 		c.close()
 		return nil, err
 	}
@@ -93,13 +103,17 @@ func (n *Network) open(ctx context.Context, raw net.Conn, lane Lane, timeout *aw
 
 // shakeHands is the same at both ends. Each sends its hello before it judges
 // the other's, so that both can say what is wrong.
-func (c *conn) shakeHands(ours hello, timeout *await.Timeout) (hello, error) {
+func (n *Network) shakeHands(c *conn, lane Lane, timeout *await.Timeout) (hello, error) {
+	ours := n.hello(lane)
 	finish := timeout.Start(c.close)
 	frame, err := c.swapHellos(ours)
 	if err := finish(err); err != nil {
 		return hello{}, err
 	}
 	theirs, err := parseHello(frame, ours.log)
+	if err == nil {
+		err = checkFloor(theirs.version, n.config.Protocol())
+	}
 	if err != nil {
 		return hello{}, fmt.Errorf("node %s: %w", c.peer.Name, err)
 	}

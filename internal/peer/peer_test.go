@@ -468,6 +468,20 @@ func TestHelloIsPinnedAndNamesAnUnknownVersion(t *testing.T) {
 	}
 }
 
+func TestAnEarlierProgramIsRefusedOnlyWhileTheLogMayBeBelowTheFloor(t *testing.T) {
+	for own := ledger.FirstProtocol; own <= ledger.LatestProtocol; own++ {
+		n := &Network{config: Config{Protocol: func() ledger.Protocol { return own }}}
+		if err := checkFloor(n.hello(greeting).version, ledger.FirstProtocol); err != nil {
+			t.Errorf("a node of this program whose log is at version %d is refused: %v", own, err)
+		}
+		for _, theirs := range []ledger.Protocol{ledger.FirstProtocol, ledger.Protocol7} {
+			if err := checkFloor(theirs, own); (err == nil) != (own >= ledger.Protocol8) || err != nil && !strings.Contains(err.Error(), "stop every node") {
+				t.Errorf("at version %d, a hello of version %d gets %v", own, theirs, err)
+			}
+		}
+	}
+}
+
 func FuzzHello(f *testing.F) {
 	good := ledger.Marshal(&hello{version: ledger.FirstProtocol, address: "a:1"})
 	f.Add(append(binary.BigEndian.AppendUint32(nil, uint32(len(good))), good...))

@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/disk/vfs"
@@ -40,31 +38,4 @@ func TestAShutOutOutlastsARestartButNotItsOperatorsKey(t *testing.T) {
 	}
 	n.revoke(key)
 	until("the order ends", func() bool { return !isShutOut() })
-}
-
-// A server with no folder stands for 0a5b7b2, which neither reads nor clears the saved orders.
-func TestKnownBugAShutOutThatAnEarlierReleaseLiftedComesBack(t *testing.T) {
-	n := start(t)
-	folder := &disk.Folder{FS: vfs.OS{}, Dir: t.TempDir(), Log: n.leader.Lineage.ID()}
-	var core server.Node
-	before, _ := n.frontOfTwoHospitals(func(c *server.Config) { c.Folder, core = folder, c.Node })
-	operator, _ := before.client("north")
-	kiosk := enroltest.Credentials(t, n.authority, enrol.Identity{Name: "kiosk", Hospital: "north", Reader: true})
-	for deadline := time.Now().Add(time.Minute); operator.shutOut(kiosk.Key) != nil; time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the order is not taken")
-		}
-	}
-	isShutOutOn := func(name string, folder *disk.Folder) bool {
-		front := n.frontNamed(name, func(c *server.Config) { c.Folder, c.Node = folder, core })
-		return strings.Contains((&node{T: t, url: front.address}).with(kiosk, true).refusal(api.LogMembersProcedure), "shut")
-	}
-	if isShutOutOn("earlier", nil) {
-		t.Fatal("the earlier release obeys the order")
-	}
-	var broken error
-	if isShutOutOn("after", folder) {
-		broken = errors.New("the key is shut out again")
-	}
-	knownbug.Expect(t, broken, "shut out again")
 }

@@ -29,10 +29,8 @@ So for 19 of the 36, what is still open has had neither an attempt nor a proof t
 | Images of whole disks can fork the log | no fix is possible, as shown | [An image looks like a power cut. Copied files are mostly caught; for a paused leader nothing was tried](consensus/bug-old-disks-of-an-earlier-group.md#what-is-left) |
 | Copies from before the first start can fork the log | tried, and failed | [A mark made by `node init` stopped the fork, and a sound first start too](consensus/bug-old-disks-of-an-earlier-group.md#a-birthmark-from-node-init) |
 | Records of access can be lost | tried, and failed | [Waiting for a keeper broke promise 82](scopes/bug-what-stays-open.md#what-was-tried) |
-| A whole run's records can vanish | partly fixed | [Fixed from protocol 7](scopes/bug-answered-before-the-run-was-known.md). The rest was only reasoned about |
 | A log that discards drops routine records | tried, and failed | [Keeping all grew the store to ten times its bound, and refusing at the bound stopped a node's reads](scopes/bug-what-stays-open.md#what-was-tried) |
 | The plain record loses lines | tried, and failed | [Other lines were kept, and synced. A flood still hid a lookup](scopes/bug-what-stays-open.md#what-was-tried) |
-| At protocol 6 an honest node can be named | partly fixed | [Fixed from protocol 7](consensus/bug-open-among-members.md). The rest was only reasoned about |
 | A replica can drop the last sound copy | partly fixed | [Fixed but for readings of the last 10 s](archive/bug-a-busy-replica-dropped-the-last-copy.md). The rest was only reasoned about |
 | The scrub reads little of a busy log's archive | tried, and failed | [A higher rate broke a fault test's limit, and read 22 blocks of 246](archive/bug-scrub-reads-little.md) |
 | A new node uses a copied index before it has checked it | partly fixed | [The copy is checked afterwards](storage/bug-copied-index-is-unchecked.md). The rest was only reasoned about |
@@ -41,7 +39,6 @@ So for 19 of the 36, what is still open has had neither an attempt nor a proof t
 | Two hospitals can hide an entry from a scoped client | partly fixed | [Fixed if its own node is heard](scopes/bug-client-took-two-words-against-its-own-node.md). The rest was only reasoned about |
 | A liar can make a JSON caller's fresh read stale | no fix is possible, as shown | [The caller checks no signature, and gets the same bytes](client/bug-named-nodes-word.md) |
 | A lost segment can cost the entries after it | partly fixed | [A restore passes one lost object, and saves what it gives up](recovery/bug-lost-outline-stops-a-restore.md#what-is-left). The rest was only reasoned about |
-| A node of `0a5b7b2` can lose the entries before a declared loss | partly fixed | [No such node is given a role. An early checkpoint was undone](recovery/bug-no-rollback-after-a-declared-loss.md). The rest was only reasoned about |
 | `kestrel orphans` can miss a declared loss | partly fixed | [Fixed if a folder shows the loss](recovery/bug-orphans-silent-on-a-declared-loss.md). The rest was only reasoned about |
 | A declared loss can take sound blocks with it | tried, and failed | [With an archive, the blocks that were spared were never uploaded](recovery/bug-declared-loss-wrote-off-sound-entries.md#blocks-under-one-certificate) |
 | The status can call sound entries lost | partly fixed | [Fixed on a node that holds them](recovery/bug-declared-loss-wrote-off-sound-entries.md#an-archive-that-is-added-later). The rest was only reasoned about |
@@ -54,8 +51,6 @@ So for 19 of the 36, what is still open has had neither an attempt nor a proof t
 | A revocation can take the last sound copy | partly fixed | [Refused if the damage is known](keys/bug-revocation-took-a-replicas-last-copy.md). The rest was only reasoned about |
 | The status can blame a sound node | only reasoned about | [A second hospital would repeat the leader](status/bug-status-was-one-nodes-word.md) |
 | The status is healthy for the first 30 s of a replica's fault | tried, and failed | [Telling at once left 1 s. It was not kept, since its cost under load was not measured](storage/bug-healthy-beside-a-replicas-problems.md#telling-at-once) |
-| Old nodes can say that a dead newcomer took over | partly fixed | [Fixed in this release's nodes](status/bug-replace-said-a-dead-newcomer-took-over.md). The rest was not tried |
-| A release can take the last sound copy beside `0a5b7b2` | partly fixed | [Fixed in this release's nodes](archive/bug-dead-leaver-was-released-unread.md). The rest was not tried |
 
 ## One key can do too much
 
@@ -78,10 +73,6 @@ So for 19 of the 36, what is still open has had neither an attempt nor a proof t
 | False objects hold up drops | partly fixed | [Fixed unless they keep coming](archive/bug-dropped-without-reading-back.md) |
 | A leader can backdate a request | partly fixed | [Fixed under an honest leader](keys/bug-request-outlives-certificate.md#what-is-left) |
 | A leader can starve a member that no witness watches | partly fixed | [Fixed for a member that is watched](consensus/bug-leader-starved-a-member.md) |
-| Before protocol 8, a revoked operator's asks count | partly fixed | [Fixed from 8](keys/bug-revoked-operators-asks-still-counted.md) |
-| Before 8, an ask can be erased and not taken back | partly fixed | [Fixed from 8](scopes/bug-ask-could-not-be-taken-back.md) |
-| Before 8, a removal cannot be cancelled | partly fixed | [Fixed from 8](consensus/bug-removal-could-not-be-cancelled.md) |
-| Before 8, a dead newcomer may not lapse | partly fixed | [Fixed from 8](consensus/bug-dead-newcomer-did-not-lapse.md) |
 
 ## The log, a replacement or a client can wait
 
@@ -103,7 +94,6 @@ So for 19 of the 36, what is still open has had neither an attempt nor a proof t
 | A leader can keep a command waiting | only reasoned about | [Row K113](consensus/bug-open-among-members.md) |
 | A log that discarded early refuses scoped reads | only reasoned about | [Row K103](scopes/bug-what-stays-open.md) |
 | Gaining too fast holds up older patients | only reasoned about | [Row K104](scopes/bug-what-stays-open.md) |
-| A lifted shut-out comes back | not tried | [It needs a new format](keys/bug-lifted-shut-out-comes-back.md) |
 | A node cannot free its full disk | not tried | [A fix is outlined](storage/bug-full-disk-stays-full.md) |
 | Inflated round numbers stall a bare majority | only reasoned about | [A cure needs a clock](consensus/bug-open-in-consensus.md) |
 | Wrong clocks and a restart stop the log | partly fixed | [Fixed if enough running nodes saw those clocks](consensus/bug-clocks-of-the-majority.md) |

@@ -8,7 +8,7 @@ import (
 )
 
 // Every heartbeat claims what its sender's disk holds. A claim is only its sender's word, and decides nothing here.
-// It lets the status warn against a vouch that would lose entries. Candidates of the first release also wait on claims.
+// It lets the status warn against a vouch that would lose entries.
 
 const (
 	// A claim to a booking or to a block that may never have been committed ends once its sender has sent

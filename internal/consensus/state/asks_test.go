@@ -154,3 +154,25 @@ func TestAThirdHospitalErasesNoAsk(t *testing.T) {
 		t.Errorf("a scope lasts %d days", got)
 	}
 }
+
+// An earlier release's log does not know whose its asks are, so a deposed operator's count there.
+func TestNoAskOutlastsTheLiftOrTheSwitchTo8(t *testing.T) {
+	lift := func(c clerk) { c.State.Membership = c.membership().Lifted(c.Charter()) }
+	for name, raise := range map[string]func(clerk){"the lift": lift, "the switch": clerk.switchTo8} {
+		c := clerkAt(t, ledger.Protocol7, 1)
+		c.install(ledger.Protocol9, "n1", "n2", "n3", "n4")
+		c.tell("replace n1=n4")
+		thief, victim := c.operatorOf("n3"), ledger.Key{1}
+		c.say(thief, days("36500"), ledger.Waiving("n1"), ledger.Revoking(victim))
+		if name == "the lift" {
+			c.say(thief, ledger.Upgrading(8))
+		}
+		c.depose(thief)
+		raise(c)
+		c.install(ledger.Protocol9, "n1", "n2", "n3", "n4")
+		c.say(c.operatorOf("n2"), days("36500"), ledger.Waiving("n1"), ledger.Revoking(victim), ledger.Upgrading(9))
+		if r := c.membership(); r.Scopes.Days() == 36500 || r.Waived(r.Named("n1")) || r.Deposed(victim) || r.Protocol != ledger.Protocol8 {
+			t.Errorf("after %s one operator alone has changed the log: %+v", name, r)
+		}
+	}
+}

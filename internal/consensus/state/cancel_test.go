@@ -37,23 +37,6 @@ func TestCancelUndoesItsOwnChangeAndNoOther(t *testing.T) {
 	}
 }
 
-func TestBeforeTheSwitchAWrongCancellationIsVoidAndItsAdviceWorks(t *testing.T) {
-	for story, want := range map[string]string{"release n4": "PPPrl", "replace n2=n4": "PlPPl", "add n4": "PPPPl"} {
-		c := clerkAt(t, ledger.Protocol7, 2)
-		current := func() error {
-			return c.membership().CheckCurrent(c.Request(c.Operator, ledger.Cancelling("n1")).AdminRequest)
-		}
-		c.tell("replace n1=n4, replace n4=n5, cancel n4")
-		check(t, current())
-		c.tell("replace n4=n5, " + story)
-		c.wantRefused(current(), "kestrel member replace n5=n1")
-		c.tell("replace n5=n1")
-		if got := sketch(c.membership()); got != want {
-			t.Errorf("%s: the membership is %s, want %s", story, got, want)
-		}
-	}
-}
-
 func TestADeadNewcomerLapsesWithTheChangeThatCountedOnIt(t *testing.T) {
 	for _, remedy := range []string{"lapse n4", "replace n4=n1 twin=n2"} {
 		c := newClerk(t, 3, 1)

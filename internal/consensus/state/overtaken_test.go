@@ -52,13 +52,3 @@ func TestAnOperatorThatItsHospitalRevokedCanOnlySecondARevocation(t *testing.T) 
 		check(t, c.membership().CheckCurrent(revenge))
 	}
 }
-
-func TestAnOvertakenRequestIsVoidOnlyOnceEverySeatedMemberIsUpgraded(t *testing.T) {
-	c := clerkAt(t, ledger.Protocol7, 1)
-	for _, name := range []string{"n1", "n2", "n3"} {
-		c.install(ledger.Protocol8, name)
-		if got := c.membership().AllCheckCurrent(); got != (name == "n3") {
-			t.Errorf("after the upgrade of %s: %v", name, got)
-		}
-	}
-}

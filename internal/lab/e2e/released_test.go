@@ -45,13 +45,12 @@ func (s *story) switchTo(to ledger.Protocol) {
 }
 
 // The operator's client is the one that kept commits under the release.
-func TestWhatTheReleaseStoredRollsToProtocol7UnderLoad(t *testing.T) {
+func TestWhatTheReleaseStoredIsLiftedAndSwitchedUnderLoad(t *testing.T) {
 	s := beginOn(t, (*story).startReleased, bench.Random, 300, 2*timeout)
-	if status := s.awaitStatus(func(status *client.Status) bool { return status.Healthy }); status.Protocol != ledger.FirstProtocol {
+	if status := s.awaitStatus(func(status *client.Status) bool { return status.Healthy }); status.Protocol != ledger.LeastLiveProtocol {
 		t.Fatalf("the log is at version %d before anyone has asked", status.Protocol)
 	}
-	s.switchTo(ledger.Protocol7)
-	s.switchTo(ledger.Protocol8)
+	s.switchTo(ledger.Protocol9)
 	s.replace(swaps([]string{"n1"}, "n5"))
 	s.wantHealthy()
 	s.kill("n2", "n6")

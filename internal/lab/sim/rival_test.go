@@ -19,7 +19,7 @@ type lateCommit struct {
 	ByVotes  bool // each other's, and not the leader's certificate
 }
 
-var lateCommits = []lateCommit{{6, false}, {7, false}, {7, true}}
+var lateCommits = []lateCommit{{8, false}, {9, false}, {9, true}}
 
 // commitLate has the followers hold the leader's next two blocks, and only then commit a block at the height of the first.
 // If the leader lies, that block is a twin of the first. The leader is then gone for good.

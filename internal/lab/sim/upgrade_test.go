@@ -37,17 +37,17 @@ func (w *World) askForSwitch(to ledger.Protocol) {
 	}
 }
 
-// exploreUpgrade plays a storm at the first version, rolls every node, and has the switch asked for during a second storm.
+// exploreUpgrade plays a storm at the least live version, rolls every node, and has the switch asked for during a second storm.
 func exploreUpgrade(o Options) (map[string]int, error) {
-	o.Protocol = ledger.FirstProtocol
+	o.Protocol = ledger.LeastLiveProtocol
 	e := newExplorer(o)
 	e.keepWriting(e.newWriter())
 	e.storm()
 	e.calm()
-	if e.membership.Protocol != ledger.FirstProtocol {
+	if e.membership.Protocol != ledger.LeastLiveProtocol {
 		e.fail("a log of old programs is at version %d", e.membership.Protocol)
 	}
-	e.Protocol = ledger.Protocol7
+	e.Protocol = ledger.LatestProtocol
 	for _, m := range e.machines {
 		m.nodeInfo.Protocol = e.Protocol
 		m.PowerOff()
@@ -81,13 +81,13 @@ func TestTheSwitchCanComeInAStorm(t *testing.T) {
 	})
 }
 
-func TestALogWithOneOldFounderBeginsAtTheFirstVersion(t *testing.T) {
+func TestALogWithOneOldFounderBeginsAtThatFoundersVersion(t *testing.T) {
 	w := New(Options{Acceptors: 3})
 	old := w.machines[0]
 	old.PowerOff()
-	old.nodeInfo.Protocol = ledger.FirstProtocol
+	old.nodeInfo.Protocol = ledger.LeastLiveProtocol
 	old.Start()
-	if !w.Await(timeout, w.Healthy) || w.membership.Protocol != ledger.FirstProtocol {
+	if !w.Await(timeout, w.Healthy) || w.membership.Protocol != ledger.LeastLiveProtocol {
 		t.Errorf("the log is at version %d\n%s", w.membership.Protocol, w.describe())
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-func TestVotesGoToEveryAcceptorFromVersion7(t *testing.T) {
-	for protocol, want := range map[ledger.Protocol]int{6: 1, 7: 4} {
+func TestVotesGoToEveryAcceptor(t *testing.T) {
+	for protocol, want := range map[ledger.Protocol]int{8: 4, 9: 4} {
 		t.Run(fmt.Sprint(protocol), func(t *testing.T) {
 			s := tell(t, Options{Acceptors: 5, Protocol: protocol})
 			voter, hearers := s.followers()[0], map[*Machine]bool{}

@@ -1,13 +1,14 @@
 #!/usr/bin/env bash
-# Makes 0a5b7b2.tar.gz: a stopped cluster of that release in its second era, and all that its tools and clients have stored.
+# make-released.sh RELEASE makes RELEASE.tar.gz: a stopped cluster of that release in its second era, and all that its tools and clients have stored.
 # Its keys guard nothing. Its ports are below those of any dev cluster, so that the addresses in its log never lead to another test's nodes.
 # It needs Debian's python3-hl7.
 set -euo pipefail
+release=$1
 here=$(cd "$(dirname "$0")" && pwd)
 work=$(mktemp -d)
 trap 'jobs -rp | xargs -r kill || true; "$work/kestrel" dev down --dir "$work/made"; rm -rf "$work"' EXIT
 mkdir "$work/source" "$work/made"
-git -C "$here/../../.." archive 0a5b7b2 | tar -x -C "$work/source"
+git -C "$here/../../.." archive "$release" | tar -x -C "$work/source"
 cd "$work/source"
 sed -i 's/firstPort = 10000/firstPort = 750/; s/portCount = .*/portCount = 40/' internal/dev/ports.go
 go build -o "$work/kestrel" ./cmd/kestrel
@@ -63,4 +64,4 @@ mkdir receipts
 cp "$work"/receipts/{0,299,300,599}.json receipts
 sed -i "s|$PWD|FOLDER|" dev.json n*/node.toml
 rm -r run/* profile.toml.members
-tar --owner=0 --group=0 --numeric-owner -czf "$here/0a5b7b2.tar.gz" .
+tar --owner=0 --group=0 --numeric-owner -czf "$here/$release.tar.gz" .

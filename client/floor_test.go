@@ -1,0 +1,47 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
+)
+
+func TestNoCommandThatAnOldLogWouldMisapplyIsHandedIn(t *testing.T) {
+	for _, protocol := range []uint32{7, 8} {
+		f, operator := stalledForAVouch(t)
+		f.do(func() {
+			for _, n := range f.nodes {
+				n.stage = api.Stage_STAGE_DONE
+				n.onStatus = func(context.Context) (*api.StatusResponse, error) {
+					status := goingOn(n.member.GetName(), "n2")
+					status.Protocol = protocol
+					return status, nil
+				}
+			}
+		})
+		ctx := deadline(t)
+		errs := map[string]error{"cancel": operator.Cancel(ctx, "n1")}
+		_, errs["scope"] = operator.SetScopeDays(ctx, 30)
+		_, errs["waive"] = operator.Waive(ctx, "n1")
+		_, errs["upgrade"] = operator.Upgrade(ctx, 8)
+		_, errs["revoke"] = operator.Revoke(ctx, ledger.Key{1})
+		for command, err := range errs {
+			refused := errors.Is(err, client.ErrInvalid) && strings.Contains(err.Error(), "stop every node")
+			if protocol == 7 && !refused || protocol == 8 && err != nil {
+				t.Errorf("at version %d, %s gives %v", protocol, command, err)
+			}
+		}
+		f.do(func() {
+			for _, n := range f.nodes {
+				if n.commanded && protocol == 7 {
+					t.Errorf("%s was given a command", n.member.GetName())
+				}
+			}
+		})
+	}
+}
