@@ -20,7 +20,7 @@ type guard func(ctx context.Context, seen ledger.Height) error
 // revocable guards the quorum and the copies. With force, the other members' own word overrides the leader's, and one copy will do.
 func (c *operator) revocable(key ledger.Key, force bool) guard {
 	return func(ctx context.Context, seen ledger.Height) error {
-		if !force {
+		if !force && c.mayRunOldRules() { // a revocation is urgent, so it waits for no status that it can do without
 			if err := c.currentRules(ctx, seen); err != nil {
 				return err
 			}

@@ -18,3 +18,9 @@ func (c *operator) currentRules(ctx context.Context, _ ledger.Height) error {
 	}
 	return nil
 }
+
+// mayRunOldRules reports whether any seated node has signed that its program is one of those that can run a log below the floor.
+func (c *operator) mayRunOldRules() bool {
+	old := func(n *node) bool { return hasSeat(n) && n.info.Protocol != 0 && n.info.Protocol < ledger.Protocol9 }
+	return len(c.nodes.bestOfAll(old)) > 0
+}
