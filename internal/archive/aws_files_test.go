@@ -73,3 +73,11 @@ func TestTheCredentialsFileMayNameTheEndpoint(t *testing.T) {
 		t.Errorf("got %v, %v", got, err)
 	}
 }
+
+func TestANamedProfileComesBeforeTheVariables(t *testing.T) {
+	clearAWS(t, map[string]string{"ACCESS_KEY_ID": "id", "SECRET_ACCESS_KEY": "usual"})
+	writeCredentials(t, "[second]\naws_access_key_id = id\naws_secret_access_key = other\n")
+	if got, err := newKeys("second").GetWithContext(nil); err != nil || got.SecretAccessKey != "other" {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}

@@ -20,9 +20,9 @@ func (c clerk) wantRevoked(name string, revoked, pending bool) {
 	}
 }
 
-// enforcement has the witnesses and the clearances of the nodes with the given indices.
-func (c clerk) enforcement(name string, acceptors, matchmakers []int) state.Change {
-	deed := state.Deed{Kind: state.Enforce, Node: c.key(name), Last: c.Head().Height + state.DeedBlocks}
+// enforcement is that of the revocation of n1. It has the witnesses and the clearances of the nodes with the given indices.
+func (c clerk) enforcement(acceptors, matchmakers []int) state.Change {
+	deed := state.Deed{Kind: state.Enforce, Node: c.key("n1"), Last: c.Head().Height + state.DeedBlocks}
 	change := deed.Change()
 	change.Witnesses = c.Witnesses(deed, c.Group(acceptors...)...)
 	deed.Clearance = true
@@ -33,18 +33,18 @@ func (c clerk) enforcement(name string, acceptors, matchmakers []int) state.Chan
 func TestOneHospitalRevokesASeatedNodeOnlyOnceTheRestShowAQuorum(t *testing.T) {
 	c := newClerk(t, 5, 0)
 	rest, withIt, withRevoked := []int{1, 2, 3}, []int{0, 1, 2}, []int{2, 3, 4}
-	c.wantRefused(c.try(c.enforcement("n1", rest, rest)), "no revocation of n1 is pending")
+	c.wantRefused(c.try(c.enforcement(rest, rest)), "no revocation of n1 is pending")
 	c.tell("revoke n5")
 	c.askRevocation("n1")
 	c.wantRevoked("n1", false, true)
 	c.wantRefused(c.do("revoke n2"), "no quorum")
-	c.wantRefused(c.try(c.enforcement("n1", rest[1:], rest)), "needs 3")
-	c.wantRefused(c.try(c.enforcement("n1", rest, rest[1:])), "matchmakers: it has 2")
+	c.wantRefused(c.try(c.enforcement(rest[1:], rest)), "needs 3")
+	c.wantRefused(c.try(c.enforcement(rest, rest[1:])), "matchmakers: it has 2")
 	for _, spoilt := range [][]int{withIt, withRevoked} {
-		c.wantRefused(c.try(c.enforcement("n1", spoilt, rest)), "revoked too")
-		c.wantRefused(c.try(c.enforcement("n1", rest, spoilt)), "revoked too")
+		c.wantRefused(c.try(c.enforcement(spoilt, rest)), "revoked too")
+		c.wantRefused(c.try(c.enforcement(rest, spoilt)), "revoked too")
 	}
-	check(t, c.try(c.enforcement("n1", rest, rest)))
+	check(t, c.try(c.enforcement(rest, rest)))
 	c.wantRevoked("n1", true, false)
 }
 
