@@ -129,13 +129,8 @@ func (s *server) answerBatch(ctx context.Context, logger *slog.Logger, frame []b
 		return s.ack(logger, nil, refuse(codeSegment, "none of the batch was taken: %v", err)), true
 	}
 	orders, held := s.checkBatch(ctx, b)
-	answers := append(settleBatch(orders[:len(orders)-len(held)], func(o order) answer {
-		if o.stored != nil {
-			return *o.stored
-		}
-		return s.settle(ctx, o)
-	}), held...)
-	if err := s.holdReplacements(ctx, orders, answers); err != nil {
+	answers, err := s.takeBatch(ctx, orders, held)
+	if err != nil {
 		logger.Warn("hanging up, so that the batch is sent again whole", "why", s.answerError(err).text)
 		return "", false
 	}
@@ -144,6 +139,20 @@ func (s *server) answerBatch(ctx context.Context, logger *slog.Logger, frame []b
 		acks = append(acks, s.ack(logger, o.message, answers[i]))
 	}
 	return b.wrap(acks), !slices.ContainsFunc(answers, answer.unsettled)
+}
+
+// takeBatch answers each message, given the answers of the last ones. It fails if an order may have to wait, and the log has no note of that.
+func (s *server) takeBatch(ctx context.Context, orders []order, answersOfLast []answer) ([]answer, error) {
+	if err := s.holdBehindMisdirected(ctx, orders); err != nil {
+		return nil, err
+	}
+	answers := append(settleBatch(orders[:len(orders)-len(answersOfLast)], func(o order) answer {
+		if o.stored != nil {
+			return *o.stored
+		}
+		return s.settle(ctx, o)
+	}), answersOfLast...)
+	return answers, s.holdReplacements(ctx, orders, answers)
 }
 
 // checkBatch refuses each unfit message, and holds back all after the first: its patient may be unknown, so any of those might depend on it.
@@ -204,10 +213,10 @@ func settleBatch(orders []order, settle func(order) answer) []answer {
 					continue
 				}
 				answers[i] = settle(orders[i])
-				switch answers[i].status {
-				case "AE":
+				switch a := answers[i]; {
+				case a.status == "AE", a.code == codeLocked: // the log has answered, so other patients go on
 					refused = i + 1
-				case "AR":
+				case a.unsettled():
 					logFailed.Store(true)
 				}
 			}

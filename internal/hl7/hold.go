@@ -22,7 +22,7 @@ const (
 // heldForCancellation cannot be AE, since the message lands once its cancellation has.
 var heldForCancellation = answer{
 	status: "AR", code: codeLocked,
-	text: "it was not tried, because a cancellation before it in its batch is not in the log: " +
+	text: "it was not tried, because a cancellation before it in its batch is not in the log under this patient: " +
 		"correct and send that one first or, if this message stands without it, give it a new control id",
 }
 
@@ -106,12 +106,20 @@ func (s *server) holdOf(ctx context.Context, o order, missing []missingCancellat
 
 func (s *server) noteHold(ctx context.Context, o order, missing []missingCancellation) error {
 	h, err := s.holdOf(ctx, o, missing)
-	if err != nil || len(h) == 0 {
+	if err != nil {
 		return err
+	}
+	return s.addHold(ctx, o, h)
+}
+
+// addHold returns once the log has a note of the hold, unless that is empty.
+func (s *server) addHold(ctx context.Context, o order, h hold) error {
+	if len(h) == 0 {
+		return nil
 	}
 	ctx, cancel := s.timed(ctx)
 	defer cancel()
-	_, err = s.notes.Add(ctx, o.noteName(), ledger.Position(s.end.Load()), bridge.Note{Kind: holdNote, Detail: ledger.Marshal(&h)})
+	_, err := s.notes.Add(ctx, o.noteName(), ledger.Position(s.end.Load()), bridge.Note{Kind: holdNote, Detail: ledger.Marshal(&h)})
 	if errors.Is(err, bridge.ErrNoteDiscarded) { // which holds the order too
 		return nil
 	}

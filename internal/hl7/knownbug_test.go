@@ -85,14 +85,6 @@ func TestKnownBugNoDeliveredMarkCoversAFHIRDocument(t *testing.T) {
 	knownbug.Expect(t, broken, "no delivered mark covers that")
 }
 
-func TestKnownBugAReplacementPassesASoundCancellationWithAWrongPatient(t *testing.T) {
-	s := wardBridge()
-	s.wants(t, onPatient("ann", "1", "ORC|NW|6"), "AA")
-	s.wants(t, onPatient("bob", "2", "ORC|NW|5"), "AA")
-	got := s.statuses(t, batchOf(onPatient("bob", "3", "ORC|CA|6\rZKC|0"), onPatient("ann", "4", "ORC|NW|8")))
-	expectKnown(t, got == "AE AA", "the new order is taken, and the old one stands")
-}
-
 func TestKnownBugAChildOrderThatIsPlacedAgainCanBeRefused(t *testing.T) {
 	s := new(lateLog).bridge()
 	s.wants(t, numbered("1")+"ORC|CH|C\r", "AA")

@@ -20,7 +20,6 @@ So for 19 of the 36, what is still open has had neither an attempt nor a proof t
 | Bug | Verdict | The journal |
 |---|---|---|
 | Half an HL7 order can be stored | no fix is possible, as shown | [With that flag, a half and a whole have the same bytes](hl7/bug-stall-stored-half-an-order.md) |
-| A new HL7 order can pass its cancellation | partly fixed | [Fixed for a malformed cancellation](hl7/bug-wrong-patients-cancellation-held-nothing.md#what-is-left). The rest was only reasoned about |
 | A resend that is older than the whole index is stored again | partly fixed | [Fixed as far as the index goes](hl7/bug-old-resend-landed-twice.md#what-is-left) |
 | An `Idempotency-Key` can serve a second patient | tried, and failed | [A second note was built, and a race got past it](fhir/bug-key-with-other-content.md#what-is-left) |
 | A dispense can contain another patient's order | tried, and failed | [Demanding a shared name refused sound dispenses again](fhir/bug-two-servers-ids-were-compared.md#an-attempt-at-the-rest) |

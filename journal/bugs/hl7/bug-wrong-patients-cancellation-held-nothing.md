@@ -13,12 +13,7 @@ Where two patients share an order number, and the named one's order is not in th
 
 **Test.** `TestAReplacementWaitsForARefusedCancellationWithAWrongPatient`.
 
-## What is left
-
-A well-formed cancellation is judged as its PID-3 says, while other patients' orders are appended. If its condition fails, her new order may have landed by then.
-To wait for each cancellation would take a batch's patients one at a time. It would not help if the condition held, or there was none:
-a cancellation that finds no order must be taken, since its order may be older than the window, or still on its way. Neither was built.
-`TestKnownBugAReplacementPassesASoundCancellationWithAWrongPatient` shows it.
+A well-formed cancellation had [the same hole](bug-order-passed-a-misdirected-cancellation.md).
 
 ## What an independent check of the fix found
 
