@@ -24,8 +24,8 @@ func (p Patients) flawsOf(resource r4.Object) (flaws []flaw) {
 			flaws = append(flaws, flaw{malformed(fault), []string{name}})
 		}
 	}
-	if p.containsAnothersOrder(resource) {
-		refusal := problemf(http.StatusUnprocessableEntity, "business-rule", "a contained MedicationRequest is another patient's")
+	if err := p.checkContainedOrders(resource); err != nil {
+		refusal := problemf(http.StatusUnprocessableEntity, "business-rule", "%v", err)
 		flaws = append(flaws, flaw{refusal, []string{"contained", "subject"}})
 	}
 	return flaws

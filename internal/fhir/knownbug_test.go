@@ -37,16 +37,6 @@ func TestKnownBugAKeyServesAnotherPatientOnceItsClaimIsDiscarded(t *testing.T) {
 	knownbug.Expect(t, b.create(orderFor(bob), keyA).unless(409), "the answer is 201")
 }
 
-func TestKnownBugAContainedOrderWithAnotherServersIDIsNotChecked(t *testing.T) {
-	b := new(fakeLog).bridge(t, "south")
-	b.Patients.Systems = []string{"urn:nhs"}
-	bobs := orderFor(`{"reference":"https://north.example/fhir/Patient/bob"}`)
-	dispense := `{"resourceType":"MedicationDispense","status":"completed","medicationCodeableConcept":{"text":"warfarin"},` +
-		`"subject":{"identifier":{"system":"urn:nhs","value":"ann"}},"authorizingPrescription":[{"reference":"#o"}],` +
-		`"contained":[` + strings.Replace(bobs, "{", `{"id":"o",`, 1) + "]}"
-	knownbug.Expect(t, b.do(http.MethodPost, "MedicationDispense", dispense).unless(422), "the answer is 201")
-}
-
 func TestKnownBugAResourcesIDHoldsItsPatientsIdentifier(t *testing.T) {
 	var broken error
 	location := new(fakeLog).bridge(t, "north").create(orderFor(`{"reference":"Patient/9434765919"}`)).is(201).Header().Get("Location")

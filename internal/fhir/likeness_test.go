@@ -100,7 +100,7 @@ func TestCriteriaThatWouldMissTheirOwnOrderAreRefused(t *testing.T) {
 func TestADispenseContainsNoOtherPatientsOrder(t *testing.T) {
 	const annByNumber = `{"identifier":{"system":"urn:nhs","value":"ann"}}`
 	for subject, status := range map[string]int{
-		annByNumber: 201, `{"reference":"Patient/77"}`: 201, `{"display":"Ann"}`: 201,
+		annByNumber: 201, `{"reference":"Patient/77"}`: 201, `{"display":"Ann"}`: 422,
 		strings.Replace(annByNumber, "ann", "bob", 1): 422, `{"reference":"Patient/78"}`: 422, `{"reference":"#bob"}`: 422,
 	} {
 		b := new(fakeLog).bridge(t, "north")

@@ -109,30 +109,24 @@ func (p Patients) keyOf(resource r4.Object) (string, error) {
 	return key, err
 }
 
-// containsAnothersOrder reports whether a resource contains an order whose subject is shown to be another patient.
-func (p Patients) containsAnothersOrder(resource r4.Object) bool {
+// checkContainedOrders requires that each order which a resource contains is shown to be of the resource's own patient.
+func (p Patients) checkContainedOrders(resource r4.Object) error {
 	own, _ := namesIn(resource) // an error leaves none
-	return slices.ContainsFunc(resource.Children("contained"), func(inner r4.Object) bool {
+	reference := resource.Child("subject").Text("reference")
+	for _, inner := range resource.Children("contained") {
+		if inner.Text("resourceType") != medicationRequest {
+			continue
+		}
 		// A contained resource refers to those that are contained beside it.
 		names, _ := namesIn(r4.Object{"subject": inner["subject"], "contained": resource["contained"]})
-		return inner.Text("resourceType") == medicationRequest && p.areTwo(own, names)
-	})
-}
-
-// areTwo compares a subject that has a key with another. If that one has no name that counts, it compares names of one kind.
-func (p Patients) areTwo(own, other []patientName) bool {
-	if slices.ContainsFunc(other, p.counts) {
-		_, err := p.key(slices.Concat(own, other))
-		return err != nil
-	}
-	differ := false
-	for _, a := range own {
-		for _, b := range other {
-			if a.token == b.token && a.isID == b.isID {
-				return false
-			}
-			differ = differ || a.system == b.system && a.isID == b.isID && a.server == b.server
+		sharesName := slices.ContainsFunc(names, func(name patientName) bool { return slices.Contains(own, name) })
+		sharesReference := reference != "" && reference == inner.Child("subject").Text("reference")
+		switch _, severalKeys := p.key(slices.Concat(own, names)); {
+		case severalKeys != nil:
+			return errors.New("a contained MedicationRequest is another patient's")
+		case !slices.ContainsFunc(names, p.counts) && !sharesName && !sharesReference:
+			return errors.New("a contained MedicationRequest may be another patient's: give its subject the same identifier or reference as the resource's own")
 		}
 	}
-	return differ
+	return nil
 }

@@ -46,13 +46,25 @@ func TestEachNameOfAPatientGivesTheHL7BridgesKey(t *testing.T) {
 	}
 }
 
-func TestOnlyOneServersIDsTellPatientsApart(t *testing.T) {
-	for reference, status := range map[string]int{
-		"https://north.example/fhir/Patient/5012": 201, "Patient/5012": 201, "https://south.example/fhir/Patient/5012": 422,
+func TestAContainedOrderMustShareANameWithItsResource(t *testing.T) {
+	const south, bundled = "https://south.example/fhir/Patient/77", "urn:uuid:7f1b6c1e-0c1d-4b5e-9a57-3f6f0d2f9b11"
+	for _, c := range []struct {
+		reference, inner string
+		status           int
+	}{
+		{south, `{"reference":"` + south + `"}`, 201},
+		{south, `{"reference":"` + south + `/_history/2"}`, 201},
+		{bundled, `{"reference":"` + bundled + `"}`, 201},
+		{south, `{"reference":"https://north.example/fhir/Patient/5012","identifier":{"system":"urn:nhs","value":"ann"}}`, 201},
+		{south, `{"reference":"` + south + `","identifier":{"system":"urn:nhs","value":"bob"}}`, 422},
+		{south, `{"reference":"https://south.example/fhir/Patient/5012"}`, 422},
+		{south, `{"reference":"https://north.example/fhir/Patient/5012"}`, 422},
+		{south, `{"reference":"https://north.example/fhir/Patient/77"}`, 422},
+		{south, `{"reference":"Patient/5012"}`, 422},
+		{south, `{"identifier":{"system":"urn:north","value":"ann"}}`, 422},
 	} {
 		b := new(fakeLog).bridge(t, "south")
 		b.Patients.Systems = []string{"urn:nhs"}
-		b.create(orderFor(`{"reference":"https://south.example/fhir/Patient/77","identifier":{"system":"urn:nhs","value":"ann"}},` +
-			`"contained":[` + orderFor(`{"reference":"`+reference+`"}`) + "]")).is(status)
+		b.create(orderFor(`{"reference":"` + c.reference + `","identifier":{"system":"urn:nhs","value":"ann"}},"contained":[` + orderFor(c.inner) + "]")).is(c.status)
 	}
 }

@@ -14,6 +14,7 @@ The FHIR bridge. These causes recur:
 - [A conditional create gave out another hospital's order with no user](bug-match-given-with-no-user.md)
 - [A dispense could contain another patient's order](bug-dispense-contained-anothers-order.md)
 - [A dispense that contained its own patient's order got 422](bug-two-servers-ids-were-compared.md)
+- [A dispense could contain another patient's order](bug-contained-order-was-not-compared.md)
 - [A dispense with an order's id hid the order's cancellation](bug-dispense-hid-an-orders-updates.md)
 - [A late resend made an active order beside its own cancellation](bug-late-resend-revived-an-order.md)
 - [A lost version that is appended again undid a cancellation](bug-lost-version-undoes-a-cancellation.md)

@@ -8,9 +8,7 @@
 
 **Fix.** Ids that do not count as the key tell two patients apart only if they are of one server.
 
-**Cost.** An order that names its patient only by another server's id cannot be checked (`TestKnownBugAContainedOrderWithAnotherServersIDIsNotChecked`).
-
-**Test.** `TestOnlyOneServersIDsTellPatientsApart`.
+**Cost.** An order that named its patient only by another server's id could not be checked. [Such an order is now refused](bug-contained-order-was-not-compared.md), which undoes this fix.
 
 ## An attempt at the rest
 
