@@ -44,9 +44,15 @@ type resource struct {
 
 func isFHIR(payload []byte) bool { return bytes.HasPrefix(payload, []byte("{")) }
 
-// isKeyNote reports whether an entry is the note by which one of the scenario's FHIR bridges claims an Idempotency-Key.
+// isClaimantNote reports whether an entry has the payload of the note that follows each claim.
+func (e *entry) isClaimantNote() bool {
+	return string(e.Payload) == `kestrel-consumer/note {"kind":"claimant"}`
+}
+
+// isKeyNote reports whether an entry is one of the two notes by which one of the scenario's FHIR bridges claims an Idempotency-Key.
 func (s *scenario) isKeyNote(e *entry) bool {
-	return bytes.HasPrefix(e.Payload, []byte(`kestrel-consumer/note {"kind":"claim"`)) && strings.HasPrefix(e.Key, "kestrel-consumer note ") &&
+	isClaim := bytes.HasPrefix(e.Payload, []byte(`kestrel-consumer/note {"kind":"claim"`))
+	return (isClaim || e.isClaimantNote()) && strings.HasPrefix(e.Key, "kestrel-consumer note ") &&
 		slices.ContainsFunc(s.FHIR, func(hospital int) bool { return hospitalName(hospital) == e.Origin })
 }
 

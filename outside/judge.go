@@ -174,8 +174,8 @@ func (j *judgement) judgePositions() {
 			j.breach(5, "position %d holds an entry that no writer sent, or that was acknowledged elsewhere", p)
 		}
 	}
-	if len(j.KeyNotes) > j.KeyedTries {
-		j.breach(5, "the log has %d claims of keys, for %d requests with one", len(j.KeyNotes), j.KeyedTries)
+	if claims := len(j.KeyNotes) - len(j.Claimants); max(claims, len(j.Claimants)) > j.KeyedTries {
+		j.breach(5, "the log has %d claims of keys and %d claimants' notes, for %d requests with a key", claims, len(j.Claimants), j.KeyedTries)
 	}
 	if i := slices.IndexFunc(j.Beyond, func(d uint64) bool { return d != 0 }); i >= 0 {
 		j.breach(5, "a reader saw position %d, and the final log ends at %d", len(j.Log)+i, len(j.Log))

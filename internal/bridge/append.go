@@ -30,9 +30,24 @@ func (a *Appender) AppendIf(ctx context.Context, key string, since ledger.Mark, 
 	return a.withWriter(ctx, func(w *client.Writer) (*ledger.Receipt, error) { return w.AppendIf(ctx, key, since, payload) })
 }
 
-// Append is [client.Writer.Append].
-func (a *Appender) Append(ctx context.Context, key string, payload []byte) (*ledger.Receipt, error) {
-	return a.withWriter(ctx, func(w *client.Writer) (*ledger.Receipt, error) { return w.Append(ctx, key, payload) })
+// An Entry is a key and a payload to append.
+type Entry struct {
+	Key     string
+	Payload []byte
+}
+
+// Append appends one or more entries by one writer, so that none lands before or without an earlier one. It waits once, for the last.
+func (a *Appender) Append(ctx context.Context, entries ...Entry) error {
+	_, err := a.withWriter(ctx, func(w *client.Writer) (*ledger.Receipt, error) {
+		last := len(entries) - 1
+		for _, e := range entries[:last] {
+			if err := w.Send(ctx, e.Key, e.Payload, func(*ledger.Receipt, error) {}); err != nil { // a later failure stops the writer
+				return nil, err
+			}
+		}
+		return w.Append(ctx, entries[last].Key, entries[last].Payload)
+	})
+	return err
 }
 
 func (a *Appender) withWriter(ctx context.Context, write func(*client.Writer) (*ledger.Receipt, error)) (_ *ledger.Receipt, err error) {

@@ -41,7 +41,7 @@ var ErrNoteDiscarded = errors.New("the log has discarded a note on this request"
 type NoteLog interface {
 	Hospital() string
 	Lookup(ctx context.Context, key string, options client.LookupOptions) (*client.History, error)
-	Append(ctx context.Context, key string, payload []byte) (*ledger.Receipt, error)
+	Append(ctx context.Context, entries ...Entry) error // as [Appender.Append]
 }
 
 // Notes keeps a hospital's notes in the log. Each request has a key of its own, which nearly always has no entry.
@@ -49,16 +49,14 @@ type NoteLog interface {
 type Notes struct {
 	Log    NoteLog
 	Window uint64 // a note is sought among so many of the log's last entries
-	// PassDiscarded takes the notes that are left, in place of [ErrNoteDiscarded].
-	PassDiscarded bool
 }
 
 // Of returns a request's notes, in order. The log has at least end entries.
 // Unless fresh is set, the result is only as recent as the client's last lookup.
 func (n Notes) Of(ctx context.Context, request string, end ledger.Position, fresh bool) (notes []Note, _ error) {
-	from := end - min(end, ledger.Position(n.Window))
-	found, err := n.lookUp(ctx, request, from, fresh)
-	if err == nil && found.CompleteFrom > from && !n.PassDiscarded {
+	from := n.windowStart(end)
+	found, err := n.lookUp(ctx, request, client.LookupOptions{Fresh: fresh, From: from})
+	if err == nil && found.CompleteFrom > from {
 		err = n.checkIndexBeginsAt(ctx, found.CompleteFrom, from)
 	}
 	if err != nil {
@@ -73,14 +71,19 @@ func (n Notes) Of(ctx context.Context, request string, end ledger.Position, fres
 	return notes, nil
 }
 
-func (n Notes) lookUp(ctx context.Context, request string, from ledger.Position, fresh bool) (*client.History, error) {
-	return n.Log.Lookup(ctx, n.key(request), client.LookupOptions{Fresh: fresh, From: from, Origin: n.Log.Hospital(), OwnWord: true})
+func (n Notes) windowStart(end ledger.Position) ledger.Position {
+	return end - min(end, ledger.Position(n.Window))
+}
+
+func (n Notes) lookUp(ctx context.Context, request string, options client.LookupOptions) (*client.History, error) {
+	options.Origin, options.OwnWord = n.Log.Hospital(), true
+	return n.Log.Lookup(ctx, n.key(request), options)
 }
 
 // checkIndexBeginsAt tells why a lookup began late, by one of a key that has no notes. A short index is left to the caller,
 // who sees it in the patient's history too.
 func (n Notes) checkIndexBeginsAt(ctx context.Context, began, asked ledger.Position) error {
-	empty, err := n.lookUp(ctx, "", asked, false)
+	empty, err := n.lookUp(ctx, "", client.LookupOptions{From: asked})
 	if err == nil && empty.CompleteFrom < began {
 		return ErrNoteDiscarded
 	}
@@ -94,29 +97,15 @@ func (n Notes) Add(ctx context.Context, request string, end ledger.Position, not
 	if err != nil || slices.ContainsFunc(notes, same) {
 		return notes, err
 	}
-	return n.append(ctx, request, end, note)
-}
-
-// First returns a request's first note. If there is none, it appends the given one, though another bridge's may still come first.
-func (n Notes) First(ctx context.Context, request string, end ledger.Position, note Note) (Note, error) {
-	notes, err := n.Of(ctx, request, end, false)
-	if err == nil && len(notes) == 0 {
-		notes, err = n.append(ctx, request, end, note)
-	}
-	if err != nil {
-		return Note{}, err
-	} else if len(notes) == 0 {
-		return Note{}, fmt.Errorf("%w: the index lacks a note that has just been appended", client.ErrUnavailable)
-	}
-	return notes[0], nil
-}
-
-func (n Notes) append(ctx context.Context, request string, end ledger.Position, note Note) ([]Note, error) {
-	text, _ := json.Marshal(note) // strings and bytes cannot fail
-	if _, err := n.Log.Append(ctx, n.key(request), append([]byte(notePayloadPrefix), text...)); err != nil {
+	if err := n.Log.Append(ctx, n.entry(request, note)); err != nil {
 		return nil, err
 	}
 	return n.Of(ctx, request, end, true) // another bridge's note may have come first
+}
+
+func (n Notes) entry(request string, note Note) Entry {
+	text, _ := json.Marshal(note) // strings and bytes cannot fail
+	return Entry{n.key(request), append([]byte(notePayloadPrefix), text...)}
 }
 
 func (n Notes) key(request string) string {

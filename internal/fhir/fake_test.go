@@ -14,6 +14,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/consumer"
+	"example.com/kestrel/internal/bridge"
 	"example.com/kestrel/internal/fhir/r4"
 	"example.com/kestrel/ledger"
 )
@@ -63,7 +64,11 @@ func (l *fakeLog) Lookup(_ context.Context, key string, options client.LookupOpt
 		return nil, context.DeadlineExceeded
 	}
 	h := &client.History{AsOf: ledger.Mark{Era: l.era, Position: ledger.Position(len(l.entries))}, CompleteFrom: max(l.completeFrom, options.From)}
-	for _, e := range l.entries[h.CompleteFrom:] {
+	if options.Before > 0 {
+		h.AsOf.Position = options.Before
+		h.CompleteFrom = min(h.CompleteFrom, options.Before)
+	}
+	for _, e := range l.entries[h.CompleteFrom:h.AsOf.Position] {
 		if e.Key != key || options.OwnWord && l.hiddenFrom > 0 && e.Position >= l.hiddenFrom {
 			continue
 		}
@@ -130,23 +135,32 @@ func (c fakeClient) AppendIf(ctx context.Context, key string, since ledger.Mark,
 // notesOfRequest is the context's key for a noteCount.
 type notesOfRequest struct{}
 
-type noteCount struct{ claims, refusals int }
+type noteCount struct{ claims, claimants, refusals int }
 
-func (c fakeClient) Append(ctx context.Context, key string, payload []byte) (*ledger.Receipt, error) {
-	if before := c.beforeNote; before != nil {
-		c.beforeNote = nil
-		before()
+func (c fakeClient) Append(ctx context.Context, entries ...bridge.Entry) error {
+	for _, e := range entries {
+		if before := c.beforeNote; before != nil {
+			c.beforeNote = nil
+			before()
+		}
+		c.addNote(ctx.Value(notesOfRequest{}).(*noteCount), e)
 	}
+	return nil
+}
+
+func (c fakeClient) addNote(count *noteCount, e bridge.Entry) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.notes++
-	count := ctx.Value(notesOfRequest{}).(*noteCount)
-	if strings.Contains(string(payload), `"claim"`) {
+	switch text := string(e.Payload); {
+	case strings.Contains(text, `"claim"`):
 		count.claims++
-	} else {
+	case strings.Contains(text, `"claimant"`):
+		count.claimants++
+	default:
 		count.refusals++
 	}
-	return &ledger.Receipt{Position: c.add(c.hospital, key, string(payload))}, nil
+	c.add(c.hospital, e.Key, string(e.Payload))
 }
 
 // has does not count notes, which do checks for each request.
@@ -189,7 +203,7 @@ func (b testBridge) do(method, path, body string, headers ...string) reply {
 	var notes noteCount
 	b.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), notesOfRequest{}, &notes)))
 	mayNote := w.Code == http.StatusConflict || strings.Contains(w.Body.String(), "beyond the end") || strings.Contains(w.Body.String(), codeMultipleMatches)
-	if notes.refusals > 1 || notes.refusals > 0 && !mayNote || notes.claims > len(r.Header["Idempotency-Key"]) {
+	if notes.refusals > 1 || notes.refusals > 0 && !mayNote || notes.claims > len(r.Header["Idempotency-Key"]) || notes.claimants != notes.claims {
 		b.t.Errorf("%+v notes were appended for the answer %d %.200s", notes, w.Code, w.Body)
 	}
 	return reply{w, b.t}

@@ -28,15 +28,6 @@ func (r reply) unless(status int) error {
 	return fmt.Errorf("the answer is %d %.500s", r.Code, r.Body)
 }
 
-func TestKnownBugAKeyServesAnotherPatientOnceItsClaimIsDiscarded(t *testing.T) {
-	l := new(fakeLog)
-	b := l.bridge(t, "north")
-	b.ResendWindow = 100
-	b.create(orderFor(ann), keyA).is(201)
-	l.notesGoneTo = 1
-	knownbug.Expect(t, b.create(orderFor(bob), keyA).unless(409), "the answer is 201")
-}
-
 func TestKnownBugAResourcesIDHoldsItsPatientsIdentifier(t *testing.T) {
 	var broken error
 	location := new(fakeLog).bridge(t, "north").create(orderFor(`{"reference":"Patient/9434765919"}`)).is(201).Header().Get("Location")

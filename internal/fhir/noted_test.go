@@ -2,6 +2,9 @@ package fhir
 
 import (
 	"testing"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/ledger"
 )
 
 const bob = `{"reference":"Patient/bob"}`
@@ -65,7 +68,7 @@ func TestARefusalOutlastsItsRival(t *testing.T) {
 	l.bridge(t, "north").create(order("1"), keyA).is(201)
 	l.age(0)
 	l.bridge(t, "north").create(order("1"), keyB).is(409)
-	l.completeFrom = 2 // after the claim of its key, and the rival
+	l.completeFrom = 3 // after the two notes of its key, and the rival
 	l.bridge(t, "north").create(order("1"), keyB).is(409, "has been refused")
 	l.has(t, 4)
 }
@@ -87,7 +90,7 @@ func TestARefusalForARecentRivalNeedsNoNote(t *testing.T) {
 	b.ResendWindow = 100
 	b.create(order("1"), keyA).is(201)
 	b.create(order("1"), keyB).is(409)
-	if len(l.entries) != 2 { // the first request, and the claim of its key
+	if len(l.entries) != 3 { // the first request, and the two notes of its key
 		t.Errorf("the log has %d entries", len(l.entries))
 	}
 }
@@ -100,7 +103,7 @@ func TestADiscardedNoteLetsNoWriteIn(t *testing.T) {
 	b.create(order("1"), beyond).is(412)
 	b.create(orderFor(bob), keyA).is(201)
 	b.create(order("2"), keyA).is(409)
-	l.notesGoneTo = 4
+	l.notesGoneTo = 5
 	b.create(order("1"), beyond).is(503, "discarded")
 	b.create(order("2"), keyA).is(503, "discarded")
 	b.create(orderFor(bob), keyA).is(200)
@@ -139,5 +142,42 @@ func TestAWriteLandsThoughItsOwnClaimIsDiscarded(t *testing.T) {
 	b.create(orderFor(bob), keyA).is(409)
 	b.create(orderFor(ann), keyA).is(201)
 	b.create(orderFor(`{"reference":"Patient/cy"}`), keyA).is(503, "discarded") // the discarded claim may have been his
+	l.has(t, 1)
+}
+
+func TestAKeyServesOnePatientThoughItsNotesAreDiscarded(t *testing.T) {
+	for _, goneTo := range []ledger.Position{2, 3} { // the claim, and the claimant's note too
+		l := new(fakeLog)
+		l.add("south", "filler", "x")
+		l.intercept = func(func()) {}
+		b := l.bridge(t, "north")
+		b.ResendWindow = 100
+		b.create(orderFor(ann), keyA).is(503)
+		l.notesGoneTo = goneTo
+		b.create(orderFor(bob), keyA).is(503, "discarded", "new Idempotency-Key")
+		b.create(orderFor(ann), keyA).is(201)
+		b.create(orderFor(bob), keyA).is(503, "discarded")
+		l.has(t, 2)
+	}
+}
+
+// Bob's bridge has seen the key free, and dies once its notes are in, so nothing records that he lost.
+func TestTheLoserOfARaceDoesNotGainAKeyByADiscard(t *testing.T) {
+	l := new(fakeLog)
+	slow, quick := l.bridge(t, "north"), l.bridge(t, "north")
+	slow.ResendWindow, quick.ResendWindow = 100, 100
+	l.beforeNote = func() {
+		l.intercept = func(func()) {}
+		quick.create(orderFor(ann), keyA).is(503)
+		l.lookupErr = client.ErrUnavailable
+	}
+	slow.create(orderFor(bob), keyA).is(503)
+	if l.lookupErr = nil; l.notes != 4 {
+		t.Fatalf("the two claims have left %d notes", l.notes)
+	}
+	for l.notesGoneTo = 1; l.notesGoneTo <= 4; l.notesGoneTo++ {
+		slow.create(orderFor(bob), keyA).is(503, "discarded")
+	}
+	quick.create(orderFor(ann), keyA).is(201)
 	l.has(t, 1)
 }

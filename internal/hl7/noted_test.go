@@ -38,15 +38,17 @@ func (b *noteBook) Lookup(_ context.Context, key string, _ client.LookupOptions)
 	return h, nil
 }
 
-func (b *noteBook) Append(_ context.Context, key string, payload []byte) (*ledger.Receipt, error) {
+func (b *noteBook) Append(_ context.Context, entries ...bridge.Entry) error {
 	if b.take == nil {
-		return nil, client.ErrOutcomeUnknown
+		return client.ErrOutcomeUnknown
 	}
-	position := b.take()
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.entries = append(b.entries, client.Entry{Position: position, Entry: ledger.Entry{Origin: "north", Key: key, Payload: payload}})
-	return &ledger.Receipt{Position: position}, nil
+	for _, e := range entries {
+		position := b.take()
+		b.mu.Lock()
+		b.entries = append(b.entries, client.Entry{Position: position, Entry: ledger.Entry{Origin: "north", Key: e.Key, Payload: e.Payload}})
+		b.mu.Unlock()
+	}
+	return nil
 }
 
 func TestAMessageOnAMarkBeyondTheLogStaysOutAfterItsAE(t *testing.T) {

@@ -30,6 +30,7 @@ The FHIR bridge. These causes recur:
 - [A write was answered with a replaced version, on one node's word](bug-write-was-answered-with-a-replaced-version.md)
 - [An ETag from before a restore matched another HL7 message](bug-etag-outlived-a-restore.md)
 - [An `Idempotency-Key` with other content got 2xx](bug-key-with-other-content.md)
+- [An `Idempotency-Key` served a second patient once its claim was discarded](bug-key-was-free-after-a-discard.md)
 - [An order that had left the index could not be cancelled](bug-old-order-could-not-be-cancelled.md)
 - [An order that was placed again was hidden at another bridge](bug-order-placed-again-was-hidden.md)
 - [An update by identifier made a cancelled order active again](bug-criteria-revived-an-old-order.md)

@@ -21,7 +21,7 @@ No copy is appended before it has seen that its claim is the first, so none land
 
 ## What is left
 
-Once the claim is discarded, the key serves another patient. That was seen on real processes, and `TestKnownBugAKeyServesAnotherPatientOnceItsClaimIsDiscarded` shows it. Both writes are stored, and no resend lands twice.
+Once the claim was discarded, the key served another patient. That was seen on real processes, and [is now fixed](bug-key-was-free-after-a-discard.md).
 
 Of a discarded claim the index keeps only its key and position. That key cannot name the patient, or no other patient's write would find it.
 So one note cannot tell another patient's write from the resend of a write that claimed and was never appended (G52).
