@@ -34,17 +34,23 @@ func (c *Client) Survived(ctx context.Context, era uint64, landmarks []Landmark)
 		if l.Next > most || l.Next <= began {
 			continue
 		}
-		var now Landmark
-		for _, err := range c.ReadWithProgress(ctx, Query{From: l.Next - 1, Before: l.Next}, func(at Landmark) { now = at }) {
-			if _, gone := errors.AsType[*GoneError](err); err != nil && !gone {
-				return 0, err
-			}
-		}
-		if now == l {
+		if now, err := c.landmarkAt(ctx, l.Next); err != nil {
+			return 0, err
+		} else if now == l {
 			return l.Next, nil
 		}
 	}
 	return began, nil
+}
+
+// landmarkAt returns the log's landmark at a position above 0, or the zero landmark if the entry before it is discarded.
+func (c *Client) landmarkAt(ctx context.Context, next ledger.Position) (now Landmark, _ error) {
+	for _, err := range c.ReadWithProgress(ctx, Query{From: next - 1, Before: next}, func(at Landmark) { now = at }) {
+		if _, gone := errors.AsType[*GoneError](err); err != nil && !gone {
+			return Landmark{}, err
+		}
+	}
+	return now, nil
 }
 
 // MostSurvived is [ledger.Lineage.MostSurvived] as of the latest era that this client has met, less what it knows to be lost.

@@ -23,7 +23,6 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/consumer"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/sink"
 	"example.com/kestrel/internal/tools/cli"
@@ -232,7 +231,7 @@ func TestKafkasPlacesKeepTheirShardsAndFilterAcrossARestore(t *testing.T) {
 	topic.has(want)
 }
 
-func TestKnownBugKafkaGetsAnEntryAgainAfterARestoreThatLostALaterOne(t *testing.T) {
+func TestKafkaRepeatsNothingAfterARestoreThatLostALaterOne(t *testing.T) {
 	t.Parallel()
 	topic, c := startKafka(t), startCluster(t, 1, 0)
 	c.run("kept\n", "append --key ann").exits(0)
@@ -243,13 +242,10 @@ func TestKnownBugKafkaGetsAnEntryAgainAfterARestoreThatLostALaterOne(t *testing.
 	c.caughtUp("warehouse")
 	check(t, first.Process.Kill())
 	restore()
+	c.run("new\n", "append --key ann").exits(0)
 	c.instance(command)
 	c.caughtUp("warehouse")
-	var broken error
-	if got := topic.committed()["ann"]; got != "kept\nlost\n" {
-		broken = fmt.Errorf("the topic has %q", got)
-	}
-	knownbug.Expect(t, broken, `"kept\nlost\nkept\n"`)
+	topic.has(map[string]string{"ann": "kept\nlost\nnew\n"})
 }
 
 // The place is as release 0a5b7b2 writes it.

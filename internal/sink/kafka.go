@@ -43,9 +43,11 @@ type Kafka struct {
 // A kafkaPlace is the metadata of a shard's offset.
 type kafkaPlace struct {
 	Era uint64 `json:"era"`
-	client.Landmark
+	client.Leg
 	kafkaShape
 	Scoped bool `json:"scoped,omitempty"` // its writer was not given every entry before it
+	// Earlier has the legs before the last, which show how much of the topic a restore has kept. A record's header leaves them out.
+	Earlier client.Route `json:"earlier,omitempty"`
 }
 
 var errOtherPartitions = errors.New("the broker answered for other partitions than were asked for")
@@ -78,7 +80,7 @@ type kafkaShard struct {
 
 	brokers *kgo.Client
 	hangUp  context.CancelFunc // fails every call in progress, even one whose outcome is then unknown
-	next    ledger.Position    // the topic has the shard's entries before this one
+	route   client.Route       // the topic has the shard's entries as far as its end
 
 	forgotten bool // the broker has no place, and the topic is still to be read for one
 
@@ -119,17 +121,28 @@ func (s *kafkaShard) connect(ctx context.Context) error {
 }
 
 func (s *kafkaShard) goOnFrom(ctx context.Context, place kafkaPlace) (err error) {
-	s.next = place.Next
+	s.route = nil
+	if place.Next > 0 {
+		s.route = slices.Concat(place.Earlier, client.Route{place.Leg})
+	}
 	switch {
 	case place.Era > s.lease.Era:
 		err = fmt.Errorf("the topic has entries of era %d, and these nodes are in era %d", place.Era, s.lease.Era)
-	case place.Era < s.lease.Era && place.Next > 0: // other entries may have those positions now
-		s.next, err = s.Log.Survived(ctx, place.Era, []client.Landmark{place.Landmark})
+	case place.Era < s.lease.Era: // other entries may have those positions now
+		s.route, err = s.Log.KeptOf(ctx, place.Era, s.route)
 	}
 	if err == nil && place.Scoped && !s.Log.Scoped() { // to go back for the rest would put a key's entries out of order
-		s.lease.LeftOut(s.next)
+		s.lease.LeftOut(s.next())
 	}
 	return err
+}
+
+// next returns the position before which the topic has all of the shard's entries.
+func (s *kafkaShard) next() ledger.Position {
+	if len(s.route) == 0 {
+		return 0
+	}
+	return s.route[len(s.route)-1].Next
 }
 
 // bounded returns a context for one exchange. If it ends first, so does the connection.
@@ -200,14 +213,18 @@ func (s *kafkaShard) Deliver(ctx context.Context, entries []client.Entry) (int, 
 		s.forgotten = false
 	}
 	had := 0
-	for had < len(entries) && entries[had].Position < s.next {
+	for had < len(entries) && entries[had].Position < s.next() {
 		had++
 	}
 	if had > 0 {
 		return had, nil
 	}
 	records, bytes := s.records(entries)
-	err := s.commit(ctx, records, entries[len(records)-1].Landmark())
+	route := s.route.After(entries[:len(records)])
+	err := s.commit(ctx, records, route)
+	if err == nil {
+		s.route = route
+	}
 	isRefusal := slices.ContainsFunc(batchRefusals, func(refusal error) bool { return errors.Is(err, refusal) })
 	if !isRefusal || len(records) == 1 {
 		return len(records), err
@@ -225,12 +242,16 @@ func (s *kafkaShard) Deliver(ctx context.Context, entries []client.Entry) (int, 
 
 var batchRefusals = []error{kerr.MessageTooLarge, kerr.RecordListTooLarge, kerr.InvalidRecord}
 
-func (s *kafkaShard) commit(ctx context.Context, records []*kgo.Record, last client.Landmark) error {
+func (s *kafkaShard) commit(ctx context.Context, records []*kgo.Record, route client.Route) error {
 	ctx, done := s.bounded(ctx)
 	defer done()
-	place, _ := json.Marshal(kafkaPlace{s.lease.Era, last, s.shape, s.Log.Scoped()}) // numbers and a hash cannot fail
+	last := len(route) - 1
+	place := kafkaPlace{Era: s.lease.Era, Leg: route[last], kafkaShape: s.shape, Scoped: s.Log.Scoped()}
+	header, _ := json.Marshal(place) // numbers and hashes cannot fail
+	place.Earlier = route[:last]
+	metadata, _ := json.Marshal(place)
 	final := records[len(records)-1]
-	final.Headers = append(final.Headers, kgo.RecordHeader{Key: placeHeader, Value: fmt.Appendf(nil, "%s %s", s.id, place)})
+	final.Headers = append(final.Headers, kgo.RecordHeader{Key: placeHeader, Value: fmt.Appendf(nil, "%s %s", s.id, header)})
 	if err := s.brokers.BeginTransaction(); err != nil {
 		return err
 	}
@@ -239,7 +260,7 @@ func (s *kafkaShard) commit(ctx context.Context, records []*kgo.Record, last cli
 	} else if err != nil {
 		return err
 	}
-	if err := s.savePlace(ctx, place); err != nil {
+	if err := s.savePlace(ctx, metadata); err != nil {
 		return fmt.Errorf("committing the offset of the group %s: %w", s.id, err)
 	}
 	return s.brokers.EndTransaction(ctx, kgo.TryCommit)

@@ -15,6 +15,7 @@ Deliveries to Kafka and to webhooks.
 - [A widened Kafka consumer claimed entries that it never sent](bug-widened-kafka-consumer.md)
 - [An HTTPS webhook stayed on a dead connection](bug-dead-http2-connection.md)
 - [Kafka got entries twice once it had forgotten their place](bug-kafka-forgot-the-place.md)
+- [Kafka got an entry twice after a restore that lost a later one](bug-kafka-repeated-after-a-restore.md)
 - [Kafka got orders twice after a restore that lost none](bug-kafka-place-outlived-its-shards.md)
 - [Kafka never got entries that a webhook had left waiting](bug-kafka-dropped-waiting-entries.md)
 - [Kafka's refusal named a sound entry](bug-refusal-named-a-sound-entry.md)

@@ -17,7 +17,7 @@
 ## What is left
 
 A restore can lose the entry that a shard's place names. The shard then cannot prove how much of what the topic has was kept, since it may have followed another branch. So it repeats entries rather than skip any.
-`TestKnownBugKafkaGetsAnEntryAgainAfterARestoreThatLostALaterOne` shows it.
+That [has since been fixed](bug-kafka-repeated-after-a-restore.md) in another way.
 
 A cure of about 50 lines was built, and not kept. A shard whose place was lost read the topic back for its last record below the restore, and went on after that if the log had an entry with its id.
 It told its own records from another consumer's by the broker's producer id. Each case ran once against the mock broker, with the entries `kept`, `lost` and, after the restore, `new`:
