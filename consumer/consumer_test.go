@@ -290,7 +290,7 @@ func TestBadSettingsWriteNothing(t *testing.T) {
 func TestTheFormatIsPinned(t *testing.T) {
 	r := record{
 		Revision: 7, Seen: 5120, Filter: Filter{Origins: []string{"south"}, Keys: []string{"é", "ann"}}.sorted().hash(),
-		Instances: []member{{"K7QH2M4XWZ", 7, true, ""}}, Shards: []Shard{{"K7QH2M4XWZ", 3, 5118, []ledger.Position{4000}}},
+		Instances: []member{{ID: "K7QH2M4XWZ", Wrote: 7, Due: true}}, Shards: []Shard{{"K7QH2M4XWZ", 3, 5118, []ledger.Position{4000}}},
 	}
 	const want = `kestrel-consumer/1 {"revision":7,"seen":5120,"era":0,"filter":"3f6cc000d07efde50c7c4c1658933544","from":0,` +
 		`"instances":[{"id":"K7QH2M4XWZ","wrote":7,"due":true}],"shards":[{"holder":"K7QH2M4XWZ","fence":3,"next":5118,"waiting":[4000]}]}`

@@ -212,13 +212,15 @@ func (in *instance) checkSettings() error {
 	return in.checkVariant()
 }
 
-// checkVariant fails once an earlier instance with another variant has shown that it is alive.
+// checkVariant fails once an instance with another variant has shown that it is alive, unless that one joined later and will itself end.
 func (in *instance) checkVariant() error {
+	later := false
 	for _, m := range in.current.Instances {
 		p, known := in.peers[m.ID]
 		switch {
 		case m.ID == in.id:
-			return nil
+			later = true
+		case later && (!m.blindToVariants || in.Variant == ""):
 		case known && m.Wrote != p.Wrote && m.Variant != "" && m.Variant != in.Variant:
 			return fmt.Errorf("%w: an instance of the consumer %s runs %s, and this one %s: stop all before you change that", client.ErrInvalid, in.Name, m.Variant, in.Variant)
 		}

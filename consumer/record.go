@@ -2,6 +2,7 @@ package consumer
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"regexp"
@@ -52,7 +53,17 @@ type member struct {
 	Wrote uint64 `json:"wrote"` // the revision of its last record
 	Due   bool   `json:"due"`   // it must write again, or be taken for dead
 
+	// Variant is written in [storedRecord.Variants]. Release 55d34d04 has it here.
 	Variant string `json:"variant,omitempty"`
+	// blindToVariants says that the record had the variant here, so the instance may be of that release, and see no other's.
+	blindToVariants bool
+}
+
+// A storedRecord is a record as the log has it. New fields go at this level: Python of release 0a5b7b2 takes a record
+// for malformed if an instance or a shard has an unknown one, and then writes over it.
+type storedRecord struct {
+	record
+	Variants map[string]string `json:"variants,omitempty"` // by instance
 }
 
 // A Shard is the holder and the saved place of one shard of keys.
@@ -73,7 +84,14 @@ func (s Shard) first() ledger.Position {
 }
 
 func (r *record) encode() []byte {
-	text, _ := json.Marshal(r) // strings and numbers cannot fail
+	stored := storedRecord{*r, map[string]string{}}
+	stored.Instances = slices.Clone(r.Instances)
+	for i, m := range r.Instances {
+		if m.Variant != "" {
+			stored.Variants[m.ID], stored.Instances[i].Variant = m.Variant, ""
+		}
+	}
+	text, _ := json.Marshal(stored) // strings and numbers cannot fail
 	return append([]byte(payloadPrefix+version+" "), text...)
 }
 
@@ -89,11 +107,21 @@ func decodeRecord(e *client.Entry) (record, error) {
 		return record{}, fmt.Errorf("the consumer's record at position %d has version %s, and this program knows only version %s: upgrade it",
 			e.Position, header[1], version)
 	}
-	var r record
-	if json.Unmarshal(e.Payload[len(header[0]):], &r) == nil && r.sound(e.Position, e.Era) {
-		return r, nil
+	var stored storedRecord
+	if json.Unmarshal(e.Payload[len(header[0]):], &stored) == nil && stored.sound(e.Position, e.Era) {
+		return stored.withVariants(), nil
 	}
 	return record{}, nil
+}
+
+// withVariants returns the record with each variant in its member, wherever it was stored.
+func (s *storedRecord) withVariants() record {
+	for i := range s.Instances {
+		m := &s.Instances[i]
+		m.blindToVariants = m.Variant != ""
+		m.Variant = cmp.Or(m.Variant, s.Variants[m.ID])
+	}
+	return s.record
 }
 
 // sound requires that a record speak only of the log before it, in its own era. So a record that survives a restore has a place that did too.

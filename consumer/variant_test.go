@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/lab/knownbug"
 )
 
 func TestAVariantChangesOnlyOnceNoOtherInstanceRuns(t *testing.T) {
@@ -29,7 +28,7 @@ func TestAVariantChangesOnlyOnceNoOtherInstanceRuns(t *testing.T) {
 }
 
 // Release 0a5b7b2's Python takes a record for malformed if an instance has any field but these.
-func TestKnownBugAnOldPythonInstanceCannotReadARecordWithAVariant(t *testing.T) {
+func TestAnOldPythonInstanceCanReadARecordWithAVariant(t *testing.T) {
 	story(t, func(t *testing.T, w *world) {
 		config := pharmacy
 		config.Variant = "wide"
@@ -45,6 +44,44 @@ func TestKnownBugAnOldPythonInstanceCannotReadARecordWithAVariant(t *testing.T) 
 		})
 		strict := json.NewDecoder(bytes.NewReader(written.Instances[0]))
 		strict.DisallowUnknownFields()
-		knownbug.Expect(t, strict.Decode(new(struct{ ID, Wrote, Due any })), `unknown field "variant"`)
+		if err := strict.Decode(new(struct{ ID, Wrote, Due any })); err != nil {
+			t.Error(err)
+		}
 	})
+}
+
+// writeAsTheLastRelease appends the next record as an instance of 55d34d04 would, which knows variants only inside instances.
+func (m *machine) writeAsTheLastRelease(variant string) {
+	s := newStore(m, pharmacy.Name)
+	if _, err := s.find(m.t.Context(), 0); err != nil {
+		m.t.Fatal(err)
+	}
+	next := s.current.successor(s.asOf)
+	next.remove("old")
+	for i := range next.Instances {
+		next.Instances[i].Variant = ""
+	}
+	next.Instances = append(next.Instances, member{ID: "old", Wrote: next.Revision, Variant: variant})
+	text, err := json.Marshal(next)
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	m.add("north", pharmacyKey, append([]byte("kestrel-consumer/1 "), text...))
+}
+
+func TestNoInstanceRunsBesideAnotherVariantOfTheLastRelease(t *testing.T) {
+	for variant, refused := range map[string]bool{"wide": false, "narrow": true} {
+		story(t, func(t *testing.T, w *world) {
+			config := pharmacy
+			config.Variant = "wide"
+			m := w.start(config)
+			for range 3 {
+				m.writeAsTheLastRelease(variant)
+				time.Sleep(700 * time.Millisecond)
+			}
+			if err := m.stop(); errors.Is(err, client.ErrInvalid) != refused {
+				t.Errorf("beside the variant %s it ends with %v", variant, err)
+			}
+		})
+	}
 }

@@ -74,9 +74,10 @@ class Record:
     def encode(self) -> bytes:
         fields = asdict(self)
         fields["from"] = fields.pop("start")
-        for member in fields["instances"]:
-            if not member["variant"]:  # as Go does
-                del member["variant"]
+        # Release 0a5b7b2 takes a record for malformed if an instance has an unknown field, so variants go at the top level.
+        variants = {member["id"]: variant for member in fields["instances"] if (variant := member.pop("variant"))}
+        if variants:
+            fields["variants"] = variants
         return PAYLOAD_PREFIX + VERSION + b" " + json.dumps(fields, separators=(",", ":")).encode()
 
     def read_with(self, scoped: bool) -> None:
@@ -136,6 +137,8 @@ def decode_record(payload: bytes, position: int, era: int) -> Record:
         fields = json.loads(payload[header.end():])
         record = Record(fields["revision"], fields["seen"], fields["era"], fields["filter"], fields["from"],
                         [_known(Member, m) for m in fields["instances"]], [_known(Shard, s) for s in fields["shards"]], fields.get("reads", ""))
+        for member in record.instances:  # release 55d34d04 has each variant inside its instance
+            member.variant = member.variant or fields.get("variants", {}).get(member.id, "")
         furthest = max(record.seen, *(s.next for s in record.shards))
         sound = record.revision > 0 and len(record.shards) <= MAX_SHARDS and furthest <= position and record.era >= era
     except (ValueError, KeyError, TypeError, AttributeError, RecursionError):

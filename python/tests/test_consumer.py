@@ -203,7 +203,9 @@ class PlaceTest(unittest.TestCase):
 
     def test_a_record_with_fields_of_other_programs_is_in_force(self):
         known = Record(revision=9, instances=[Member("a", variant="narrow"), Member("b")], shards=[Shard(next=40)])
-        self.assertEqual(known.encode().count(b"variant"), 1)
+        stored = json.loads(known.encode().partition(b" ")[2])
+        self.assertEqual(stored["variants"], {"a": "narrow"})
+        self.assertEqual([sorted(member) for member in stored["instances"]], [["due", "id", "wrote"]] * 2)
         later = known.encode().replace(b'"wrote"', b'"new":1,"wrote"').replace(b'"fence"', b'"new":1,"fence"')
         self.assertEqual(decode_record(later, 60, 0), known)
 
@@ -211,3 +213,4 @@ class PlaceTest(unittest.TestCase):
         payload = (b'kestrel-consumer/1 {"revision":7,"seen":50,"era":0,"filter":"f","from":0,"reads":"log",'
                    b'"instances":[{"id":"a","wrote":7,"due":true,"variant":"with FHIR documents"}],"shards":[{"holder":"a","fence":3,"next":48}]}')
         self.assertEqual(decode_record(payload, 60, 0).revision, 7)
+        self.assertEqual(decode_record(payload, 60, 0).instances[0].variant, "with FHIR documents")

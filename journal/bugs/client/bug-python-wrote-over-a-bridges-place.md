@@ -12,7 +12,12 @@
 
 **Test.** `test_an_hl7_bridges_record_is_in_force`, `test_a_record_with_fields_of_other_programs_is_in_force`.
 
-## What is left
+## The package of 0a5b7b2
 
-The package of `0a5b7b2` still takes such a record for malformed: its `decode_record` was run on one. It passes over unknown fields only at a record's top level.
-So the cure is to move the variants there, which changes the record's format. `TestKnownBugAnOldPythonInstanceCannotReadARecordWithAVariant` shows the field.
+That package still took such a record for malformed. It passes over unknown fields only at a record's top level, so the variants have moved there, in Go and Python. Both forms are read.
+
+An instance of 55d34d04 does not see the new form, and would run on beside another variant. So a new instance gives way to one that writes the old form, even if it joined first.
+
+**Not chosen.** Waiting for the switch to protocol 9 would leave the bug until then, and the switch says nothing of consumers' releases. A new version of the records would stop every older instance.
+
+**Test.** `TestAnOldPythonInstanceCanReadARecordWithAVariant`, `TestNoInstanceRunsBesideAnotherVariantOfTheLastRelease`.
