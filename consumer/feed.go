@@ -181,6 +181,7 @@ func (f *feed) hold(ctx context.Context, r *record, id string, asOf ledger.Mark)
 			gained = append(gained, i)
 		}
 	}
+	f.skipDelivered()
 	if len(gained)+len(lost) > 0 {
 		f.logger.Info("shards have changed hands", "gained", gained, "lost", lost)
 	}
@@ -301,16 +302,4 @@ func (f *feed) hasRecordFrom(position ledger.Position) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.afterRecord > position
-}
-
-// hasWorkFor reports whether another instance has cause to write.
-func (f *feed) hasWorkFor(id string) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for i, s := range f.record.Shards {
-		if s.Holder == id && (f.afterChosen[i] > s.Next || f.readTo >= s.Next+saveEveryEntries) {
-			return true
-		}
-	}
-	return false
 }

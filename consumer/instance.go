@@ -33,7 +33,7 @@ const (
 
 const (
 	tick = 100 * time.Millisecond
-	// An instance looks for new records this often while any is due, and this often otherwise. Its reader sees most of them sooner.
+	// An instance looks for new records this often while any is due, once a beat while it has a peer, and this often otherwise. Its reader sees most of them sooner.
 	busyPoll, idlePoll = 250 * time.Millisecond, 5 * time.Second
 	// After it takes over, an instance frees no shard for as long as a peer's death could go unnoticed. One in a crash loop joins again and again.
 	shareAfter = deadAfter + answerWithin
@@ -152,6 +152,9 @@ func (in *instance) coordinate(ctx context.Context) error {
 
 func (in *instance) shouldLook() bool {
 	poll := idlePoll
+	if len(in.peers) > 0 {
+		poll = beat
+	}
 	for _, m := range in.current.Instances {
 		if m.Due {
 			poll = busyPoll

@@ -90,7 +90,6 @@ So for 19 of the 36, what is still open has had neither an attempt nor a proof t
 | A FHIR order beyond the index cannot be read | partly fixed | [It can be cancelled](fhir/bug-old-order-could-not-be-cancelled.md) |
 | A FHIR order waits for the archive | only reasoned about | [Row K102](hl7/bug-open-in-the-bridges.md) |
 | A consumer delivers nothing while appends are slow | only reasoned about | [A longer lease would slow a failover](client/bug-sick-instance-kept-its-shards.md) |
-| A standby that lags takes over late | only reasoned about | [Three options](sink/bug-lagging-standby-takes-over-late.md) |
 | Starved nodes can lose their leader | partly fixed | [Timeouts stretch](../design/growing-timeouts.md#starved-cores) |
 | A late client dials every node again | tried, and failed | [Five changes were built, and taken out](../design/idle-clients.md) |
 | A lookup of one's own patient can be refused | no fix is possible, as shown | [Promises 74 and 75 conflict](scopes/bug-one-entry-opened-a-history.md#promise-75-is-broken-by-it) |

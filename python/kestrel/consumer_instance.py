@@ -40,6 +40,7 @@ TICK, BUSY_POLL = 0.1, 0.5
 SHARE_AFTER = DEAD_AFTER + ANSWER_WITHIN  # a peer's death, since one in a crash loop joins again and again
 CALL_SECONDS = 5  # after which a call to the log is made again, unless the instance is stopping
 LEAST_PASSED, CHECK_RETENTION_EVERY = 16, 2  # entries, and seconds
+FAR_BEHIND = 64  # entries by which a reader may lag before that counts, so that records alone prompt no more records
 MAX_BACKLOG_BYTES = 64 << 20
 RECEIPT_BYTES = 2048  # in memory, beside its payload
 
@@ -360,16 +361,18 @@ class Instance:
 
     def _coordinate(self) -> None:
         """Writes a record whenever one is called for. A lookup costs a block, so an idle instance makes none."""
-        looked_at = -math.inf
+        looked_at, read_by_then = -math.inf, 0
         while not self._stopped.is_set():
             self._attention.clear()
-            polling = any(m.due for m in self._record.instances) and time.monotonic() >= looked_at + BUSY_POLL
+            waited = time.monotonic() - looked_at
+            may_lag = bool(self._peers) and (self._read_to != read_by_then or self._read_to < self._store.end)
+            polling = (waited >= BUSY_POLL and any(m.due for m in self._record.instances)) or (waited >= BEAT and may_lag)
             if polling or self._after_record > self._store.end or self._plan():
                 self._look()
                 while not self._stopped.is_set() and (record := self._plan()):
                     self._append(record)
                     self._look()
-                looked_at = time.monotonic()
+                looked_at, read_by_then = time.monotonic(), self._read_to
             self._attention.wait(TICK)
 
     def _append(self, record: Record) -> None:
@@ -428,8 +431,11 @@ class Instance:
                 if me and record.surplus(me) > 0:
                     self._took_over_at = time.monotonic()
         needed_from = min((held.added_to for held in self._held.values() if not held.stranded), default=self._read_to)
+        undelivered_from = min(self._held[i].added_to if i in self._held else shard.next for i, shard in enumerate(record.shards))
         if needed_from < self._read_to:
             self._read_from(needed_from)
+        elif self._reader and undelivered_from > self._read_to + FAR_BEHIND:  # a standby reads nothing that the record calls delivered
+            self._read_from(undelivered_from)
         surplus = max(0, record.surplus(me)) if me and time.monotonic() >= self._took_over_at + SHARE_AFTER else 0
         for held in sorted(self._held.values(), key=lambda held: not held.draining)[:surplus]:
             held.draining = True
@@ -469,7 +475,9 @@ class Instance:
             return record
 
     def _has_work(self, id: str) -> bool:
-        return any(s.holder == id and (self._after_chosen[i] > s.next or self._read_to >= s.next + SAVE_EVERY_ENTRIES)
+        """Reports whether an instance has cause to write, or another may have cause that the reader has not come to."""
+        lags = id != self._id and self._store.end > self._read_to + FAR_BEHIND
+        return any(s.holder == id and (lags or self._after_chosen[i] > s.next or self._read_to >= s.next + SAVE_EVERY_ENTRIES)
                    for i, s in enumerate(self._record.shards))
 
     def _judge_peers(self, record: Record) -> bool:

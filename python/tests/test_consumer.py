@@ -10,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from unittest import mock
 
 import kestrel
-from kestrel.consumer_instance import _Held
+from kestrel.consumer_instance import Instance, Start, _Held
 from kestrel.consumer_records import (
     Member,
     Record,
@@ -185,6 +185,29 @@ class ConsumerTest(unittest.TestCase):
                 kestrel.Consumer(self.client, self.name, start=start, start_era=era).run(self.fail)
             with self.assertRaises(ZeroDivisionError):
                 kestrel.Consumer(self.client, self.name, start=start, start_era=era, new=True).run(lambda _: 1 / 0)
+
+
+class StandbyTest(unittest.TestCase):
+    """An instance whose reader is at position 10, beside a holder that has saved position 2,000."""
+
+    def setUp(self):
+        self.instance = Instance(mock.Mock(), "pharmacy", frozenset(), frozenset(), 2, Start(0, 0, False), threading.Event())
+        self.instance._reader, self.instance._read_to, self.instance._store.end = mock.Mock(), 10, 2001
+        self.read_from = self.enterContext(mock.patch.object(self.instance, "_read_from"))
+
+    def hold(self, second_shard):
+        self.instance._hold(Record(revision=3, instances=[Member("holder"), Member(self.instance._id)], shards=[Shard("holder", 1, 2000), second_shard]))
+
+    def test_a_standby_reads_on_from_the_holders_place(self):
+        self.hold(Shard("holder", 1, 1900))
+        self.read_from.assert_called_once_with(1900)
+
+    def test_an_instance_that_lags_on_its_own_shard_skips_nothing_and_doubts_the_holder(self):
+        self.hold(Shard(self.instance._id, 2, 1900, [10]))
+        self.read_from.assert_not_called()
+        self.assertTrue(self.instance._has_work("holder"))
+        self.instance._read_to = 2000
+        self.assertFalse(self.instance._has_work("holder"))
 
 
 class PlaceTest(unittest.TestCase):

@@ -11,7 +11,7 @@ Deliveries to Kafka and to webhooks.
 - [A Kafka shard stopped for good at entries of 1 KB](bug-backlog-exceeded-a-lower-limit.md)
 - [A late commit made Kafka have an entry twice](bug-late-commit-repeated-entries.md)
 - [A repeat had another body under one `Idempotency-Key`](bug-repeat-had-another-body.md)
-- [A standby that lags takes over late](bug-lagging-standby-takes-over-late.md)
+- [A standby that lagged took over late](bug-lagging-standby-takes-over-late.md)
 - [A widened Kafka consumer claimed entries that it never sent](bug-widened-kafka-consumer.md)
 - [An HTTPS webhook stayed on a dead connection](bug-dead-http2-connection.md)
 - [Kafka got entries twice once it had forgotten their place](bug-kafka-forgot-the-place.md)

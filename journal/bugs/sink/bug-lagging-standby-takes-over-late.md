@@ -1,17 +1,22 @@
-# A standby that lags takes over late
+# A standby that lagged took over late
 
-**Found by** an independent check of the connectors, by reading. It is open, and was shown only on a log in memory, with a virtual clock.
+**Found by** an independent check of the connectors, by reading. It was shown only on a log in memory, with a virtual clock.
 
-**How it shows.** The holder delivers a burst of 2,000 orders, saves its place, and dies. The standby reads 100 entries a second. The next order waits 17.7 s, where promise 65 allows 5. After a burst of 10 it waits under 5 s. Nothing is lost: the standby takes over once it has caught up.
+**How it showed.** The holder delivered a burst of 2,000 orders, saved its place, and died. The standby read 100 entries a second. The next order waited 17.7 s, where promise 65 allows 5.
 
-**Cause.** An idle holder writes nothing, so only work left undone shows its death. The standby finds that work with its one reader, which is still among the entries that the holder has delivered.
+**Cause.** An idle holder writes nothing, so only work left undone shows its death. The standby sought that work with its one reader, which was still among the entries that the holder had delivered.
 
-**What a fix needs.** The options were only reasoned through.
+**Fix.** Three rules, in Go and Python. None is enough alone.
 
-| Option | Why it is not enough, or not small |
+| Rule | What it gives |
 |---|---|
-| Suspect a silent holder whenever the reader lags | The shard would change hands sooner, and the order would still wait for that reader |
-| Move the reader on to the record's first place | A lagging instance finds records only by its poll, every 5 s. And with several shards it holds some, so the first place is its own |
-| A second reader, from the other instances' places | It looks sound, and is a new mechanism in Go and Python. It would share a link that is already too slow |
+| An instance with peers looks the record up each second | It learns the holders' places and the log's end without its reader |
+| The reader skips what every shard has delivered | A standby is never far behind the holder's place, so it sees new work and can deliver it at once |
+| A reader that is over 64 entries behind takes every holder to have work | An instance that holds shards too cannot skip. A live holder now has to write, and a dead one is removed |
 
-**Test.** `TestKnownBugAStandbyThatLagsTakesOverLate`.
+**Not chosen.** A second reader, from the other instances' places, would share a link that is already too slow. So an instance that lags on its own shards takes a dead one's in time, and delivers them only once it has caught up.
+
+**Cost.** A lookup a second for each Go instance that has a peer, where an idle one made one in 5 s. Python's lookups each cost a block, so it polls only while its reader moves or is behind.
+While a peer lags, an idle holder writes about every 2 s. The records are unchanged, so instances of 55d34d04 run beside these.
+
+**Test.** `TestAStandbyThatLagsTakesOverInTime`, `TestAnInstanceThatLagsOnItsOwnShardTakesOverInTime`, `TestSlowReadersOfAnIdleLogWriteNothing`, and Python's `StandbyTest`.
