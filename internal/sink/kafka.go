@@ -47,7 +47,7 @@ type kafkaPlace struct {
 	kafkaShape
 	Scoped bool `json:"scoped,omitempty"` // its writer was not given every entry before it
 	// Earlier has the legs before the last, which show how much of the topic a restore has kept. A record's header leaves them out.
-	Earlier client.Route `json:"earlier,omitempty"`
+	Earlier client.Journey `json:"earlier,omitempty"`
 }
 
 var errOtherPartitions = errors.New("the broker answered for other partitions than were asked for")
@@ -80,7 +80,7 @@ type kafkaShard struct {
 
 	brokers *kgo.Client
 	hangUp  context.CancelFunc // fails every call in progress, even one whose outcome is then unknown
-	route   client.Route       // the topic has the shard's entries as far as its end
+	journey client.Journey     // the topic has the shard's entries as far as its end
 
 	forgotten bool // the broker has no place, and the topic is still to be read for one
 
@@ -121,15 +121,15 @@ func (s *kafkaShard) connect(ctx context.Context) error {
 }
 
 func (s *kafkaShard) goOnFrom(ctx context.Context, place kafkaPlace) (err error) {
-	s.route = nil
+	s.journey = nil
 	if place.Next > 0 {
-		s.route = slices.Concat(place.Earlier, client.Route{place.Leg})
+		s.journey = slices.Concat(place.Earlier, client.Journey{place.Leg})
 	}
 	switch {
 	case place.Era > s.lease.Era:
 		err = fmt.Errorf("the topic has entries of era %d, and these nodes are in era %d", place.Era, s.lease.Era)
 	case place.Era < s.lease.Era: // other entries may have those positions now
-		s.route, err = s.Log.KeptOf(ctx, place.Era, s.route)
+		s.journey, err = s.Log.KeptOf(ctx, place.Era, s.journey)
 	}
 	if err == nil && place.Scoped && !s.Log.Scoped() { // to go back for the rest would put a key's entries out of order
 		s.lease.LeftOut(s.next())
@@ -139,10 +139,10 @@ func (s *kafkaShard) goOnFrom(ctx context.Context, place kafkaPlace) (err error)
 
 // next returns the position before which the topic has all of the shard's entries.
 func (s *kafkaShard) next() ledger.Position {
-	if len(s.route) == 0 {
+	if len(s.journey) == 0 {
 		return 0
 	}
-	return s.route[len(s.route)-1].Next
+	return s.journey[len(s.journey)-1].Next
 }
 
 // bounded returns a context for one exchange. If it ends first, so does the connection.
@@ -220,10 +220,10 @@ func (s *kafkaShard) Deliver(ctx context.Context, entries []client.Entry) (int, 
 		return had, nil
 	}
 	records, bytes := s.records(entries)
-	route := s.route.After(entries[:len(records)])
-	err := s.commit(ctx, records, route)
+	journey := s.journey.After(entries[:len(records)])
+	err := s.commit(ctx, records, journey)
 	if err == nil {
-		s.route = route
+		s.journey = journey
 	}
 	isRefusal := slices.ContainsFunc(batchRefusals, func(refusal error) bool { return errors.Is(err, refusal) })
 	if !isRefusal || len(records) == 1 {
@@ -242,13 +242,13 @@ func (s *kafkaShard) Deliver(ctx context.Context, entries []client.Entry) (int, 
 
 var batchRefusals = []error{kerr.MessageTooLarge, kerr.RecordListTooLarge, kerr.InvalidRecord}
 
-func (s *kafkaShard) commit(ctx context.Context, records []*kgo.Record, route client.Route) error {
+func (s *kafkaShard) commit(ctx context.Context, records []*kgo.Record, journey client.Journey) error {
 	ctx, done := s.bounded(ctx)
 	defer done()
-	last := len(route) - 1
-	place := kafkaPlace{Era: s.lease.Era, Leg: route[last], kafkaShape: s.shape, Scoped: s.Log.Scoped()}
+	last := len(journey) - 1
+	place := kafkaPlace{Era: s.lease.Era, Leg: journey[last], kafkaShape: s.shape, Scoped: s.Log.Scoped()}
 	header, _ := json.Marshal(place) // numbers and hashes cannot fail
-	place.Earlier = route[:last]
+	place.Earlier = journey[:last]
 	metadata, _ := json.Marshal(place)
 	final := records[len(records)-1]
 	final.Headers = append(final.Headers, kgo.RecordHeader{Key: placeHeader, Value: fmt.Appendf(nil, "%s %s", s.id, header)})

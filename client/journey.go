@@ -23,32 +23,32 @@ type Leg struct {
 	Round RoundID `json:"round,omitempty"`
 }
 
-// A Route is a reader's legs in its last [MaxLegs] rounds, oldest first. After a restore it shows exactly how much of what was read is kept.
-type Route []Leg
+// A Journey is a reader's legs in its last [MaxLegs] rounds, oldest first. After a restore it shows exactly how much of what was read is kept.
+type Journey []Leg
 
-// MaxLegs bounds a [Route], whose JSON then takes under 2.5 KB.
+// MaxLegs bounds a [Journey], whose JSON then takes under 2.5 KB.
 const MaxLegs = 16
 
-// After returns the route of a reader that has gone on to read the given entries. It does not change r.
-func (r Route) After(entries []Entry) Route {
-	r = slices.Clone(r)
+// After returns the journey of a reader that has gone on to read the given entries. It does not change j.
+func (j Journey) After(entries []Entry) Journey {
+	j = slices.Clone(j)
 	for i := range entries {
 		leg := Leg{entries[i].Landmark(), entries[i].Round}
-		if last := len(r) - 1; last >= 0 && r[last].Round == leg.Round {
-			r = r[:last]
+		if last := len(j) - 1; last >= 0 && j[last].Round == leg.Round {
+			j = j[:last]
 		}
-		r = append(r, leg)
+		j = append(j, leg)
 	}
-	return r[max(0, len(r)-MaxLegs):]
+	return j[max(0, len(j)-MaxLegs):]
 }
 
-// KeptOf returns the part of an earlier era's route that the log still has. The reader goes on from its end.
+// KeptOf returns the part of an earlier era's journey that the log still has. The reader goes on from its end.
 //
 // It is [Client.Survived], but for a leg that goes beyond a recovery's base and is of the base's own round. One round's blocks form one chain,
 // so that leg is kept as far as the base. That rests on the round's leader: if it signed two branches, and the recovery did not know, entries are skipped.
-func (c *Client) KeptOf(ctx context.Context, era uint64, route Route) (Route, error) {
+func (c *Client) KeptOf(ctx context.Context, era uint64, journey Journey) (Journey, error) {
 	most, heir := c.MostSurvived(era), c.verifier.lineage.Heir(era)
-	for i, leg := range slices.Backward(route) {
+	for i, leg := range slices.Backward(journey) {
 		cut := leg.Next > most
 		if cut && (most == 0 || heir == nil || leg.Round != idOfRound(heir.Base.Round)) {
 			continue
@@ -58,7 +58,7 @@ func (c *Client) KeptOf(ctx context.Context, era uint64, route Route) (Route, er
 			return nil, err
 		}
 		if now == leg.Landmark || cut && now.Next == most {
-			return append(slices.Clone(route[:i]), Leg{now, leg.Round}), nil
+			return append(slices.Clone(journey[:i]), Leg{now, leg.Round}), nil
 		}
 	}
 	return nil, nil
