@@ -55,6 +55,10 @@ docs/use/hl7.md has the fields and the acknowledgements.`,
 	flags.Uint64Var(&f.in.ResendWindow, "resend-window", hl7.DefaultResendWindow, "answer AR unless a resend can be sought in at least this many of the log's `ENTRIES`")
 	flags.BoolVar(&f.in.RequireFinalCR, "require-final-cr", true,
 		"refuse a message whose last segment has no carriage return, since it may be cut short; give =false for a sender that cannot add one")
+	// Serves a sender that strips the last carriage return, and still refuses half a message. Off, since the bridge cannot know a sender's last segment;
+	// give it in place of --require-final-cr=false wherever there is such a segment. See journal/bugs/hl7/bug-stall-stored-half-an-order.md.
+	flags.StringSliceVar(&f.in.EndsWith, "ends-with", nil,
+		"take a message with no last carriage return only if it ends in one of these `SEGMENTS`, which the sender puts nowhere but last")
 	// Lets training messages through. Off, since they would be stored as real orders; turn it on only for a test log. No gain was measured.
 	// journal/design/hl7-delivery.md says why they are refused.
 	flags.BoolVar(&f.in.AllowTraining, "allow-training", false, "take and deliver training and test messages too (MSH-11 T or D)")
@@ -101,6 +105,8 @@ func (f *bridgeFlags) check(cmd *cobra.Command) error {
 		return cli.Usagef("--skip, --era, and a second --hospital or --key need --consumer")
 	case f.consumer.Name == "" && (f.consumer.New || f.consumer.FromEra > 0):
 		return cli.Usagef("--new and --from-era need --consumer")
+	case slices.ContainsFunc(f.in.EndsWith, func(name string) bool { return !hl7.ValidSegmentName(name) }):
+		return cli.Usagef("--ends-with takes names of segments in capitals, such as ZEN")
 	case f.in.ResendWindow == 0:
 		return cli.Usagef("--resend-window must not be 0")
 	case f.out.Connections < 1 || f.out.Connections > hl7.MaxDeliveryConnections:

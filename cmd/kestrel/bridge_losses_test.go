@@ -128,6 +128,7 @@ func TestBridgeNeverTakesPartOfAnOrder(t *testing.T) {
 	b.answers(unterminated+"\n", "\rMSA|AE|m1|", "carriage return") // the line feed may be a field's
 	c.wantMessages(0)
 
+	c.inbound(c.ProfilePath(), "--require-final-cr=false", "--ends-with", "ZEN").answers(unterminated, "\rMSA|AE|m1|", "--ends-with")
 	c.inbound(c.ProfilePath(), "--require-final-cr=false").answers(unterminated, "\rMSA|AA|m1|")
 	b.answers(hl7Message("OMP^O09^OMP_O09", "m2", "ann"), "\rMSA|AA|m2|")
 	// A sender may send its next frame without waiting, and may go on after a refusal.

@@ -64,9 +64,9 @@ func (s *server) check(payload []byte) (order, *answer) {
 		return unfit(codeSegment, "%v", errHiddenHeader)
 	case hidesMessage(payload):
 		return unfit(codeSegment, "it has a header with other delimiters, or an indented MSH or PID, and so may hide a second message: send each in a frame of its own")
-	case s.RequireFinalCR && !terminated(payload):
+	case s.mayBeCutShort(m, payload):
 		return unfit(codeSegment, "the last segment must end with a carriage return, or the message may have been cut short: "+
-			"if the sender cannot add one, start the bridge with --require-final-cr=false")
+			"if the sender cannot add one, name its last segment in the bridge's --ends-with, or else give --require-final-cr=false")
 	case shiftsOut(payload):
 		return unfit(codeDataType, "ISO 2022's Korean and Chinese forms are not taken: send UTF-8, with UNICODE UTF-8 in MSH-18")
 	case !ValidType(m.code()) && !isASCII(m[0]):
@@ -104,6 +104,18 @@ func (s *server) check(payload []byte) (order, *answer) {
 	}
 	o.digest = digestOf(m)
 	return o, nil
+}
+
+// mayBeCutShort reports whether a message lacks all that this bridge takes for a sign of its end.
+func (s *server) mayBeCutShort(m message, payload []byte) bool {
+	switch {
+	case terminated(payload):
+		return false
+	case len(s.EndsWith) > 0:
+		last := piece(m[len(m)-1], "|", 0)
+		return !slices.Contains(s.EndsWith, last) || !m.has(last, payload)
+	}
+	return s.RequireFinalCR
 }
 
 // take appends an order, unless it is a resend or its condition fails. After an error, it may or may not be in the log.

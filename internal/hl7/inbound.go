@@ -40,6 +40,7 @@ type Inbound struct {
 	Timeout        time.Duration  // for one message, after which the sender is asked to send it again; 0 is never
 	AllowTraining  bool           // take training and test messages too
 	RequireFinalCR bool           // refuse a message whose last segment is not terminated
+	EndsWith       []string       // if any, a message whose last segment is not terminated is taken if, and only if, that segment has one of these names
 	Metrics        *Metrics
 	Logger         *slog.Logger
 }

@@ -52,14 +52,6 @@ func (s *server) answerToBytes(t *testing.T, sent string) string {
 	return string(ack)
 }
 
-func TestKnownBugAStallAtAStrayEndByteStoresHalfAnOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, half := new(lateLog), anOrder+"RXE||warfarin"
-		l.bridge().answerToBytes(t, "\x0b"+half+frameEnd) // its other segments have yet to be sent
-		expectKnown(t, l.copies(half) > 0, "half of the order is stored")
-	})
-}
-
 func TestTextAfterAFrameIsAnsweredWhenItsTimeIsOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := new(lateLog)

@@ -144,6 +144,11 @@ var typeForm = regexp.MustCompile(`^[A-Z][A-Z0-9]{2}(\^[A-Z0-9]{3}(\^[A-Z0-9_]+)
 // ValidType reports whether text has the form of MSH-9: "RDE", "RDE^O11" or "RDE^O11^RDE_O11".
 func ValidType(text string) bool { return typeForm.MatchString(text) }
 
+var segmentNameForm = regexp.MustCompile(`^[A-Z][A-Z0-9]{2}$`)
+
+// ValidSegmentName reports whether text has the form of a segment's name, such as "RXR".
+func ValidSegmentName(text string) bool { return segmentNameForm.MatchString(text) }
+
 // isOfType ignores the third component, the structure, which follows from the other two and which older senders leave out.
 func (m message) isOfType(want string) bool {
 	trigger := piece(want, "^", 1)

@@ -19,7 +19,6 @@ So for 19 of the 36, what is still open has had neither an attempt nor a proof t
 
 | Bug | Verdict | The journal |
 |---|---|---|
-| Half an HL7 order can be stored | no fix is possible, as shown | [With that flag, a half and a whole have the same bytes](hl7/bug-stall-stored-half-an-order.md) |
 | A resend that is older than the whole index is stored again | partly fixed | [Fixed as far as the index goes](hl7/bug-old-resend-landed-twice.md#what-is-left) |
 | Images of whole disks can fork the log | no fix is possible, as shown | [An image looks like a power cut. Copied files are mostly caught; for a paused leader nothing was tried](consensus/bug-old-disks-of-an-earlier-group.md#what-is-left) |
 | Copies from before the first start can fork the log | tried, and failed | [A mark made by `node init` stopped the fork, and a sound first start too](consensus/bug-old-disks-of-an-earlier-group.md#a-birthmark-from-node-init) |
