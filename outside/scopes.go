@@ -183,7 +183,8 @@ func beyond(owed []bool, positions []int64) bool {
 	return slices.ContainsFunc(positions, func(p int64) bool { return p >= int64(len(owed)) || !owed[p] })
 }
 
-// judgeScopedLookup leaves it to promise 27 that a lookup which succeeds is whole.
+// judgeScopedLookup leaves it to promise 27 that a lookup which succeeds is whole. Promise 75 lets a lookup be called out of scope
+// only if it names no user and its range has an entry that is not owed, such as one from before the hospital gained the patient.
 func (j *judgement) judgeScopedLookup(l *lookup, owed []bool) {
 	name := fmt.Sprintf("the lookup of %s by %s, begun at %.3f s,", keyOf(l.Patient), hospitalName(l.Hospital), seconds(l.Began))
 	j.tried[75] += truth(l.OK || l.OutOfScope)

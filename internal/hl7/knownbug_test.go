@@ -2,6 +2,7 @@ package hl7
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -12,8 +13,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/consumer"
 	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/ledger"
 )
 
 func expectKnown(t *testing.T, shows bool, symptom string) {
@@ -23,13 +26,6 @@ func expectKnown(t *testing.T, shows bool, symptom string) {
 		broken = errors.New(symptom)
 	}
 	knownbug.Expect(t, broken, symptom)
-}
-
-func TestKnownBugAnOldResendWaitsForTheArchive(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		got := resend(t, digestedStay("north", 5), withID(3), 1)
-		expectKnown(t, strings.Contains(got, errUnconfirmed.Error()), "the resend gets AR while the archive is away")
-	})
 }
 
 func TestKnownBugADeliveredMarkNeedsTheArchiveForAnUndigestedEntry(t *testing.T) {
@@ -114,4 +110,12 @@ func TestKnownBugOneRefusedMessageStopsAFeed(t *testing.T) {
 		defer l.mu.Unlock()
 		expectKnown(t, strings.Join(l.filed, " ") == "cy", "another patient's order waits")
 	})
+}
+
+func TestKnownBugAResendWhoseFirstCopyIsDiscardedNeedsAPerson(t *testing.T) {
+	l := &lateLog{fakeIndex: fakeIndex{digestedTo: 1}}
+	l.add("north", anOrder)
+	s := l.bridge()
+	s.entryAt = func(context.Context, ledger.Position) (*client.Entry, error) { return nil, &client.GoneError{First: 1} }
+	expectKnown(t, strings.Contains(resend(t, s, anOrder, 1), "a person must settle it"), "the resend gets AR for good")
 }

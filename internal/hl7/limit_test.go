@@ -40,3 +40,9 @@ func TestAnAgreedLastSegmentTellsAWholeMessageFromAStall(t *testing.T) {
 		}
 	}
 }
+
+func TestLimitAnOldResendWaitsForTheArchive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.ExpectLimit(t, errors.New(resend(t, digestedStay("north", 5), withID(3), 1)), errUnconfirmed.Error())
+	})
+}

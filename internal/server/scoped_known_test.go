@@ -12,14 +12,6 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// Promise 75 forbids this refusal, and promise 74 forbids the answer.
-func TestKnownBugALookupOfAHospitalsOwnPatientCanBeOutOfScope(t *testing.T) {
-	w := startWards(t)
-	w.treats.Store(true)
-	_, err := patiently(w.keyAt(w.url, "north", "reader,scoped"), api.LogClient.Lookup, &api.LookupRequest{Key: "ann"})
-	knownbug.Expect(t, err, "position 0 is outside this hospital's scope")
-}
-
 func TestKnownBugAKeyThatMayOnlyWriteLearnsWhereAPatientHasAnEntry(t *testing.T) {
 	w := startWards(t)
 	_, err := w.keyAt(w.url, "north", "writer").log.Append(t.Context(), &api.AppendRequest{
@@ -52,4 +44,17 @@ func TestKnownBugOutlinesShowWhoTreatedAnyPatient(t *testing.T) {
 		}
 	}
 	knownbug.Expect(t, broken, "north learns that south treated bob, and 0 records say so")
+}
+
+// South treated ann at position 0, before north did.
+func TestOnlyEntriesFromBeforeAHospitalGainedItsPatientNeedAUser(t *testing.T) {
+	w := startWards(t)
+	w.treats.Store(true)
+	north := w.keyAt(w.url, "north", "reader,scoped")
+	_, err := patiently(north, api.LogClient.Lookup, &api.LookupRequest{Key: "ann"})
+	if api.FailureOf(err).GetReason() != api.Reason_REASON_OUT_OF_SCOPE {
+		t.Errorf("with no user, her whole history gives %v", err)
+	}
+	_, err = patiently(north, api.LogClient.Lookup, &api.LookupRequest{Key: "ann", From: 1})
+	w.must(err)
 }

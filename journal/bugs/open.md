@@ -91,7 +91,6 @@ So for 19 of the 36, what is still open has had neither an attempt nor a proof t
 | A consumer delivers nothing while appends are slow | only reasoned about | [A longer lease would slow a failover](client/bug-sick-instance-kept-its-shards.md) |
 | Starved nodes can lose their leader | partly fixed | [Timeouts stretch](../design/growing-timeouts.md#starved-cores) |
 | A late client dials every node again | tried, and failed | [Five changes were built, and taken out](../design/idle-clients.md) |
-| A lookup of one's own patient can be refused | no fix is possible, as shown | [Promises 74 and 75 conflict](scopes/bug-one-entry-opened-a-history.md#promise-75-is-broken-by-it) |
 | Two liars can make a replacement lapse | only reasoned about | [Row K107](consensus/bug-open-among-members.md) |
 | A leader can keep a command waiting | only reasoned about | [Row K113](consensus/bug-open-among-members.md) |
 | A log that discarded early refuses scoped reads | only reasoned about | [Row K103](scopes/bug-what-stays-open.md) |

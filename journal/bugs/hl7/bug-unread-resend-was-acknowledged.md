@@ -12,4 +12,4 @@
 
 **Cost.** A resend whose first copy has left every disk waits for the archive, and so does its sender's queue. New orders, and resends of recent ones, do not. One whose first copy is discarded needs a person.
 
-**Test.** `TestAResendGetsARWhileItsFirstCopyIsOutOfReach`, on real processes; `TestNoResendIsAcknowledgedUntilItsFirstCopyIsRead`, `TestKnownBugAnOldResendWaitsForTheArchive`.
+**Test.** `TestAResendGetsARWhileItsFirstCopyIsOutOfReach`, on real processes; `TestNoResendIsAcknowledgedUntilItsFirstCopyIsRead`, `TestLimitAnOldResendWaitsForTheArchive`. Promises 35 and 183 now say that such a resend gets `AR`.

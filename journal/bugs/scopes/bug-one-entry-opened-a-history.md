@@ -23,7 +23,7 @@ Promise 75 is false if a lookup "is called out of scope though it … is of the 
 | refuse | that clause of promise 75 |
 
 Refusing under a new reason would meet the clause's letter, and make the independent check's script pass (V18). The caller would get the same refusal, and a program that asks for a user on `ErrOutOfScope` would stop doing so. So that was not done.
-The refusal stays, since the leak is worse. `TestKnownBugALookupOfAHospitalsOwnPatientCanBeOutOfScope` shows it.
+The refusal stays, since the leak is worse. So that clause has been struck from promise 75, and promise 74 stands (`TestOnlyEntriesFromBeforeAHospitalGainedItsPatientNeedAUser`).
 
 V18's own cause is gone. The old rule judged the gain by the node's head, so a lookup just after the first order was refused, and later answered.
 The refusal rests on what was owed at each entry's block, which no later entry can change. A lookup with a user, or from the gain on, is never refused.
