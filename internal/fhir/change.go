@@ -23,7 +23,7 @@ func (s *server) parseChange(r *request) (*change, error) {
 	ch := &change{
 		kind: r.kind, content: contentOf(resource), hospital: s.log.Hospital(), user: r.by.user,
 		idempotencyKey: r.Header.Get("Idempotency-Key"), isUpdate: r.Method == http.MethodPut,
-		source: sourceOf(resource), isTimed: isTimed(resource),
+		source: sourceOf(resource), isTimed: isTimed(resource), writtenBy: writtenBy(resource),
 	}
 	if ch.key, err = s.Patients.keyOf(resource); err != nil {
 		return nil, &problem{http.StatusUnprocessableEntity, "business-rule", r.kind + ".subject: " + err.Error(), r.kind + ".subject"}

@@ -92,6 +92,14 @@ func (l *fakeLog) Lookup(_ context.Context, key string, options client.LookupOpt
 	return h, l.lookupErr
 }
 
+// PositionAt takes the entries before the index for those of 2027, and the rest for later ones.
+func (l *fakeLog) PositionAt(_ context.Context, t time.Time) (ledger.Position, error) {
+	if t.Year() <= 2027 {
+		return 0, nil
+	}
+	return l.completeFrom, nil
+}
+
 func (l *fakeLog) Read(_ context.Context, query client.Query) iter.Seq2[client.Entry, error] {
 	return func(yield func(client.Entry, error) bool) {
 		if !l.archived && query.From < l.completeFrom {

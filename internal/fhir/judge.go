@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/kestrel/ledger"
 )
@@ -20,10 +21,11 @@ type change struct {
 	*content
 	hospital, user string
 	idempotencyKey string
-	hasClaim       bool    // that key is known to be its patient's
-	senderID       string  // in the body of a create; it is not the resource's id, but tells two of the sender's resources apart
-	source         *source // of a body that was taken from the log
-	isTimed        bool    // a dispense has a time of day, which tells it from the next fill
+	hasClaim       bool      // that key is known to be its patient's
+	senderID       string    // in the body of a create; it is not the resource's id, but tells two of the sender's resources apart
+	source         *source   // of a body that was taken from the log
+	isTimed        bool      // a dispense has a time of day, which tells it from the next fill
+	writtenBy      time.Time // by the resource's own word; zero if it has none
 	flaws          []flaw
 
 	isUpdate bool

@@ -51,8 +51,11 @@ func (s *server) makeFinal(ctx context.Context, ch *change, c *chart, refusal er
 
 // admit turns away a change that its patient's chart would let in, if anything else keeps it out.
 // A cached chart may lack the change's first copy, so it leads to no such answer.
-func (s *server) admit(ctx context.Context, ch *change, c *chart, cached bool) error {
+func (s *server) admit(ctx context.Context, ch *change, c *chart, v verdict, cached bool) error {
 	err := s.heedNotes(ctx, ch, c, cached)
+	if err == nil {
+		err = s.checkIsWithinReach(ctx, ch, c, v)
+	}
 	if err == nil {
 		err = s.claimKey(ctx, ch, c)
 	}

@@ -54,6 +54,7 @@ type Bridge struct {
 type sharedLog interface {
 	bridge.NoteLog
 	Scoped() bool
+	PositionAt(context.Context, time.Time) (ledger.Position, error)
 	Read(context.Context, client.Query) iter.Seq2[client.Entry, error]
 	AppendIf(ctx context.Context, key string, since ledger.Mark, payload []byte) (*ledger.Receipt, error)
 }
@@ -69,6 +70,7 @@ type server struct {
 	warnings rate.Sometimes
 
 	charts                  chartCache
+	reach                   bridge.Reach
 	longReads, reachingBack *semaphore.Weighted
 	seed                    maphash.Seed
 	turns                   [patientTurns]chan struct{} // by the key's hash; they only keep one patient's writes from failing each other's appends
@@ -80,6 +82,7 @@ func (b Bridge) newServer(log sharedLog, stop context.CancelCauseFunc) *server {
 		pending: semaphore.NewWeighted(maxPendingBytes), longReads: semaphore.NewWeighted(maxLongReads),
 		reachingBack: semaphore.NewWeighted(maxReachingBack), warnings: rate.Sometimes{Interval: time.Second},
 	}
+	s.reach.PositionAt = log.PositionAt
 	s.charts.charts = map[chartName]*chart{}
 	if base, err := url.Parse(b.BaseURL); err == nil {
 		s.baseHost = base.Host

@@ -69,10 +69,10 @@ func (s *server) apply(ctx context.Context, ch *change, by reader) (_ *entry, ap
 	backoff := pace.NewBackoff(minRaceBackoff, maxRaceBackoff)
 	for cached := s.charts.get(name); ; cached = nil {
 		c, v, err := s.decide(ctx, ch, cached, by)
-		s.charts.forgetIfIncomplete(name, err)
 		if err == nil && v.next != nil {
-			err = s.admit(ctx, ch, c, c == cached)
+			err = s.admit(ctx, ch, c, v, c == cached)
 		}
+		s.charts.forgetIfIncomplete(name, err)
 		if err = s.makeFinal(ctx, ch, c, err); bridge.DecideAgain(err) {
 			continue
 		} else if err != nil || v.next == nil {

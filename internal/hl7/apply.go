@@ -8,6 +8,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/bridge"
@@ -38,10 +39,11 @@ type slot struct {
 // A chart stands in for a lookup: it has a hash of the id of each of a patient's messages, up to a mark.
 // If it is stale, the append that is conditional on its mark fails.
 type chart struct {
-	key       string
-	ids       []uint64
-	cancelled bool // one of the messages is a cancellation, so only a lookup can judge a new order
-	mark      ledger.Mark
+	key          string
+	ids          []uint64
+	cancelled    bool // one of the messages is a cancellation, so only a lookup can judge a new order
+	mark         ledger.Mark
+	completeFrom ledger.Position // it lacks any earlier message
 }
 
 func (c *chart) add(id uint64, d *digest) {
@@ -176,7 +178,7 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 		} else if a != nil {
 			return *a, nil
 		}
-		known = &chart{key: strings.Clone(o.key), mark: history.asOf}
+		known = &chart{key: strings.Clone(o.key), mark: history.asOf, completeFrom: history.completeFrom}
 		for _, e := range history.entries {
 			if e.digest != nil {
 				known.add(maphash.Comparable(s.seed, e.digest.id), e.digest)
@@ -188,6 +190,11 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	} else if refusal != nil {
 		return *refusal, nil
 	}
+	if covered, err := s.reach.Covers(ctx, known.completeFrom, o.writtenBy()); err != nil {
+		return answer{}, err
+	} else if !covered {
+		return olderThanIndex, nil
+	}
 	position, err := s.appendIf(ctx, o, known.mark)
 	if err != nil {
 		return answer{}, err
@@ -198,6 +205,23 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 		slot.last = known
 	}
 	return accept("appended", known.mark.Era, position, s.index.Hospital()), nil
+}
+
+// olderThanIndex cannot be AE, since the first copy may be in the log.
+var olderThanIndex = answer{
+	status: "AR", code: codeLocked,
+	text: "it was not tried, because MSH-7 is earlier than the index reaches, so it may be in the log already: " +
+		"read the patient's entries of that time and, if it is not among them, send it with a mark",
+}
+
+// writtenBy returns the end of MSH-7, or the zero time if that cannot be read. It is zero too if the order has a mark,
+// which no copy precedes, and which the history is known to cover.
+func (o order) writtenBy() time.Time {
+	if o.since != nil {
+		return time.Time{}
+	}
+	sent := parseStamp(o.header(mshTime))
+	return sent.start.Add(sent.span)
 }
 
 // answerByHistory returns nil if the patient's entries let an order in.

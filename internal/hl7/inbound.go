@@ -49,6 +49,7 @@ type server struct {
 	Inbound
 	index    keyIndex
 	notes    bridge.Notes
+	reach    bridge.Reach
 	scoped   bool // the client's key is
 	appendIf func(context.Context, order, ledger.Mark) (ledger.Position, error)
 	entryAt  func(context.Context, ledger.Position) (*client.Entry, error) // verified
@@ -70,6 +71,7 @@ func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 	s.index = in.Client
 	s.notes = bridge.Notes{Log: bridge.Cluster{Client: in.Client, Appender: s.appender}, Window: in.ResendWindow}
 	s.scoped = in.Client != nil && in.Client.Scoped()
+	s.reach.PositionAt = in.Client.PositionAt
 	s.appendIf = s.appendByWriter
 	s.entryAt = s.readEntry
 	s.survived = func() ledger.Position { return in.Client.MostSurvived(0) }

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"hash/maphash"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/ledger"
@@ -65,6 +67,7 @@ func (l *lateLog) copies(text string) (n int) {
 func (l *lateLog) bridge() *server {
 	s := &server{Inbound: Inbound{ResendWindow: DefaultResendWindow, Metrics: NewMetrics()}, index: l, appendIf: l.appendIf, seed: maphash.MakeSeed()}
 	s.notes = l.book.notes()
+	s.reach.PositionAt = func(context.Context, time.Time) (ledger.Position, error) { return math.MaxUint64, nil } // no message is old
 	l.book.take = func() ledger.Position {
 		l.others++
 		return ledger.Position(len(l.entries)) + l.others - 1

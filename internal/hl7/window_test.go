@@ -1,8 +1,13 @@
 package hl7
 
 import (
+	"context"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
+
+	"example.com/kestrel/ledger"
 )
 
 // agedBridge returns a new bridge, whose resend window begins long after the given messages.
@@ -38,9 +43,42 @@ func TestACancellationKeepsItsOrderOutAsFarAsTheIndexGoes(t *testing.T) {
 	s.wants(t, placing, "AA") // that cancellation is spent
 }
 
-func TestKnownBugAResendThatIsOlderThanTheIndexIsStoredAgain(t *testing.T) {
+// beyondTheIndex returns a bridge whose index has lost the first copy of anOrder. Every later entry is of the next week.
+func beyondTheIndex(t *testing.T) (_ *lateLog, _ *server, seeks *int) {
+	t.Helper()
 	l, s := agedBridge(anOrder)
-	l.completeFrom = 1
-	s.statuses(t, anOrder)
+	l.completeFrom, seeks = 1, new(int)
+	s.reach.PositionAt = func(_ context.Context, at time.Time) (ledger.Position, error) {
+		if *seeks++; at.Day() < 10 {
+			return 0, nil
+		}
+		return 1, nil
+	}
+	return l, s, seeks
+}
+
+var stampedLater = strings.NewReplacer("20270104", "20270111").Replace
+
+func TestAMessageThatIsOlderThanTheIndexIsNotTried(t *testing.T) {
+	l, s, seeks := beyondTheIndex(t)
+	if got := resend(t, s, anOrder, 1); !strings.Contains(got, "MSA|AR") || !strings.Contains(got, "earlier than the index") {
+		t.Errorf("the answer is %q", got)
+	}
+	for _, id := range []string{"1", "2", "3"} {
+		s.wants(t, stampedLater(numbered(id)), "AA")
+	}
+	if *seeks != 2 {
+		t.Errorf("the log was asked %d times for a position", *seeks)
+	}
+	s.wants(t, anOrder, "AR") // though the bridge now has her chart
+	if l.copies(anOrder) != 1 {
+		t.Errorf("the order is in the log %d times", l.copies(anOrder))
+	}
+	s.wants(t, fmt.Sprintf("%sZKC|%d\r", anOrder, len(l.entries)), "AA")
+}
+
+func TestKnownBugAResendWithNoOldTimeIsStoredAgainBeyondTheIndex(t *testing.T) {
+	l, s, _ := beyondTheIndex(t)
+	s.statuses(t, stampedLater(anOrder))
 	expectKnown(t, l.copies(anOrder) == 2, "the order is in the log twice")
 }

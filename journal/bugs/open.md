@@ -19,7 +19,7 @@ So for 19 of the 36, what is still open has had neither an attempt nor a proof t
 
 | Bug | Verdict | The journal |
 |---|---|---|
-| A resend that is older than the whole index is stored again | partly fixed | [Fixed as far as the index goes](hl7/bug-old-resend-landed-twice.md#what-is-left) |
+| A resend that is older than the whole index is stored again | partly fixed | [Fixed as far as the index goes, and beyond it for a resend that keeps its time](hl7/bug-old-resend-landed-twice.md#what-is-left) |
 | Images of whole disks can fork the log | no fix is possible, as shown | [An image looks like a power cut. Copied files are mostly caught; for a paused leader nothing was tried](consensus/bug-old-disks-of-an-earlier-group.md#what-is-left) |
 | Copies from before the first start can fork the log | tried, and failed | [A mark made by `node init` stopped the fork, and a sound first start too](consensus/bug-old-disks-of-an-earlier-group.md#a-birthmark-from-node-init) |
 | Records of access can be lost | tried, and failed | [Waiting for a keeper broke promise 82](scopes/bug-what-stays-open.md#what-was-tried) |
