@@ -60,7 +60,7 @@ func TestAResentUpdateWhoseFirstCopyIsGoneDoesNotLandAgain(t *testing.T) {
 	id := b.create(order("1")).id()
 	b.update(id, "on-hold", keyA).is(200)
 	b.update(id, "active", keyB).is(200)
-	l.completeFrom = 4 // each update follows the claim of its key
+	l.completeFrom = 6 // each update follows the two notes of its key
 	b = l.bridge(t, "north")
 	b.update(id, "on-hold", keyA).is(503, "--resend-window")
 	b.update(id, "cancelled", `If-Match: W/"3"`).is(200)

@@ -12,8 +12,8 @@ func TestASecondRequestWithTheSameContentIsNoResend(t *testing.T) {
 	l := new(fakeLog)
 	north, south := l.bridge(t, "north"), l.bridge(t, "south")
 	for _, status := range []int{201, 200} {
-		north.create(withID("fill-1", order("1")), keyA).is(status, `"code":"1"`)
-		north.create(withID("fill-2", order("1")), keyB).is(status, `"code":"3"`)
+		north.create(withID("fill-1", order("1")), keyA).is(status, `"code":"2"`)
+		north.create(withID("fill-2", order("1")), keyB).is(status, `"code":"5"`)
 	}
 	north.create(withID("fill-3", order("1")), keyA).is(409, "Idempotency-Key")
 	for _, b := range []testBridge{north, south} {

@@ -125,15 +125,15 @@ func TestAResourcesTagCoversHL7MessagesButNoOtherResource(t *testing.T) {
 	held := b.update(id, "on-hold", `If-Match: "1"`, keyA).is(200)
 
 	l.add("south", "ann", hl7Order)
-	b.update(id, "active", held.ifMatch()).is(412, "position 5, from south")
+	b.update(id, "active", held.ifMatch()).is(412, "position 6, from south")
 	b.update(id, "on-hold", `If-Match: "1"`, keyA).is(200, held.Body.String())
-	read := b.get(path, `If-None-Match: W/"2"`).is(200, `"versionId":"2-5"`)
-	b.get(path+"/_history/2-5").is(200, read.Body.String())
-	b.get(path + "/_history/2-6").is(404)
+	read := b.get(path, `If-None-Match: W/"2"`).is(200, `"versionId":"2-6"`)
+	b.get(path+"/_history/2-6").is(200, read.Body.String())
+	b.get(path + "/_history/2-7").is(404)
 	b.get("MedicationRequest?patient=ann&partial=true").is(200, read.Body.String())
 
 	l.add("south", "ann", "an order in another format")
-	b.update(id, "active", read.ifMatch()).is(412, "position 6")
+	b.update(id, "active", read.ifMatch()).is(412, "position 7")
 	read = b.get(path)
 	for range 2 {
 		b.update(id, "active", read.ifMatch(), keyB).is(200, `"versionId":"3"`)
