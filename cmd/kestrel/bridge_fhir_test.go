@@ -150,7 +150,7 @@ func TestFHIRWritesLandOnceWhileBridgesDie(t *testing.T) {
 	written := 0
 	for e, err := range c.dialAs("south").Read(ctx, client.Query{Fresh: true}) {
 		check(t, err)
-		if !strings.HasPrefix(string(e.Payload), `kestrel-consumer/note {"kind":"claim"`) {
+		if text := string(e.Payload); !strings.HasPrefix(text, `kestrel-consumer/note {"kind":"claim"`) && text != `kestrel-consumer/note {"kind":"claimant"}` {
 			written++
 		}
 	}
