@@ -5,15 +5,14 @@ An attempt means that code was written or run. A test that shows a bug is no att
 
 | Verdict | Meaning | Losses and wrong answers | All |
 |---|---|--:|--:|
-| tried, and failed | Code was written or run against what the row describes, and was not kept | 12 | 18 |
-| partly fixed | A fix in the product closed part of the bug, and the row is what it left | 17 | 43 |
-| no fix is possible, as shown | The journal argues that no fix exists, under the assumptions that it states. No machine has checked the argument | 5 | 7 |
-| only reasoned about | Cures were weighed, and none was built | 2 | 36 |
-| not tried | The journal records no attempt, and at most names a cure | 0 | 23 |
-| **In all** | | 36 | 127 |
+| tried, and failed | Code was written or run against what the row describes, and was not kept | 9 | 12 |
+| partly fixed | A fix in the product closed part of the bug, and the row is what it left | 16 | 31 |
+| no fix is possible, as shown | The journal argues that no fix exists, under the assumptions that it states. No machine has checked the argument | 4 | 5 |
+| only reasoned about | Cures were weighed, and none was built | 2 | 21 |
+| not tried | The journal records no attempt, and at most names a cure | 0 | 8 |
+| **In all** | | 31 | 77 |
 
-"Partly fixed" does not mean that the rest was attempted. Of those 17 losses and wrong answers, the rest was only reasoned about in 14, and not tried in 3.
-So for 19 of the 36, what is still open has had neither an attempt nor a proof that no fix exists.
+"Partly fixed" does not mean that the rest was attempted. Each such row says whether it was.
 
 ## Data can be lost, or an answer can be wrong
 
@@ -83,7 +82,7 @@ So for 19 of the 36, what is still open has had neither an attempt nor a proof t
 |---|---|---|
 | Two hospitals can fill the common memory | not tried | [Only shown](../checks/check-stalls.md#left) |
 | A bridge with no digests needs the archive | partly fixed | [Fixed for a hospital with a node](../design/hl7-digests.md) |
-| An old HL7 resend waits for the archive | only reasoned about | [The cost of a fix](hl7/bug-unread-resend-was-acknowledged.md) |
+| An HL7 resend whose first copy is discarded needs a person | only reasoned about | [The cost of a fix](hl7/bug-unread-resend-was-acknowledged.md) |
 | A delivered mark waits for the archive | tried, and failed | [Fetching every body did not help a scoped key](hl7/bug-delivered-mark-waits-for-the-archive.md) |
 | A resend with no index waits for a remote archive | partly fixed | [The search reads ahead](archive/bug-resend-waited-for-each-segment.md#what-is-left) |
 | A FHIR order beyond the index cannot be read | partly fixed | [It can be cancelled](fhir/bug-old-order-could-not-be-cancelled.md) |
