@@ -5,12 +5,12 @@ An attempt means that code was written or run. A test that shows a bug is no att
 
 | Verdict | Meaning | Losses and wrong answers | All |
 |---|---|--:|--:|
-| tried, and failed | Code was written or run against what the row describes, and was not kept | 9 | 12 |
-| partly fixed | A fix in the product closed part of the bug, and the row is what it left | 16 | 31 |
+| tried, and failed | Code was written or run against what the row describes, and was not kept | 9 | 15 |
+| partly fixed | A fix in the product closed part of the bug, and the row is what it left | 16 | 42 |
 | no fix is possible, as shown | The journal argues that no fix exists, under the assumptions that it states. No machine has checked the argument | 4 | 5 |
-| only reasoned about | Cures were weighed, and none was built | 2 | 21 |
-| not tried | The journal records no attempt, and at most names a cure | 0 | 8 |
-| **In all** | | 31 | 77 |
+| only reasoned about | Cures were weighed, and none was built | 2 | 35 |
+| not tried | The journal records no attempt, and at most names a cure | 0 | 23 |
+| **In all** | | 31 | 120 |
 
 "Partly fixed" does not mean that the rest was attempted. Each such row says whether it was.
 
