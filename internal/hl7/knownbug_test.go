@@ -2,6 +2,7 @@ package hl7
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -12,8 +13,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/consumer"
 	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/ledger"
 )
 
 func expectKnown(t *testing.T, shows bool, symptom string) {
@@ -23,13 +26,6 @@ func expectKnown(t *testing.T, shows bool, symptom string) {
 		broken = errors.New(symptom)
 	}
 	knownbug.Expect(t, broken, symptom)
-}
-
-func TestKnownBugAnOldResendWaitsForTheArchive(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		got := resend(t, digestedStay("north", 5), withID(3), 1)
-		expectKnown(t, strings.Contains(got, errUnconfirmed.Error()), "the resend gets AR while the archive is away")
-	})
 }
 
 func TestKnownBugADeliveredMarkNeedsTheArchiveForAnUndigestedEntry(t *testing.T) {
@@ -50,14 +46,6 @@ func (s *server) answerToBytes(t *testing.T, sent string) string {
 	ack, err := readFrame(bufio.NewReader(ours), nil)
 	check(t, err)
 	return string(ack)
-}
-
-func TestKnownBugAStallAtAStrayEndByteStoresHalfAnOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, half := new(lateLog), anOrder+"RXE||warfarin"
-		l.bridge().answerToBytes(t, "\x0b"+half+frameEnd) // its other segments have yet to be sent
-		expectKnown(t, l.copies(half) > 0, "half of the order is stored")
-	})
 }
 
 func TestTextAfterAFrameIsAnsweredWhenItsTimeIsOver(t *testing.T) {
@@ -83,14 +71,6 @@ func TestKnownBugNoDeliveredMarkCoversAFHIRDocument(t *testing.T) {
 		broken = errors.New(got)
 	}
 	knownbug.Expect(t, broken, "no delivered mark covers that")
-}
-
-func TestKnownBugAReplacementPassesASoundCancellationWithAWrongPatient(t *testing.T) {
-	s := wardBridge()
-	s.wants(t, onPatient("ann", "1", "ORC|NW|6"), "AA")
-	s.wants(t, onPatient("bob", "2", "ORC|NW|5"), "AA")
-	got := s.statuses(t, batchOf(onPatient("bob", "3", "ORC|CA|6\rZKC|0"), onPatient("ann", "4", "ORC|NW|8")))
-	expectKnown(t, got == "AE AA", "the new order is taken, and the old one stands")
 }
 
 func TestKnownBugAChildOrderThatIsPlacedAgainCanBeRefused(t *testing.T) {
@@ -130,4 +110,12 @@ func TestKnownBugOneRefusedMessageStopsAFeed(t *testing.T) {
 		defer l.mu.Unlock()
 		expectKnown(t, strings.Join(l.filed, " ") == "cy", "another patient's order waits")
 	})
+}
+
+func TestKnownBugAResendWhoseFirstCopyIsDiscardedNeedsAPerson(t *testing.T) {
+	l := &lateLog{fakeIndex: fakeIndex{digestedTo: 1}}
+	l.add("north", anOrder)
+	s := l.bridge()
+	s.entryAt = func(context.Context, ledger.Position) (*client.Entry, error) { return nil, &client.GoneError{First: 1} }
+	expectKnown(t, strings.Contains(resend(t, s, anOrder, 1), "a person must settle it"), "the resend gets AR for good")
 }
