@@ -62,7 +62,7 @@ func (s realStore) wantProbe(t *testing.T, bucket, flaw string) {
 func (s realStore) outliveEveryDisk(t *testing.T, bucket string) {
 	address := s.address(bucket)
 	versioned := bucket != "plain"
-	options := dev.Options{Dir: t.TempDir(), Acceptors: 3, Archive: address, DieWithParent: true}
+	options := dev.Options{Dir: t.TempDir(), Acceptors: 3, Archive: address, Copies: 1, DieWithParent: true}
 	options.Configure = func(_ string, f *config.File) error {
 		f.History.DeletableArchive = new(!versioned) // neither store can refuse an overwrite
 		return nil

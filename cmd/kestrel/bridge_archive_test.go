@@ -89,7 +89,7 @@ func withSecondNode(o dev.Options) dev.Options {
 func TestOrdersFlowWhileTheArchiveIsAway(t *testing.T) {
 	t.Parallel()
 	archive := t.TempDir()
-	c := startClusterWith(t, withSecondNode(dev.Options{Dir: t.TempDir(), Retain: 1 << 20, Archive: "file://" + archive, DieWithParent: true}))
+	c := startClusterWith(t, withSecondNode(dev.Options{Dir: t.TempDir(), Retain: 1 << 20, Archive: "file://" + archive, Copies: 1, DieWithParent: true}))
 	south, err := c.ProfileFor("hospital-02")
 	check(t, err)
 	b := c.inbound(c.ProfilePath())
@@ -133,7 +133,7 @@ func TestAScopedHospitalsOrdersFlowWhileTheArchiveIsAway(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
 	archive := t.TempDir()
-	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Scoped: 1, Retain: 1 << 20, Archive: "file://" + archive, DieWithParent: true})
+	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Scoped: 1, Retain: 1 << 20, Archive: "file://" + archive, Copies: 1, DieWithParent: true})
 	scoped := c.Scoped()[0]
 	wantAck(t, c.inbound(scoped.Profile).insist(hl7Message("RDE^O11", "m0", "bob")), "\rZKR|0|")
 	kestrel(t, "", "lookup", "SECRET-bob", "--fresh", "--node", scoped.Node, "--profile", scoped.Profile, "--timeout", "1m").exits(0) // it follows the log
@@ -153,7 +153,7 @@ func TestAResendGetsARWhileItsFirstCopyIsOutOfReach(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
 	archive := t.TempDir()
-	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 1, Retain: 1 << 20, Archive: "file://" + archive, DieWithParent: true})
+	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 1, Retain: 1 << 20, Archive: "file://" + archive, Copies: 1, DieWithParent: true})
 	first := hl7Message("RDE^O11", "m1", "ann", "ORC|NW|1")
 	wantAck(t, c.inbound(c.ProfilePath()).insist(first), "\rZKR|0|")
 	c.awaitDigests("n1", "SECRET-ann", 1)

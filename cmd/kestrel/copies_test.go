@@ -97,7 +97,7 @@ func (f forked) mustRead(orders string, flags ...string) {
 
 func TestReplacementsNeverLeaveTheArchiveAsTheOnlyCopy(t *testing.T) {
 	t.Parallel()
-	f := startFaulty(t, faults.Options{Spares: 3, Archive: true})
+	f := startFaulty(t, faults.Options{Spares: 3, Archive: true, OneStore: true})
 	orders := f.archiveOrders(50)
 	for i := 1; i <= 3; i++ {
 		f.run("", "member", "replace", fmt.Sprintf("n%d=n%d", i, i+3)).exits(cli.ExitDone)
@@ -125,9 +125,16 @@ func archiveOnly(t *testing.T, options faults.Options) (f forked, orders string)
 	return f, orders
 }
 
+// loseOldestBodies takes an object out of the main store, until the returned function is called.
+func (f forked) loseOldestBodies() (putBack func()) {
+	oldest, backup := f.ArchivedBodies()[0], f.Dir()+"/backup"
+	check(f.t, os.Rename(oldest, backup))
+	return func() { check(f.t, os.Rename(backup, oldest)) }
+}
+
 func TestTheStatusSaysWhatOnlyTheArchiveHasUntilNodesHaveCopiedIt(t *testing.T) {
 	t.Parallel()
-	f, orders := archiveOnly(t, faults.Options{Spares: 2, Replicas: 1})
+	f, orders := archiveOnly(t, faults.Options{Spares: 2, Replicas: 1, OneStore: true})
 	s := f.awaitStatus("the status owns up", func(s *client.Status) bool { return *s.Archive.OnlyCopyBelow > 0 })
 	if *s.Archive.OnlyCopyBelow >= s.NextPosition {
 		t.Errorf("it says that the acceptors hold none of the %d entries", s.NextPosition)
@@ -151,7 +158,7 @@ func TestTheStatusSaysWhatOnlyTheArchiveHasUntilNodesHaveCopiedIt(t *testing.T) 
 func TestALeaverIsKeptWhileTheArchiveFailsUntilItsCopiesAreMade(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	f := startFaulty(t, faults.Options{Spares: 3, Archive: true})
+	f := startFaulty(t, faults.Options{Spares: 3, Archive: true, OneStore: true})
 	orders := f.archiveOrders(400)
 	check(t, f.SetArchiveDown(true))
 	f.awaitProblem("archive")
@@ -165,7 +172,7 @@ func TestALeaverIsKeptWhileTheArchiveFailsUntilItsCopiesAreMade(t *testing.T) {
 func TestItTakesTwoHospitalsToWaiveALeaversCopies(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	f, _ := archiveOnly(t, faults.Options{Spares: 2})
+	f, _ := archiveOnly(t, faults.Options{Spares: 2, OneStore: true})
 	f.reconfigure("n4", keepAll)
 	f.reconfigure("n5", keepAll)
 	folder, err := dev.Open(f.Dir())
@@ -180,8 +187,8 @@ func TestItTakesTwoHospitalsToWaiveALeaversCopies(t *testing.T) {
 	}
 	waive("hospital-01", "n1").exits(cli.ExitUsage, "n1 is not being replaced")
 
-	check(t, f.SetArchiveDown(true))
-	f.awaitProblem("archive")
+	putBack := f.loseOldestBodies()
+	f.awaitProblem("has lost")
 	kestrel(t, "", "member", "replace", "n1=n4", "n2=n5", "--profile", f.OperatorPath(), "--timeout", "2s") // it gives up, and the cluster goes on
 	f.awaitProblem("kestrel member waive n1")
 	for _, hospital := range []string{"hospital-01", "hospital-01", "hospital-02"} {
@@ -193,8 +200,8 @@ func TestItTakesTwoHospitalsToWaiveALeaversCopies(t *testing.T) {
 		t.Fatalf("n2 is %s on one hospital's word", standing(s, "n2"))
 	}
 
-	check(t, f.SetArchiveDown(false))
-	f.awaitStatus("the archive's return ends the wait", func(s *client.Status) bool { return s.Healthy && standing(s, "n2") == "released" })
+	putBack()
+	f.awaitStatus("the object's return ends the wait", func(s *client.Status) bool { return s.Healthy && standing(s, "n2") == "released" })
 }
 
 func TestANodeWithNoAddressForTheArchiveGetsNoRole(t *testing.T) {

@@ -50,7 +50,7 @@ func TestAReadEndsAtABlockThatNoNodeAndNoArchiveHas(t *testing.T) {
 	t.Parallel()
 	const firstBytes = 2000
 	archive := t.TempDir()
-	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Retain: 1 << 20, Archive: "file://" + archive, DieWithParent: true})
+	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Retain: 1 << 20, Archive: "file://" + archive, Copies: 1, DieWithParent: true})
 	bodies := func() []string {
 		paths, err := filepath.Glob(filepath.Join(archive, "*/bodies/*/*/*/[0-9]*"))
 		check(t, err)

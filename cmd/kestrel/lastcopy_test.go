@@ -1,7 +1,6 @@
 package main
 
 import (
-	"os"
 	"slices"
 	"testing"
 
@@ -25,7 +24,7 @@ func TestQuickSwapsLeaveEveryRetainedEntryOnAnAcceptor(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startFaulty(t, faults.Options{Spares: 3, Archive: true, Retain: story.retain})
+			f := startFaulty(t, faults.Options{Spares: 3, Archive: true, OneStore: true, Retain: story.retain})
 			orders := f.archiveOrders(400)
 			check(t, f.SetLink([]string{"n1", "n2", "n3"}, []string{"n4", "n5", "n6"}, faults.Link{BytesPerSecond: 500 << 10}))
 			for _, swaps := range story.swaps {
@@ -40,34 +39,37 @@ func TestQuickSwapsLeaveEveryRetainedEntryOnAnAcceptor(t *testing.T) {
 	}
 }
 
-// The nodes keep what they cannot read back, though it is beyond their retention. No newcomer copies that.
-func TestALeaverIsKeptWhileTheArchiveMayLackWhatNoAcceptorRetains(t *testing.T) {
+// The leaver's disk may have the only cure. No newcomer copies those blocks, since they are beyond its retention.
+func TestALeaverIsKeptWhileSomeBlocksAreInNoStore(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	for name, harm := range map[string]func(forked) (mend func() error){
-		"away": func(f forked) func() error {
-			check(f.t, f.SetArchiveDown(true))
-			return func() error { return f.SetArchiveDown(false) }
-		},
-		"damaged": func(f forked) func() error {
-			oldest, backup := f.ArchivedBodies()[0], f.Dir()+"/backup"
-			check(f.t, os.Rename(oldest, backup))
-			return func() error { return os.Rename(backup, oldest) }
-		},
+	f, orders := archiveOnly(t, faults.Options{Spares: 1, OneStore: true})
+	putBack := f.loseOldestBodies()
+	f.awaitStatus("the log records the loss", func(s *client.Status) bool { return s.Archive.Store("main").DamagedBlocks > 0 })
+	kestrel(t, "", "member", "replace", "n1=n4", "--profile", f.OperatorPath(), "--timeout", "10s").exits(cli.ExitLater)
+	f.awaitProblem("kestrel member waive n1")
+	putBack()
+	f.awaitStatus("the mending ends the wait", func(s *client.Status) bool {
+		return slices.ContainsFunc(s.Members, func(m client.Member) bool { return m.Name == "n1" && m.Standing == "released" })
+	})
+	f.mustRead(orders)
+}
+
+// The leaver's copies of old blocks are a cache, since two stores have been witnessed to have them.
+func TestALeaverIsReleasedWhileOneOfTwoStoresFailsAndNoEntryIsLost(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	for name, harm := range map[string]func(forked){
+		"away":    func(f forked) { check(f.t, f.SetArchiveDown(true)); f.awaitProblem("store main") },
+		"damaged": func(f forked) { f.loseOldestBodies() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f, orders := archiveOnly(t, faults.Options{Spares: 1})
-			mend := harm(f)
-			for _, name := range []string{"n2", "n3"} {
-				f.awaitProblem(name + ": the archive")
-			}
-			kestrel(t, "", "member", "replace", "n1=n4", "--profile", f.OperatorPath(), "--timeout", "10s").exits(cli.ExitLater)
-			f.awaitProblem("kestrel member waive n1")
-			check(t, mend())
-			f.awaitStatus("the mending ends the wait", func(s *client.Status) bool {
-				return slices.ContainsFunc(s.Members, func(m client.Member) bool { return m.Name == "n1" && m.Standing == "released" })
-			})
+			harm(f)
+			orders += f.appendOrders(20)
+			f.run("", "member", "replace", "n1=n4").exits(cli.ExitDone)
+			check(t, f.Scrap("n1"))
 			f.mustRead(orders)
 		})
 	}

@@ -1,13 +1,11 @@
 package main
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"testing"
 
 	"example.com/kestrel/internal/lab/faults"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
@@ -32,21 +30,17 @@ func TestARevokedLeaversDiskIsNotCalledFree(t *testing.T) {
 }
 
 // A revocation cannot wait for a reading, and no node takes entries from a revoked one.
-func TestKnownBugNoOneServesARevokedNodesLastCopy(t *testing.T) {
+func TestARevocationTakesNoLastCopyThoughAStoreLosesEveryEntry(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	f, _ := archiveOnly(t, faults.Options{})
+	f, orders := archiveOnly(t, faults.Options{})
 	f.reconfigure("n1", keepAll)
 	await(t, "n1 has copied it all", func() bool { return cluster{t: t}.metric(f.node("n1"), "held_from_height") == 1 })
-	f.reconfigure("n1", func(s *config.File) { s.History.Archive, s.History.DeletableArchive = "", nil }) // as when its credentials are withdrawn
+	f.reconfigure("n1", func(s *config.File) { s.RemoveStores() }) // as when its credentials are withdrawn
 	await(t, "n1 is revoked", func() bool { return strings.HasPrefix(f.run("", "revoke", "--force", "n1").stdout, "Revoked") })
 	await(t, "n2 knows of that", func() bool { return f.run("order\n", "append", "--node", "n2").code == cli.ExitDone })
 	for _, object := range f.ArchivedBodies() {
 		check(t, os.Remove(object))
 	}
-	var broken error
-	if o := kestrel(t, "", "read", "--raw", "--limit", "1", "--node", "n2", "--profile", f.OperatorPath(), "--timeout", "5s"); o.stdout == "" {
-		broken = errors.New("the first order cannot be read: " + o.stderr)
-	}
-	knownbug.Expect(t, broken, "cannot be read")
+	f.mustRead(orders, "--node", "n2")
 }

@@ -17,7 +17,7 @@ func TestTheStatusIsNotHealthyWhileAReplicaHasALastingFault(t *testing.T) {
 	options := dev.Options{Dir: t.TempDir(), Acceptors: 3, Replicas: 1, Archive: "file://" + t.TempDir(), DieWithParent: true}
 	options.Configure = func(name string, f *config.File) error {
 		if name == "n4" {
-			f.History.Archive = ""
+			f.RemoveStores()
 		}
 		return nil
 	}
