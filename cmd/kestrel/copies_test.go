@@ -155,10 +155,10 @@ func TestTheStatusSaysWhatOnlyTheArchiveHasUntilNodesHaveCopiedIt(t *testing.T) 
 	f.mustRead(orders, "--node", "n4")
 }
 
-func TestALeaverIsKeptWhileTheArchiveFailsUntilItsCopiesAreMade(t *testing.T) {
+func TestEveryAcceptorIsReplacedWhileAStoreFailsAndNoEntryIsLost(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	f := startFaulty(t, faults.Options{Spares: 3, Archive: true, OneStore: true})
+	f := startFaulty(t, faults.Options{Spares: 3, Archive: true})
 	orders := f.archiveOrders(400)
 	check(t, f.SetArchiveDown(true))
 	f.awaitProblem("archive")
@@ -206,7 +206,7 @@ func TestItTakesTwoHospitalsToWaiveALeaversCopies(t *testing.T) {
 
 func TestANodeWithNoAddressForTheArchiveGetsNoRole(t *testing.T) {
 	t.Parallel()
-	f := startFaulty(t, faults.Options{Spares: 2, Archive: true})
+	f := startFaulty(t, faults.Options{Spares: 2, Archive: true, OneStore: true})
 	f.reconfigure("n4", func(settings *config.File) { settings.RemoveStores() })
 	f.reconfigure("n5", func(settings *config.File) { settings.History.Archive = "file://" + t.TempDir() })
 	f.archiveOrders(1)

@@ -10,7 +10,8 @@ import (
 	"example.com/kestrel/internal/tools/cli"
 )
 
-// The leavers go as soon as they may, and the archive is lost just after. The newcomers' copies take seconds.
+// The leavers go as soon as they may, and the only store is lost just after. The newcomers' copies take seconds.
+// With no limit on retention they could take weeks, so no release waits for them. The store is then lost as soon as the status is healthy.
 func TestQuickSwapsLeaveEveryRetainedEntryOnAnAcceptor(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
@@ -32,6 +33,9 @@ func TestQuickSwapsLeaveEveryRetainedEntryOnAnAcceptor(t *testing.T) {
 				for _, swap := range swaps {
 					check(t, f.Scrap(swap[:len("n1")]))
 				}
+			}
+			if story.retain == 0 {
+				check(t, f.WaitHealthy(deadline(t)))
 			}
 			check(t, f.SetArchiveDown(true))
 			f.mustRead(orders)

@@ -37,7 +37,8 @@ func (r *Recorder) searchArchive(ctx context.Context, histories map[seriesID]*hi
 		}
 		later := len(all) - i - 1
 		metAll := !slices.ContainsFunc(all, func(in remote) bool { return !seen.covers(&in.old) })
-		if whole = unread+later == 0 || metAll && unread+later+unstocked < min(r.config.Copies(), len(all)); whole {
+		whole = unread+later == 0 || metAll && unread+later+unstocked < min(r.config.Copies(), len(all))
+		if whole {
 			break
 		}
 	}

@@ -51,7 +51,7 @@ So for 19 of the 36, what is still open has had neither an attempt nor a proof t
 | A machine that is resumed twice is convicted | tried, and failed | [Convicting only with a fork let liars go free](blame/bug-restored-node-named.md#what-cannot-be-closed) |
 | The status can miss a cut link | partly fixed | [Fixed if both ends report it](status/bug-status-missed-a-cut-between-followers.md). The rest was not tried |
 | The last copy of the sets of patients is believed | only reasoned about | [Another fix caused it. A hash in the log needs a new format](scopes/bug-last-copy-of-the-sets.md#what-is-left) |
-| A revocation can take the last sound copy | partly fixed | [Refused if the damage is known](keys/bug-revocation-took-a-replicas-last-copy.md). The rest was only reasoned about |
+| A revocation can take the last sound copy | fixed | [By a second store](keys/bug-revocation-took-a-replicas-last-copy.md) |
 | The status can blame a sound node | only reasoned about | [A second hospital would repeat the leader](status/bug-status-was-one-nodes-word.md) |
 | The status is healthy for the first 30 s of a replica's fault | tried, and failed | [Telling at once left 1 s. It was not kept, since its cost under load was not measured](storage/bug-healthy-beside-a-replicas-problems.md#telling-at-once) |
 | Old nodes can say that a dead newcomer took over | partly fixed | [Fixed in this release's nodes](status/bug-replace-said-a-dead-newcomer-took-over.md). The rest was not tried |

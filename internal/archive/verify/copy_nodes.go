@@ -117,7 +117,8 @@ func (c *copier) downFrom(ctx context.Context, blocks ranges.Range) error {
 func (c *copier) topSegment(blocks ranges.Range) ranges.Range {
 	blocks = blocks.Top(segmentBlocks)
 	for h, bytes := blocks.High, 0; h > blocks.Low; h-- {
-		if bytes += c.blockBytes(h); bytes >= segmentBytes {
+		bytes += c.blockBytes(h)
+		if bytes >= segmentBytes {
 			return ranges.Range{Low: h, High: blocks.High}
 		}
 	}

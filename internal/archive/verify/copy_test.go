@@ -11,6 +11,7 @@ import (
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
 
@@ -93,6 +94,20 @@ func TestTheCertifiedBlocksBeforeADeclaredLossAreTakenFromPeers(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Here the node can read block 9 from no peer, since a span must end on a certificate.
+func TestKnownBugAnArchiveAddedAfterADeclaredLossCallsSoundEntriesLost(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.grow(5)
+		w.record(func(m *state.Membership) { m.Custody.Lost = run(10, 10) })
+		w.entries = run(1, 15).Minus(run(10, 10))
+		var broken error
+		if missing := w.fill(first).Missing; len(missing) > 0 {
+			broken = fmt.Errorf("nodes hold %v, and they are still missing", missing)
+		}
+		knownbug.Expect(w.T, broken, "still missing")
+	})
 }
 
 func TestASegmentIsStoredAgainFromWhatIsLeftOfIt(t *testing.T) {

@@ -45,7 +45,8 @@ func (c *sealedChore) step(ctx context.Context, w *watch) time.Duration {
 			_, _ = c.store.archive.CopyObject(ctx, from.archive, archive.Object{Kind: archive.Headers, Name: n}) // the next round tries again
 		}
 	}
-	if c.next = tile.High + 1; c.next >= below {
+	c.next = tile.High + 1
+	if c.next >= below {
 		c.next = 1
 	}
 	return max(evidencePause, pace.TimeFor(float64(bytes)*float64(w.acceptors), c.store.config.ScrubRate/busyShare))

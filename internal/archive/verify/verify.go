@@ -182,7 +182,9 @@ func (s *Store) watch() *watch {
 	w := &watch{status: s.config.Status()}
 	if self := w.status.Membership.Member(s.config.Self); self == nil || !self.Acceptor {
 		return nil
-	} else if w.marker, w.has = s.config.Watched(s.name); w.marker == (ledger.Hash{}) {
+	}
+	w.marker, w.has = s.config.Watched(s.name)
+	if w.marker == (ledger.Hash{}) {
 		return nil
 	}
 	acceptors := w.status.Charter.Acceptors.Nodes()

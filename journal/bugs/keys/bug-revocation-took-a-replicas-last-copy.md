@@ -19,3 +19,6 @@ A revoked acceptor is now [not released until the leader has read back for it](.
 Operators would then always force, which also lifts the guard on whole copies.
 
 **Tests.** `TestNoFullReplicaIsRevocableWhileTheArchiveIsFailing` and `TestARevokedLeaversDiskIsNotCalledFree`.
+
+**Closed by two stores.** A node's copy is now a cache of what two stores have, so rot in one is mended from the other. The known bug's test became `TestARevocationTakesNoLastCopyThoughAStoreLosesEveryEntry`.
+With `copies 1` rot in that store still loses entries, whichever node is revoked. That is the setting's stated cost.

@@ -62,3 +62,6 @@ In one run on real processes, the survivor never called them lost. A newcomer di
 The status of that run also said that only the archive could be counted on for their positions.
 `TestKnownBugAnArchiveAddedAfterADeclaredLossCallsSoundEntriesLost` shows a node that lacks them, on the archivers alone, with a stand-in for the recovered history.
 `TestALaterArchiveGetsTheCertifiedBlocksBeforeADeclaredLoss` is its control: there the block before the hole has a certificate.
+
+**Since then** a gap is also filled from its bottom, so every certified block before the hole is uploaded: `TestTheCertifiedBlocksBeforeADeclaredLossAreTakenFromPeers`.
+Only the blocks between the last certificate and the hole are left, and the known bug's test now shows just those.
