@@ -48,12 +48,8 @@ var fixes = []fix{
 		edit(history+"restock.go", "Low: max(1, ledger.Height(h.stock.from.Load())),", "Low: status.Membership.KeepFrom,"),
 	},
 	{
-		"kept-leaver", commands, "TestALeaverIsKeptWhileTheArchiveFailsUntilItsCopiesAreMade", "of 400 orders can be read",
-		slices.Concat(
-			edit("internal/consensus/paxos/witness.go", "return needsLeaver &&", "return false && needsLeaver &&"),
-			edit("internal/consensus/paxos/release.go", "return copying &&", "return false && copying &&"),
-			edit("internal/consensus/paxos/release_reading.go", "if !v.membership().HasArchive() || v.membership().Waived(leaver) {", "if true {"),
-		),
+		"kept-leaver", commands, "TestALeaverIsKeptWhileSomeBlocksAreInNoStore", "You may switch off n1",
+		edit("internal/node/holding.go", "h.Unsure = history.LacksLastCopies()", "h.Unsure = false"),
 	},
 	{
 		"status-of-copies", commands, "TestTheStatusSaysWhatOnlyTheArchiveHasUntilNodesHaveCopiedIt", "the status owns up",
