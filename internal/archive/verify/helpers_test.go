@@ -343,9 +343,8 @@ func (w *world) readBack(store string) (Result, error) {
 	return w.store(store).Read(w.Context(), markers[store], w.all())
 }
 
-// unmount takes a store's folder away until the returned function is called.
-func (w *world) unmount(store string) (mount func()) {
+// unmount takes a store's folder away.
+func (w *world) unmount(store string) {
 	dir := filepath.Join(w.dir, store)
 	w.must(os.Rename(dir, dir+".away"))
-	return func() { w.must(os.Rename(dir+".away", dir)) }
 }

@@ -12,8 +12,9 @@ import (
 	"example.com/kestrel/internal/store/blockstore"
 )
 
-// putLoose gives a store a snapshot, sealed headers and records of access, all from before the log begins to drop it.
-func (w *world) putLoose(store string) {
+// putLoose gives the first store a snapshot, sealed headers and records of access, all from before the log begins to drop it.
+func (w *world) putLoose() {
+	const store = first
 	a := w.open(store)
 	w.snapshot = w.log.Checkpoint()
 	w.put(w.top(), w.top(), store)
@@ -52,7 +53,7 @@ func TestAStockedStoreHasEveryKindOfObject(t *testing.T) {
 		t.Run(string(kind), func(t *testing.T) {
 			simulate(t, func(w *world) {
 				w.grow(2, first)
-				w.putLoose(first)
+				w.putLoose()
 				w.must(w.stock())
 				w.must(w.checkStock())
 
@@ -75,7 +76,7 @@ func TestAStockedStoreHasEveryKindOfObject(t *testing.T) {
 func TestAStockedStoreGivesTheSnapshotAlone(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.grow(2, first)
-		w.putLoose(first)
+		w.putLoose()
 		w.fill(second, first)
 		w.must(w.stock())
 		w.unmount(first)
@@ -86,7 +87,7 @@ func TestAStockedStoreGivesTheSnapshotAlone(t *testing.T) {
 func TestObjectsThatComeLaterOrHaveRottedDoNotFailTheCheck(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.grow(1, first)
-		w.putLoose(first)
+		w.putLoose()
 		w.flipBit(w.objects(first, archive.Records)[0])
 		w.must(w.stock())
 		time.Sleep(time.Hour)
@@ -99,7 +100,7 @@ func TestObjectsThatComeLaterOrHaveRottedDoNotFailTheCheck(t *testing.T) {
 func TestNoStoreCountsAsStockedFromOneThatIsAway(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.grow(1, first)
-		w.putLoose(first)
+		w.putLoose()
 		w.unmount(first)
 		if w.stock() == nil || w.checkStock() == nil {
 			w.Error("the store counts as stocked")
