@@ -14,6 +14,7 @@ The FHIR bridge. These causes recur:
 - [A conditional create gave out another hospital's order with no user](bug-match-given-with-no-user.md)
 - [A dispense could contain another patient's order](bug-dispense-contained-anothers-order.md)
 - [A dispense that contained its own patient's order got 422](bug-two-servers-ids-were-compared.md)
+- [A dispense could contain another patient's order](bug-contained-order-was-not-compared.md)
 - [A dispense with an order's id hid the order's cancellation](bug-dispense-hid-an-orders-updates.md)
 - [A late resend made an active order beside its own cancellation](bug-late-resend-revived-an-order.md)
 - [A lost version that is appended again undid a cancellation](bug-lost-version-undoes-a-cancellation.md)
@@ -29,6 +30,7 @@ The FHIR bridge. These causes recur:
 - [A write was answered with a replaced version, on one node's word](bug-write-was-answered-with-a-replaced-version.md)
 - [An ETag from before a restore matched another HL7 message](bug-etag-outlived-a-restore.md)
 - [An `Idempotency-Key` with other content got 2xx](bug-key-with-other-content.md)
+- [An `Idempotency-Key` served a second patient once its claim was discarded](bug-key-was-free-after-a-discard.md)
 - [An order that had left the index could not be cancelled](bug-old-order-could-not-be-cancelled.md)
 - [An order that was placed again was hidden at another bridge](bug-order-placed-again-was-hidden.md)
 - [An update by identifier made a cancelled order active again](bug-criteria-revived-an-old-order.md)
