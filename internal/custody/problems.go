@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/ledger"
 )
@@ -148,17 +147,6 @@ func (m *Machine) caveats(listed []*store) (sentences []string) {
 			sentences = append(sentences, fmt.Sprintf("%s%v, so it is only a backup", s.prefix(), flaw))
 		case !membership.HasArchive():
 			sentences = append(sentences, fmt.Sprintf("%s%v, %s", s.prefix(), flaw, exposureCure))
-		}
-	}
-	switch stores := len(membership.Stores); {
-	case stores > 0 && stores < membership.CopiesNeeded() && !membership.HasArchive():
-		sentences = append(sentences, fmt.Sprintf("the log needs %d stores and has %d, so no disk is freed: run kestrel archive add, or kestrel archive copies %d", membership.CopiesNeeded(), stores, stores))
-	case stores > 0 && membership.CopiesNeeded() == 1:
-		sentences = append(sentences, "the log needs only one copy, so rot in a store can lose entries")
-	}
-	for _, name := range m.config.Stores {
-		if membership.Store(name) == nil && (!membership.ReadsBack() || name != state.MainStore) {
-			sentences = append(sentences, fmt.Sprintf("the log does not list the store %s, so it is given nothing", name))
 		}
 	}
 	if len(listed) > 0 {

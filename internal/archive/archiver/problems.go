@@ -14,7 +14,7 @@ import (
 // Problems says, in sentences, what is wrong with the archive as this node sees it. It is cheap, and the list is never changed.
 func (a *Archiver) Problems() []string { return a.outcome.Load().problems }
 
-// uploadProblems says what keeps new blocks from a store.
+// uploadProblems says what keeps new blocks from a store, and what a backup has lost.
 func uploadProblems(membership *state.Membership, name string, s *StoreStanding) (sentences []string) {
 	title := "the archive"
 	if len(membership.Stores) > 1 {
@@ -22,6 +22,9 @@ func uploadProblems(membership *state.Membership, name string, s *StoreStanding)
 	}
 	if s.failure != nil {
 		sentences = append(sentences, fmt.Sprintf("%s is failing, so no disk can be freed: %v", title, s.failure))
+	}
+	if n := len(s.lost); n > 0 {
+		sentences = append(sentences, fmt.Sprintf("%s has lost %v (gaps in all: %d); nodes keep and upload again what they hold", title, s.lost[n-1], n))
 	}
 	if s.Lag > archive.MaxLag && !awaitsAddresses(membership) {
 		sentences = append(sentences, fmt.Sprintf("%s is over %v behind the log, so disks are filling", title, archive.MaxLag))

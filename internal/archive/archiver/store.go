@@ -59,6 +59,7 @@ type StoreStanding struct {
 	has       ranges.Ranges
 	archivers *custody.Archivers // nil unless this node is to upload to it
 	isBackup  bool               // the log records nothing of it, so its progress is known only from its listing
+	lost      ranges.Ranges      // what a backup had, and lacks
 	failure   error              // of this node's uploads and checks, or of its attempt to mark or list the store
 }
 
@@ -86,7 +87,7 @@ func (s *store) stand(status *paxos.Status, verdict *custody.Verdict, v *custody
 	standing.isBackup = s.backup.is(membership, present, verdict)
 	if standing.isBackup {
 		copied, known := s.backup.copied(v.Marker)
-		standing.has = standing.has.Union(copied)
+		standing.has, standing.lost = standing.has.Union(copied), s.backup.lacks(membership).Minus(v.Has).Minus(v.Missing)
 		if failure := s.backup.failure.Load(); failure != nil && present {
 			standing.failure = *failure
 		}

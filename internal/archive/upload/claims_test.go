@@ -165,3 +165,25 @@ func TestASegmentIsUploadedAgainIfItsUploaderIsReleasedBeforeTheCheck(t *testing
 		c.awaitArchived()
 	})
 }
+
+// A change of members deals the pairs of a few hospitals anew.
+func TestAPairThatNoLongerCountsIsCheckedAgainAndNotUploadedAgain(t *testing.T) {
+	const segments = 12
+	simulateWith(t, 2, 3, 4, func(c *cluster) {
+		c.frozen = true
+		c.start()
+		c.grow(segments)
+		time.Sleep(5 * time.Second)
+		c.locked(func() {
+			c.membership = new(*c.membership)
+			c.membership.Members = slices.Clone(c.membership.Members)
+			a, b := &c.member(3).Enrolment, &c.member(4).Enrolment
+			a.Hospital, b.Hospital = b.Hospital, a.Hospital
+		})
+		time.Sleep(time.Second)
+		c.locked(func() { c.frozen = false })
+		if c.awaitArchived(); c.mostUploads() != segments+1 {
+			c.Errorf("%d segments took %d uploads", segments+1, c.mostUploads())
+		}
+	})
+}

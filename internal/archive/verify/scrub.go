@@ -10,6 +10,7 @@ import (
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
@@ -81,6 +82,8 @@ type readingChore struct {
 	paidAt       time.Time
 	head         ledger.Header // the log's at that time
 	grewAt       time.Time
+	spreadFor    int // the size of a segment that spread last allowed for
+	measuredAt   time.Time
 	roundBegan   time.Time
 	failingSince time.Time // zero if the last step succeeded
 }
@@ -130,9 +133,7 @@ func (c *readingChore) pay(w *watch) time.Duration {
 		return choreEvery / 4 // to see whether the log grows
 	}
 	if head.End() > c.head.End() {
-		if c.grewAt.IsZero() && c.roundBegan.IsZero() { // acceptors that all began with a segment would far exceed the rate
-			c.debt = rand.Float64() * segmentBytes //nolint:gosec // any spread will do
-		}
+		c.spread(w, now)
 		c.grewAt = now
 		c.debt -= float64(head.Height-c.head.Height) * c.store.sample.blockBytes() / growthShare
 	}
@@ -145,6 +146,32 @@ func (c *readingChore) pay(w *watch) time.Duration {
 	c.debt = max(0, c.debt-rate*now.Sub(c.paidAt).Seconds())
 	c.paidAt, c.head = now, head
 	return pace.TimeFor(c.debt, rate)
+}
+
+// spread puts the next reading off by a random part of a turn, whenever the log's segments have doubled in size.
+// A reading is paid for afterwards, so acceptors that all began with a large segment would far exceed the rate.
+func (c *readingChore) spread(w *watch, now time.Time) {
+	if c.spreadFor > segmentBytes/2 || now.Sub(c.measuredAt) < choreEvery {
+		return
+	}
+	c.measuredAt = now
+	if bytes := c.store.newestSegmentBytes(&w.status.Committed); bytes > 2*c.spreadFor {
+		c.spreadFor = bytes
+		c.debt = rand.Float64() * float64(bytes*w.acceptors) //nolint:gosec // any spread will do
+	}
+}
+
+// newestSegmentBytes returns about the size of a segment that ends at the log's head.
+func (s *Store) newestSegmentBytes(head *ledger.Header) (bytes int) {
+	const segmentMillis = 2000
+	for h := head.Height; h > 0 && head.Height-h < segmentBlocks && bytes < segmentBytes; h-- {
+		b, err := s.config.Outline(h)
+		if err != nil || b.Time+segmentMillis < head.Time {
+			break
+		}
+		bytes += blockstore.WholeBytes(b)
+	}
+	return bytes
 }
 
 // endRound returns the rest after this node has read all of a small store. The acceptors together have then read it several times.
