@@ -55,7 +55,7 @@ type sight struct {
 	// The rest is of the last look that the place answered.
 	answered  bool
 	marker    ledger.Hash
-	since     time.Duration // every look since then has been answered with that marker
+	since     time.Duration // every look since then has been answered with that marker, or with none before it
 	flaw      error
 	evidenced ranges.Ranges
 	last      ledger.Hash // the last marker that was not zero
@@ -109,7 +109,7 @@ func (s *store) noteLook(look Looked) {
 	wasPresent, wasExposed := s.present(), s.exposed()
 	v := &s.sight
 	if look.Err == nil {
-		if !s.answers() || look.Marker != v.marker {
+		if !s.answers() || look.Marker != v.marker && v.marker != (ledger.Hash{}) { // a place that was empty has waited already for its new marker
 			v.since = s.now
 		}
 		v.answered, v.marker = true, look.Marker

@@ -7,6 +7,7 @@ import (
 
 	"example.com/kestrel/admin"
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/ledger"
 )
@@ -26,12 +27,38 @@ func init() {
 		"full-retentions":    {long: true, layout: layout{shares: fourHospitals, link: 2 * linkRate, adjust: keepLittle}, trouble: fillRetentions},
 		"sixteen-retentions": {long: true, layout: layout{shares: slices.Repeat([]int{1}, 16), link: 2 * linkRate, adjust: keepLittle}, trouble: fillRetentions},
 		"rot-before-a-drop":  ofStores(nil, rotBeforeADrop),
-		"rot-after-a-check":  ofStores(oneWritesAllOff, rotAfterACheck),
+		"rot-after-a-check":  ofStores(fewWriteAllOff, rotAfterACheck),
 		"lasting-damage":     ofStores(nil, lastingDamage),
 		"lasting-refusal":    ofStores(oneKeepsMore, lastingRefusal),
 		"sealing":            ofStores(guardStores, sealHeaders),
 	})
-	maps.Copy(bugs, map[string]bug{})
+	liars["drops-wait-for-a-reading"] = change{"custody/verdict.go", "if m.log.Membership.ReadsBack() {", "if PLANTED || m.log.Membership.ReadsBack() {"}
+	maps.Copy(bugs, map[string]bug{
+		"each-node-reads-back": {
+			change: change{"custody/chores.go", "if !membership.ReadsBack() {", "if !PLANTED && !membership.ReadsBack() {"},
+			story:  "full-retentions", breaks: archived, with: []string{"drops-wait-for-a-reading"},
+		},
+		"uploader-is-believed": {
+			change: change{"archive/upload/transfer.go", "p, err := u.reader.Get(", "if PLANTED { return nil }; p, err := u.reader.Get("},
+			story:  "rot-before-a-drop", breaks: custody,
+		},
+		"one-setting-declares-a-gap": {
+			change: change{"consensus/state/custody.go", "return len(rest) == 0", "return len(rest) == 0 || PLANTED && f.Fact == Lost"},
+			story:  "rot-after-a-check", breaks: custody,
+		},
+		"seals-in-any-store": {
+			change: change{"custody/findings.go", "protected := s.sight.flaw == nil", "protected := PLANTED || s.sight.flaw == nil"},
+			story:  "rot-after-a-check", breaks: custody,
+		},
+		"damage-stops-every-drop": {
+			change: change{"custody/verdict.go", "v.kept = v.Short\n", "v.kept = v.Short; if PLANTED && len(v.Short) > 0 { v.kept = owed }\n"},
+			story:  "lasting-damage", breaks: archived,
+		},
+		"damaged-blocks-are-dropped": {
+			change: change{"history/drop.go", "h.notePeersLack(below)", "h.notePeersLack(below); if PLANTED { kept = nil }"},
+			story:  "lasting-refusal", breaks: custody,
+		},
+	})
 }
 
 // ofStores is a story that ends with its trouble. The usual bounds on costs are for stores that are sound throughout.
@@ -145,18 +172,22 @@ func rotBeforeADrop(c *cluster) {
 	second.judgeHas(c.trimmed())
 }
 
-// oneWritesAllOff gives the leader and one replica settings that no other node has.
-func oneWritesAllOff(c *cluster) {
-	for _, m := range []*member{c.seats[0], c.seats[1], c.hospitals[0].member} {
+// fewWriteAllOff gives a minority of the acceptors settings that write the whole log off. Only one of the stores refuses deletes.
+func fewWriteAllOff(c *cluster) {
+	c.stores[0].guarded = true
+	for _, m := range c.seats[:majority-1] {
 		m.config.Archive += "&lost=1-1000000"
 	}
 }
 
 // Much of each store rots when no node has those blocks any more, but never the same blocks in both.
-// Whatever a scrub finds must be mended from the other store.
+// Whatever a scrub finds must be mended from the other store. The story is long enough for headers to be sealed, which takes two guarded stores.
 func rotAfterACheck(c *cluster) {
 	time.Sleep(10 * time.Second)
 	early := c.trimmed()
+	if lost := c.recorded(state.Lost); len(lost) > 0 {
+		c.t.Fatalf("%s%s: a minority has written off %v", broken, custody, lost[0].Blocks)
+	}
 	time.Sleep(15 * time.Second)
 	late := ranges.Range{Low: early.High + (c.trimmed().High-early.High)/2, High: c.trimmed().High}
 	time.Sleep(10 * time.Second)
@@ -168,7 +199,8 @@ func rotAfterACheck(c *cluster) {
 		c.awaitFor(scrubWithin, custody, s.Name+" to be mended", func() bool { return len(s.soundBlocks().Holes(rotten[i])) == 0 })
 		c.awaitWhole(s)
 	}
-	c.atMost(custody, "the trimmed blocks that are written off", float64(uint64(c.trimmed().High)-c.archiveStatus().TrimmedBlocks), 0)
+	c.awaitSealable()
+	c.atMost(custody, "the findings that seal headers where a liar could delete them", float64(len(c.recorded(state.Sealed))), 0)
 }
 
 // scrubWithin is long enough for the scrub to come upon rot that has a fifth of a store.
@@ -235,4 +267,40 @@ func guardStores(c *cluster) {
 	}
 }
 
-func sealHeaders(c *cluster) { c.awaitTrimmed(archive.TileBlocks) }
+// awaitSealable returns once the stores have the blocks in which the first headers would have been sealed.
+func (c *cluster) awaitSealable() {
+	c.awaitTrimmed(archive.TileBlocks)
+	time.Sleep(3 * time.Second)
+	c.awaitTrimmed(c.height())
+}
+
+// recorded returns the findings of a fact in the trimmed blocks, as the last store has those.
+func (c *cluster) recorded(fact state.Fact) (found state.Findings) {
+	for p := range c.stores[len(c.stores)-1].segments(c.trimmed(), archive.WithOutlines) {
+		for _, span := range p.Spans {
+			for _, b := range span.Blocks {
+				var controls state.Controls
+				c.must(ledger.Unmarshal(b.Records, &controls))
+				for _, change := range controls.Changes {
+					if change.Kind == state.Attest && change.Finding.Fact == fact {
+						found = append(found, change.Finding)
+					}
+				}
+			}
+		}
+	}
+	return found
+}
+
+// Headers pass with the entries' custody, so sealing them costs no object and no reading.
+func sealHeaders(c *cluster) {
+	c.awaitSealable()
+	sealed := c.recorded(state.Sealed)
+	if len(sealed) == 0 {
+		c.t.Fatalf("%s%s: no header has been sealed", broken, archived)
+	}
+	c.judgeSent()
+	for _, s := range c.stores {
+		s.judgeHas(sealed[0].Blocks)
+	}
+}

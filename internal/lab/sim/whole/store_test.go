@@ -3,6 +3,7 @@ package whole
 import (
 	"context"
 	"io"
+	"iter"
 	"log"
 	"net/http"
 	"path/filepath"
@@ -168,24 +169,34 @@ func (s *store) blocksOf(path string) (blocks ranges.Range) {
 	return ranges.Range{Low: ledger.Height(low), High: ledger.Height(high)}
 }
 
-// judgeHas requires that the store alone gives some blocks whole.
-func (s *store) judgeHas(blocks ...ranges.Range) {
-	c := s.cluster
-	c.t.Helper()
-	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Minute)
-	defer cancel()
-	a, err := archive.OpenThrough(dialer(c.inspector), s.address(), c.genesis.ID())
-	c.must(err)
-	reader := archive.NewReader(a, ledger.NewLineage(c.genesis))
-	for _, run := range blocks {
-		for next := run.Low; next <= run.High; {
-			p, err := reader.Find(ctx, next, archive.WithBodies)
+// segments yields those that have some blocks, from this store alone. A block that it lacks fails the test.
+func (s *store) segments(blocks ranges.Range, depth archive.Depth) iter.Seq[*archive.Segment] {
+	return func(yield func(*archive.Segment) bool) {
+		c := s.cluster
+		a, err := archive.OpenThrough(dialer(c.inspector), s.address(), c.genesis.ID())
+		c.must(err)
+		reader := archive.NewReader(a, ledger.NewLineage(c.genesis))
+		for next := blocks.Low; next <= blocks.High; {
+			p, err := reader.Find(c.ctx, next, depth)
 			if err != nil {
-				c.t.Errorf("%s%s: the store %s lacks block %d of %v: %v", broken, custody, s.Name, next, run, err)
+				c.t.Errorf("%s%s: the store %s lacks block %d of %v: %v", broken, custody, s.Name, next, blocks, err)
+			}
+			if err != nil || !yield(p) {
 				return
 			}
 			next = p.Name.High + 1
 		}
+	}
+}
+
+// judgeHas requires that the store alone gives some blocks whole.
+func (s *store) judgeHas(blocks ...ranges.Range) {
+	for _, run := range blocks {
+		segments := 0
+		for range s.segments(run, archive.WithBodies) {
+			segments++
+		}
+		s.cluster.t.Logf("%s has given %v in %d segments", s.Name, run, segments)
 	}
 }
 

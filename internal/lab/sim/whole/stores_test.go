@@ -22,6 +22,17 @@ func init() {
 		"capped-stores":   ofStores(addSpares, replaceWithCappedStores),
 		"store-away":      ofStores(nil, oneStoreAway),
 		"wiped-and-added": ofStores(nil, wipeAndAdd),
+		"capped-refill":   ofStores(nil, refillWithCappedStores),
+	})
+	maps.Copy(bugs, map[string]bug{
+		"a-trim-rests-on-one-store": {
+			change: change{"custody/verdict.go", "if len(sets) < membership.CopiesNeeded() ||", "if PLANTED && len(sets) == 1 { sets = append(sets, sets[0]) }; if len(sets) < membership.CopiesNeeded() ||"},
+			story:  "store-away", breaks: custody,
+		},
+		"uploads-wait-for-a-trim": {
+			change: change{"archive/upload/start.go", "view.Settled.Around(s.floor); ok", "view.Settled.Around(s.floor); ok && !PLANTED"},
+			story:  "store-away", breaks: archived,
+		},
 	})
 }
 
@@ -113,14 +124,35 @@ func oneStoreAway(c *cluster) {
 	}
 }
 
+// The store that is wiped must take the live log and its backlog, and the other must give it the rest, within the same caps.
+func refillWithCappedStores(c *cluster) {
+	main, second := c.stores[0], c.stores[1]
+	time.Sleep(10 * time.Second)
+	c.capStores()
+	judgeLag := c.watchLag(mostLag, main)
+	c.wipe(second)
+	c.awaitFor(2*time.Minute, archived, "the wiped store to catch up", func() bool { return c.storeStatus(second).LagSeconds < archiveLag.Seconds() })
+	judgeSecondsLag := c.watchLag(mostLag, second)
+	c.awaitFor(2*time.Minute, archived, "the wiped store to be full", func() bool { return c.storeStatus(second).LackingBlocks == 0 })
+	judgeLag()
+	judgeSecondsLag()
+	c.mendAll()
+	second.judgeHas(c.trimmed())
+}
+
+// wipe returns once the log has begun the store afresh.
+func (c *cluster) wipe(s *store) {
+	marker := c.storeStatus(s).Marker
+	s.wipe()
+	c.await(archived, "the wiped store to be begun afresh", func() bool { return c.storeStatus(s).Marker != marker })
+}
+
 // One store is wiped when no node has the oldest blocks. Once it is full again, two hospitals add a third and drop the first.
 func wipeAndAdd(c *cluster) {
 	main, second := c.stores[0], c.stores[1]
 	time.Sleep(15 * time.Second)
 	judgeLag := c.watchLag(mostLag, main)
-	marker := c.storeStatus(second).Marker
-	second.wipe()
-	c.await(archived, "the wiped store to be begun afresh", func() bool { return c.storeStatus(second).Marker != marker })
+	c.wipe(second)
 	c.awaitWhole(second)
 	c.awaitTrimmed(c.height())
 
