@@ -12,8 +12,8 @@ func TestASecondRequestWithTheSameContentIsNoResend(t *testing.T) {
 	l := new(fakeLog)
 	north, south := l.bridge(t, "north"), l.bridge(t, "south")
 	for _, status := range []int{201, 200} {
-		north.create(withID("fill-1", order("1")), keyA).is(status, `"code":"1"`)
-		north.create(withID("fill-2", order("1")), keyB).is(status, `"code":"3"`)
+		north.create(withID("fill-1", order("1")), keyA).is(status, `"code":"2"`)
+		north.create(withID("fill-2", order("1")), keyB).is(status, `"code":"5"`)
 	}
 	north.create(withID("fill-3", order("1")), keyA).is(409, "Idempotency-Key")
 	for _, b := range []testBridge{north, south} {
@@ -100,7 +100,7 @@ func TestCriteriaThatWouldMissTheirOwnOrderAreRefused(t *testing.T) {
 func TestADispenseContainsNoOtherPatientsOrder(t *testing.T) {
 	const annByNumber = `{"identifier":{"system":"urn:nhs","value":"ann"}}`
 	for subject, status := range map[string]int{
-		annByNumber: 201, `{"reference":"Patient/77"}`: 201, `{"display":"Ann"}`: 201,
+		annByNumber: 201, `{"reference":"Patient/77"}`: 201, `{"display":"Ann"}`: 422,
 		strings.Replace(annByNumber, "ann", "bob", 1): 422, `{"reference":"Patient/78"}`: 422, `{"reference":"#bob"}`: 422,
 	} {
 		b := new(fakeLog).bridge(t, "north")
