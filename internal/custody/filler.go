@@ -69,9 +69,6 @@ func (f *filler) tick(others []*store, settled ledger.Height, awaited ranges.Ran
 // wanted returns the blocks that the store lacks and that no uploader will give it.
 func (f *filler) wanted(settled ledger.Height) ranges.Ranges {
 	settled = max(settled, f.markedBelow)
-	if has := f.record.Has; len(has) > 0 {
-		settled = max(settled, has[len(has)-1].Low)
-	}
 	membership := f.log.Membership
 	return membership.Lacks(&f.record).Within(below(settled)).Union(f.record.Damaged.Minus(f.record.Has).Minus(membership.Custody.Lost))
 }

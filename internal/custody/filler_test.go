@@ -238,3 +238,12 @@ func TestLotsThatNoOneHasHoldUpNoOthersAndEachHasItsTurn(t *testing.T) {
 	r.want("stored", r.witnessed(state.Stored), blocks(1, lotBlocks))
 	r.want("tried", tried, blocks(lotBlocks+1, trimmed))
 }
+
+func TestSignaturesThatOnlyTheLeaderHasOfTrimmedBlocksHoldUpNoTrim(t *testing.T) {
+	r := newRig(t, 0, "main", "second")
+	r.setHas("main", blocks(1, 100))
+	r.give(Attested{Store: "main", Marker: markers["main"], Blocks: blocks(200, 200, 300, 300, 400, 400, trimmed+1, trimmed+20)})
+	if proposed := r.witnessed(state.Stored); !proposed.Has(trimmed + 1) {
+		t.Errorf("the leader proposes only %v", proposed)
+	}
+}

@@ -57,8 +57,12 @@ func (s *store) uploadFindings() (found state.Findings) {
 		return nil
 	}
 	runs := s.attested.Blocks.Minus(s.record.Has).Minus(s.record.Damaged)
-	if s.leads() { // the runs above a hole soon join these
-		runs = runs[:min(len(runs), 2)]
+	if s.leads() { // the runs above a hole soon join those below it. One that KeepFrom has passed may never find witnesses
+		passed := 0
+		for passed < len(runs) && runs[passed].High < s.log.Membership.KeepFrom {
+			passed++
+		}
+		runs = slices.Concat(runs[passed:min(len(runs), passed+2)], s.fewOf(runs[:passed]))
 	}
 	for _, run := range runs {
 		found = append(found, s.finding(state.Stored, run))

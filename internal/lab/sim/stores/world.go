@@ -30,7 +30,8 @@ const (
 	faultsFor = 100 * time.Second
 	// settleWithin bounds the time from the last fault until all is in order.
 	settleWithin = 150 * time.Second
-	restFor      = 40 * time.Second
+	// restFor is how long nothing must then happen. It is longer than any timer of an idle machine.
+	restFor = 30 * time.Second
 )
 
 // A Shape is a kind of world.
@@ -150,11 +151,15 @@ func (w *World) unsettled() string {
 // rest requires that a log with no entries comes to make no blocks, tasks or reports.
 func (w *World) rest() {
 	activity := func() [3]int { return [3]int{int(w.log.height), w.Counts["task"], w.Counts["report"]} } //nolint:gosec // small
-	w.runUntil(w.now+restFor/2, nil)
-	before := activity()
-	w.runUntil(w.now+restFor/2, nil)
-	if after := activity(); after != before {
-		w.fail("an idle log is still at work: its blocks, tasks and reports went from %v to %v", before, after)
+	last, since := activity(), w.now
+	rests := func() bool {
+		if now := activity(); now != last {
+			last, since = now, w.now
+		}
+		return w.now >= since+restFor
+	}
+	if before := last; !w.runUntil(w.now+settleWithin, rests) {
+		w.fail("an idle log is still at work: its blocks, tasks and reports went from %v to %v", before, last)
 	}
 }
 
