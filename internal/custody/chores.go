@@ -39,6 +39,9 @@ type chores struct {
 	// read is the due blocks that this node has read back. It is used only until the log lists its stores.
 	read   ranges.Ranges
 	readAt time.Duration
+	// waitsFor is the last block that was due and unread at waitsSince, or 0 once all up to it have been read.
+	waitsFor   ledger.Height
+	waitsSince time.Duration
 }
 
 type slot struct {
@@ -179,7 +182,7 @@ func (c *chores) noteReading(f Found) {
 // forgetReadings is for a store that has gone away or come back.
 func (c *chores) forgetReadings() {
 	c.stop()
-	c.read = nil
+	c.read, c.waitsFor = nil, 0
 }
 
 // readBack reads what this node would drop, oldest first, until the log lists its stores.
@@ -191,6 +194,11 @@ func (c *chores) readBack() {
 	}
 	c.read = c.readings().Common(c.holding.Due).Common(c.has())
 	wanted := c.holding.Due.Common(c.owed()).Common(c.has()).Minus(c.read)
+	if len(wanted) == 0 {
+		c.waitsFor = 0
+	} else if wanted[0].Low > c.waitsFor {
+		c.waitsFor, c.waitsSince = top(wanted), c.now
+	}
 	if len(wanted) == 0 || c.exposed() || !c.free(&c.readingBack) {
 		return
 	}
@@ -201,6 +209,11 @@ func (c *chores) readBack() {
 		c.read, c.readAt = c.read.Union(d.Sound), c.now
 		return len(d.Sound)+len(d.Missing) > 0
 	})
+}
+
+// readsTooSlowly reports whether some drop has long been waiting for its blocks to be read back.
+func (c *chores) readsTooSlowly() bool {
+	return c.log.Membership.ReadsBack() && c.reliable() && c.waitsFor > 0 && c.now > c.waitsSince+readingLasts && !c.leaves()
 }
 
 // readings returns the blocks that this node may drop on its own reading.

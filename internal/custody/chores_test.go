@@ -187,3 +187,14 @@ func TestUntilTheSwitchEachAcceptorReadsMendedBlocksForItself(t *testing.T) {
 		t.Errorf("it has sent nodes of version 8 %+v", r.sent)
 	}
 }
+
+func TestADropThatWaitsLongForItsReadingIsReported(t *testing.T) {
+	r := oldRig(t, 5)
+	r.give(Holding{Due: blocks(1, 3000)})
+	r.wait(readingLasts - time.Second)
+	r.wantSaid(r.verdict().Problems, "")
+	r.wait(2 * time.Second)
+	r.wantSaid(r.verdict().Problems, "too slow to read back")
+	r.readAll(nil)
+	r.wantSaid(r.verdict().Problems, "")
+}

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -59,7 +60,7 @@ func (f *filler) tick(others []*store, settled ledger.Height, awaited ranges.Ran
 	if len(wanted) == 0 && !stocks {
 		return
 	}
-	p := plan{filler: f, wanted: wanted, fresh: wanted, stockAt: stockAt, free: f.window(), hopeless: hopelessWindow}
+	p := plan{filler: f, wanted: wanted, stockAt: stockAt, free: f.window(), hopeless: hopelessWindow}
 	p.elsewhere = inAtLeast(1, others, func(s *store) bool { return s.present() || !s.addressed() })
 	p.goOn()
 	p.choose(awaited)
@@ -102,8 +103,9 @@ type plan struct {
 
 // goOn advances the lots that are under way, and then begins again those that have rested.
 func (p *plan) goOn() {
+	var taken ranges.Ranges
 	for _, l := range p.lots {
-		p.fresh = p.fresh.Minus(setOf(l.blocks))
+		taken = append(taken, l.blocks)
 		if l.copier != nil {
 			l.advance(p.filler, p.wanted.Within(l.blocks), p.dateFor(l))
 		}
@@ -111,6 +113,8 @@ func (p *plan) goOn() {
 			p.count(l)
 		}
 	}
+	slices.SortFunc(taken, func(a, b ranges.Range) int { return cmp.Compare(a.Low, b.Low) })
+	p.fresh = p.wanted.Minus(taken)
 	for _, l := range p.lots {
 		if l.copier == nil && p.now >= l.restUntil && (l.stocks || p.free > 0 && (p.hopeless > 0 || p.elsewhere.Overlaps(l.blocks))) {
 			p.begin(l)

@@ -264,8 +264,8 @@ func (n *node) send(r Report, to ...ledger.Key) {
 	if slices.Contains(to, n.config.Self) {
 		n.own = append(n.own, r)
 	}
-	if to = without(to, n.config.Self); len(to) > 0 {
-		n.effects.Send = append(n.effects.Send, Envelope{to, r})
+	if others := without(to, n.config.Self); len(others) > 0 {
+		n.effects.Send = append(n.effects.Send, Envelope{others, r})
 	}
 }
 

@@ -18,6 +18,9 @@ func (m *Machine) problems(v *Verdict, listed []*store) (sentences []string) {
 		if heldUp || m.log.Following && s.archivers.Has(m.config.Self) {
 			sentences = append(sentences, s.placeProblem(listed))
 		}
+		if s.chores.readsTooSlowly() {
+			sentences = append(sentences, "the archive is too slow to read back what this node would drop, so its disk is filling")
+		}
 		damaged := s.missing
 		if s.witnesses() {
 			damaged = damaged.Union(s.record.Damaged)

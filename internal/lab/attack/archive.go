@@ -20,7 +20,7 @@ import (
 )
 
 func init() {
-	cluster := dev.Options{Retain: 1 << 20, Archive: ownArchive}
+	cluster := dev.Options{Retain: 1 << 20, Archive: ownArchive, Copies: 1} // no second store makes up for the first
 	register(Attack{
 		Name:    "archive",
 		Story:   "an acceptor fills the archive's folder with links to /dev/zero, pipes and huge files, and signs that they are segments",
@@ -35,10 +35,8 @@ func init() {
 		Story:   "an acceptor uploads nothing, and signs that every block is in the archive",
 		Cluster: cluster,
 		Play:    func(ctx context.Context, s *Scene) error { return playArchive(ctx, s, false) },
-		// Either fix alone defeats it: the second hospital, or the look at the archive before a drop.
 		WithoutFix: []plant.Edit{
-			{File: "internal/archive/archiver/archivers.go", Old: "return len(c.acceptors) == 1 && ", New: "return true || "},
-			{File: "internal/archive/archiver/declared.go", Old: "case excused || !membership", New: "case true || excused || !membership"},
+			{File: "internal/custody/archivers.go", Old: "return len(a.acceptors) == 1 && ", New: "return true || "},
 		},
 	})
 }

@@ -17,13 +17,13 @@ func init() {
 		Name:     "ghost-segment",
 		Story:    "a leader archives an order in a segment that runs on to a block which it then drops, so that no node would ever read the segment",
 		Lockstep: true,
-		Cluster:  dev.Options{Archive: ownArchive},
+		Cluster:  dev.Options{Archive: ownArchive, Copies: 1},
 		Rate:     noLoad,
 		Play:     playGhostSegment,
 		// Either fix alone defeats it: the wait for the segment's last block, or the comparison with it.
 		WithoutFix: []plant.Edit{
-			{File: "internal/archive/archiver/archiver.go", Old: "k.reader.Accept = k.checkBranch", New: ""},
-			{File: "internal/archive/archiver/claims.go", Old: "max(tip.Height, attestation.Through) <= status.Committed.Height", New: "tip.Height <= status.Committed.Height"},
+			{File: "internal/archive/upload/uploader.go", Old: "u.reader.Accept = u.checkBranch", New: ""},
+			{File: "internal/archive/upload/claims.go", Old: "max(tip.Height, attestation.Through) <= committed.Height", New: "tip.Height <= committed.Height"},
 		},
 	})
 }

@@ -25,7 +25,7 @@ func init() {
 	register(Attack{
 		Name:    "withhold",
 		Story:   "a node puts objects that the bucket gives to no one else, under names that are listed before the true segments",
-		Cluster: dev.Options{Retain: 1 << 20, Archive: ownBucket},
+		Cluster: dev.Options{Retain: 1 << 20, Archive: ownBucket, Copies: 1},
 		Play:    playWithhold,
 		WithoutFix: []plant.Edit{
 			{File: "internal/archive/reader.go", Old: "return found == nil && ctx.Err() == nil", New: "return found == nil && (err == nil || Lacks(err))"},

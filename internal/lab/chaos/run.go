@@ -140,7 +140,7 @@ func (r *run) shape() faults.Options {
 		replicas = relayReplicas
 	}
 	return faults.Options{Acceptors: r.Acceptors, Spares: wantSpares, Replicas: replicas, Retain: r.Retain, Archive: r.Retain > 0,
-		ReplaceAfter: stories[r.Story].replaceAfter, OneCopy: r.OneCopy, Plant: r.Plant}
+		OneStore: stories[r.Story].oneStore, ReplaceAfter: stories[r.Story].replaceAfter, OneCopy: r.OneCopy, Plant: r.Plant}
 }
 
 // record writes the history and the timeline.

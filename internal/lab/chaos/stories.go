@@ -31,6 +31,7 @@ const (
 type story struct {
 	tell         func(*run, context.Context) error
 	retain       int64
+	oneStore     bool // so that no second store makes up for what an outage does to the first
 	replaceAfter time.Duration
 }
 
@@ -47,9 +48,9 @@ var stories = map[string]story{
 	"late-node":            {tell: (*run).lateNode},
 	"replace-all":          {tell: (*run).replaceAll},
 	"rolling-restart":      {tell: (*run).rollingRestart},
-	"long-outage":          {tell: (*run).longOutage, retain: 1 << 20},
-	"archive-unmounted":    {tell: away(faults.Unmounted).tell, retain: 1 << 20},
-	"archive-swapped":      {tell: away(faults.Swapped).tell, retain: 1 << 20},
+	"long-outage":          {tell: (*run).longOutage, retain: 1 << 20, oneStore: true},
+	"archive-unmounted":    {tell: away(faults.Unmounted).tell, retain: 1 << 20, oneStore: true},
+	"archive-swapped":      {tell: away(faults.Swapped).tell, retain: 1 << 20, oneStore: true},
 	"archive-damaged":      {tell: (*run).archiveDamaged, retain: 32 << 20},
 	"self-healing":         {tell: (*run).selfHealing, replaceAfter: 5 * time.Second},
 

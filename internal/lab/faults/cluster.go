@@ -45,6 +45,8 @@ type Options struct {
 	Retain int64
 	// Archive gives the cluster a folder to archive to.
 	Archive bool
+	// OneStore makes that folder the only store, so that its faults leave no other copy. Otherwise a second is out of their reach.
+	OneStore bool
 	// ReplaceAfter is how long a member may be dead before a spare takes over; 0 is never.
 	ReplaceAfter time.Duration
 	// OneCopy sets [link] one_copy on every node.
@@ -95,6 +97,9 @@ func (c *Cluster) found(ctx context.Context, o Options) (err error) {
 	}
 	if o.Archive {
 		options.Archive = "file://" + c.path(archiveLink)
+		if o.OneStore {
+			options.Copies = 1
+		}
 		if err := errors.Join(os.Mkdir(c.ArchiveDir(), 0o700), c.SetArchiveDown(false)); err != nil {
 			return err
 		}

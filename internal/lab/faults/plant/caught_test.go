@@ -45,7 +45,7 @@ var hunts = map[string]hunt{
 	"outage-counts-as-archived": {story: "long-outage", rules: []check.Rule{check.Kept}},
 	"marks-any-place":           {story: "archive-unmounted", rules: []check.Rule{check.Kept}},
 	"any-marker-will-do":        {story: "archive-swapped", rules: []check.Rule{check.Kept}},
-	"archive-unwatched":         {story: "archive-damaged", rules: []check.Rule{check.Kept}},
+	"one-store-will-do":         {story: "archive-damaged", rules: []check.Rule{check.Kept}},
 	"no-election":               {only: []string{"kill"}, rules: []check.Rule{check.Progress}},
 	"no-quorum-is-final":        {story: "bare-majority", rules: []check.Rule{check.Errors}},
 }

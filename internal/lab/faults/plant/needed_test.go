@@ -57,7 +57,7 @@ var fixes = []fix{
 	},
 	{
 		"status-of-copies", commands, "TestTheStatusSaysWhatOnlyTheArchiveHasUntilNodesHaveCopiedIt", "the status owns up",
-		edit("internal/node/archive.go", "uint64(status.ArchiveOnlyBelow())", "uint64(0)"),
+		edit("internal/node/archive_status.go", "uint64(status.ArchiveOnlyBelow())", "uint64(0)"),
 	},
 	{
 		"no-role-without-archive", commands, "TestANodeWithNoAddressForTheArchiveGetsNoRole", "You may switch off n1",
