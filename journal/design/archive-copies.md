@@ -1,5 +1,7 @@
 # The archive is not the only copy, and its work is done once
 
+**Partly superseded** by [two stores](two-stores.md): a release waits only for blocks that are in no store.
+
 **The problems**, from an independent check of 0ec0944. Seven routine replacements left the archive as the only copy, though no node had a
 retention limit, and the status said that three more failures were safe. Leavers were released while the archive was failing. An acceptor with no address
 for the archive called archived entries discarded. And the bucket took in 1.3 times the log and sent out 1.8, or two and four times when nodes were slow.

@@ -1,5 +1,7 @@
 # An archive that two hospitals answer for
 
+**Partly superseded** by [two stores](two-stores.md): no node looks at the archive before a drop. The rota and the attestations are in force.
+
 ## The problem
 
 The first archive had one acceptor upload, and all seven read everything back. Independent checks found three faults.

@@ -1,5 +1,7 @@
 # What a safe release costs
 
+**Superseded** by [two stores](two-stores.md): a release reads nothing.
+
 ## The problem
 
 A leaver is now kept until [what it alone holds has been read back](../bugs/archive/bug-dead-leaver-was-released-unread.md), and until [most acceptors have restocked](../bugs/archive/bug-swaps-left-the-archive-as-the-only-copy.md).

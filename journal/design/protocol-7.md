@@ -1,5 +1,7 @@
 # Protocol version 7
 
+**Partly superseded** by [two stores](two-stores.md): checks and the scrub's cursors end when the log lists its stores.
+
 One version carries every change to what nodes agree on, so that a consortium switches once. This page has the reasons for its fields.
 
 ## A new log begins at 7

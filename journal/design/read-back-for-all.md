@@ -1,5 +1,7 @@
 # The archive is read back for all
 
+**Superseded** by [two stores](two-stores.md).
+
 Every node read back all that it dropped. At the peak that asks 9 GB/s of one store for 70 nodes, and their disks were filling within 80 s.
 Every member also owed every header, and each start sent the scrub back to block 1. [Version 7](protocol-7.md) has the fields. This page is about who fills them.
 

@@ -1,5 +1,7 @@
 # A replacement at any age
 
+**Partly superseded** by [two stores](two-stores.md): headers pass with the same custody as entries, and are not sealed apart.
+
 ## The problem
 
 Every benchmark had used a young log. `kestrel-lab age --blocks` made old ones, and showed two gates that grew with the log.
