@@ -20,9 +20,10 @@ func init() {
 		Cluster:  dev.Options{Archive: ownArchive, Copies: 1},
 		Rate:     noLoad,
 		Play:     playGhostSegment,
-		// Either fix alone defeats it: the wait for the segment's last block, or the comparison with it.
+		// Each fix alone defeats it: the wait for the segment's last block, or the comparison with it, by the checker or by the scrub.
 		WithoutFix: []plant.Edit{
 			{File: "internal/archive/upload/uploader.go", Old: "u.reader.Accept = u.checkBranch", New: ""},
+			{File: "internal/archive/verify/branch.go", Old: "f.linked.Accept = accept", New: "_ = accept"},
 			{File: "internal/archive/upload/claims.go", Old: "max(tip.Height, attestation.Through) <= committed.Height", New: "tip.Height <= committed.Height"},
 		},
 	})
