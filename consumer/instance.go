@@ -33,7 +33,7 @@ const (
 
 const (
 	tick = 100 * time.Millisecond
-	// An instance looks for new records this often while any is due, and this often otherwise. Its reader sees most of them sooner.
+	// An instance looks for new records this often while any is due, once a beat while it has a peer, and this often otherwise. Its reader sees most of them sooner.
 	busyPoll, idlePoll = 250 * time.Millisecond, 5 * time.Second
 	// After it takes over, an instance frees no shard for as long as a peer's death could go unnoticed. One in a crash loop joins again and again.
 	shareAfter = deadAfter + answerWithin
@@ -152,6 +152,9 @@ func (in *instance) coordinate(ctx context.Context) error {
 
 func (in *instance) shouldLook() bool {
 	poll := idlePoll
+	if len(in.peers) > 0 {
+		poll = beat
+	}
 	for _, m := range in.current.Instances {
 		if m.Due {
 			poll = busyPoll
@@ -212,13 +215,15 @@ func (in *instance) checkSettings() error {
 	return in.checkVariant()
 }
 
-// checkVariant fails once an earlier instance with another variant has shown that it is alive.
+// checkVariant fails once an instance with another variant has shown that it is alive, unless that one joined later and will itself end.
 func (in *instance) checkVariant() error {
+	later := false
 	for _, m := range in.current.Instances {
 		p, known := in.peers[m.ID]
 		switch {
 		case m.ID == in.id:
-			return nil
+			later = true
+		case later && (!m.blindToVariants || in.Variant == ""):
 		case known && m.Wrote != p.Wrote && m.Variant != "" && m.Variant != in.Variant:
 			return fmt.Errorf("%w: an instance of the consumer %s runs %s, and this one %s: stop all before you change that", client.ErrInvalid, in.Name, m.Variant, in.Variant)
 		}

@@ -12,9 +12,9 @@ import (
 // A matter is what an ask is for.
 type matter struct {
 	verb   ledger.Verb
-	leaver ledger.Key
+	leaver ledger.Key // or the node whose revocation is pending: see enforce.go
 	store  string
-	number uint64 // the days, the version, the copies, the block in which the leaver lost its roles, or a place in storeVerbs
+	number uint64 // the days, the version, the copies, a place in storeVerbs, or the block in which the leaver lost its roles or the revocation was asked for
 }
 
 // An ask awaits another hospital's. An operator has at most one for each verb and leaver.
