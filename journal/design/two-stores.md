@@ -75,11 +75,11 @@ In the simulator, on its own clock:
 
 | Case | Result |
 |---|---|
-| a new store after a year of the peak, under load; 32 archivers, a second for each task | FILL_YEAR |
-| 8 archivers, half a second for each task | FILL_LIAR |
-| 4 archivers, two minutes for each task | FILL_SLOW |
+| a new store after a year of the peak, under load; 32 archivers, a second for each task | 736 lots in 30 s, by 31 nodes at once, in 9 runs; trims kept up |
+| 8 archivers, half a second for each task | 599 lots in a minute; 568 if one of them lies or never finishes |
+| 4 archivers, two minutes for each task | 40 lots in 14 minutes, with 178 tasks where 80 would do: the first turns end too soon |
 
-One tick of the leader's machine, with its verdict, takes 9 µs at that age. With 1,024 runs in each store, which is the most that the log records, it took 56 ms until the lots were cut out of the set in one pass. It now takes BENCH.
+One tick of the leader's machine, with its verdict, takes 9 µs at that age. With 1,024 runs in each store, which is the most that the log records, it took 56 ms until the lots were cut out of the set in one pass. It then took 18 ms. Both are single runs on a busy machine.
 
 ## The simulator
 
@@ -92,7 +92,15 @@ So the faults go by the promise: a ghost knows which blocks have borne a strike 
 
 | Planted bug | First seed that caught it |
 |---|--:|
-PLANTS
+| a short block is dropped under pressure | 3 |
+| one pair checks both stores | 75 |
+| a trim rests on one store | 4 |
+| a store is dropped before the others have its blocks; before they are stocked | 6; 7 |
+| one worker's word is enough | 9 |
+| a leaver goes with the last copy | 2 |
+| a drop reads nothing before the switch | 2 |
+| no node stores what it alone holds | 169 |
+| a report of damage is not followed up | 4 |
 
 With a trim that rests on one store alone, no entry is lost until a node's disk goes too, since nodes keep what is short. The first version of the check missed the release of a last copy altogether, because other nodes usually held one. It now counts that as a loss.
 
@@ -100,11 +108,11 @@ With a trim that rests on one store alone, no entry is lost until a node's disk 
 
 | Seeds | Fault | Cure |
 |---|---|---|
-| 1 in 23, with another bug planted | a liar said that it had stocked a store. Each check failed, and only the reader was ever changed | three readers at most, and then another copier |
-| 2 in 3,000 | the leader proposed only the two lowest runs that were attested. After a recovery those could be runs that no other node had heard of, and trims stopped for good | runs that `KeepFrom` has passed come last, and take turns |
+| the 15th, with another bug planted | a liar said that it had stocked a store. Each check failed, and only the reader was ever changed | three readers at most, and then another copier |
+| 3 in 8,000 | after a recovery, trims stopped for good. The leader's lowest attested run reached below `KeepFrom`, where no other node had the signatures, so it found no witnesses | a run is cut at `KeepFrom`. The first cure only put wholly older runs last, and a later seed failed again |
 | 2 in 700 | after a store had allowed deletes, an acceptor went on reading back blocks that the others had trimmed | it reads only what is above `KeepFrom` |
 
-Two alarms were the model's own. It took the trim above for a breach. And its check of stocking passed over the newest objects by count, where the real one goes by the block that began the departure.
+Three alarms were the model's own. It took the trim above for a breach. And its check of stocking passed over the newest objects by count, where the real one goes by the block that began the departure. And it gave an idle log a fixed 20 s to come to rest, where a slow store's last readings took longer; it now waits for 30 s of quiet.
 
 ## Given up
 
