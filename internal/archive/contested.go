@@ -14,8 +14,30 @@ import (
 
 // Contested returns the segments that end among some heights, and claim a block that another segment claims too. It reads only names.
 // A search for a block stops at the first sound segment, so it may never meet the others.
-func (r *Reader) Contested(ctx context.Context, heights disk.Range) (contested []Name, err error) {
-	names, err := r.segmentsNear(ctx, heights)
+//
+// In a [Union] every block is claimed once by each store. So each store is searched by itself, and its last segment among the heights is
+// returned too: if that is on the branch, so are the store's uncontested segments before it.
+func (r *Reader) Contested(ctx context.Context, heights disk.Range) (contested []Name, _ error) {
+	stores, several := r.archive.bucket.(union)
+	if !several {
+		names, err := r.segmentsNear(ctx, heights)
+		return overlapping(names, heights), err
+	}
+	for _, store := range stores {
+		names, err := (&Reader{archive: store, lineage: r.lineage, anyBranch: r.anyBranch}).segmentsNear(ctx, heights)
+		if err != nil {
+			return nil, err
+		}
+		contested = append(contested, overlapping(names, heights)...)
+		if names = slices.DeleteFunc(names, func(n Name) bool { return !heights.Has(n.High) }); len(names) > 0 {
+			contested = append(contested, slices.MaxFunc(names, func(a, b Name) int { return cmp.Compare(a.High, b.High) }))
+		}
+	}
+	return contested, nil
+}
+
+// overlapping returns those of some segments that end among the heights, and overlap another.
+func overlapping(names []Name, heights disk.Range) (contested []Name) {
 	slices.SortFunc(names, func(a, b Name) int { return cmp.Compare(a.Low, b.Low) })
 	var claimed ledger.Height // the highest so far
 	for i, n := range names {
@@ -25,7 +47,7 @@ func (r *Reader) Contested(ctx context.Context, heights disk.Range) (contested [
 		}
 		claimed = max(claimed, n.High)
 	}
-	return contested, err
+	return contested
 }
 
 // segmentsNear returns the names of the segments that may overlap those which end among some heights.
