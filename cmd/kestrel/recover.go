@@ -29,7 +29,7 @@ func signRecoveryCommand(dir *string) *cobra.Command {
 	var proof, profile string
 	var losses *lossFlags
 	cmd := &cobra.Command{
-		Use:   "recover --dir DIR --key FILE [--keep DATA,...] [--archive URL] [--evidence SOURCE,...] --nodes NAME=SEAT,...",
+		Use:   "recover --dir DIR --key FILE [--keep DATA,...] [--archive URL]... [--evidence SOURCE,...] --nodes NAME=SEAT,...",
 		Short: "The last resort: sign that the log goes on in a new era, from what is left of it",
 		Long: `Sign that the log goes on from the last block that survives whole in some nodes'
 data folders and the archive, with the named nodes as its acceptors and
@@ -66,7 +66,7 @@ See "The last resort" in docs/operate/runbook.md.`,
 	flags := cmd.Flags()
 	flags.StringVar(&r.KeyFile, "key", "", "the recovery key's `FILE` (default: where found left it)")
 	flags.StringSliceVar(&r.Folders, "keep", nil, "the `DATA` folders, or copies, of stopped nodes on the branch to keep")
-	flags.StringVar(&r.Archive, "archive", "", "the archive's `URL`, if there is one and it holds that branch")
+	flags.StringArrayVar(&r.Stores, "archive", nil, "the `URL` of a store that holds that branch; repeat it for each, so that what one lacks comes from another")
 	flags.StringSliceVar(&r.Nodes, "nodes", nil, "the next acceptors and matchmakers, each as the `NAME=SEAT` from kestrel node draw-seat; a dry run needs only names")
 	flags.StringVar(&proof, "proof", "", "after a fork, the proof `FILE` (default: those that the kept nodes saved)")
 	flags.StringSliceVar(&r.Revoke, "revoke", nil, "the `NAME`s of keys to revoke, such as any that were revoked in the blocks that are lost")
@@ -141,6 +141,10 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		text += "\nTHE LOG HAS AN ARCHIVE, AND IT WAS NOT GIVEN. Any later entries in it are given up and not saved: give its URL to `kestrel orphans`, which lists them. " +
 			"Unless it holds the other branch of a fork, run this again with --archive before any node is given an era, and with --unused if one was signed."
 	}
+	if r.StoresLeftOut > 0 {
+		text += fmt.Sprintf("\n%d OF THE LOG'S STORES WERE NOT READ, and may have entries that the others lack. Unless they are lost for good, "+
+			"run this again with --archive for each before any node is given an era, and with --unused if one was signed.", r.StoresLeftOut)
+	}
 	if r.Rival != nil {
 		text += fmt.Sprintf("\nTHE LOG HAS FORKED. The folders' branch is kept, and the archive's, which goes to position %d, is given up. "+
 			"Run an audit of both, and make sure that the folders are of the branch to keep.", r.Rival.End())
@@ -173,6 +177,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	result["start_would_keep_more"] = r.Startable
 	result["archive_on_other_branch"] = r.Rival != nil
 	result["archive_left_out"] = r.ArchiveLeftOut
+	result["stores_left_out"] = r.StoresLeftOut
 	result["declared_lost_through_height"] = lostThrough
 	result["declared_lost_heights"] = heightPairs(r.Lost)
 	result["missing_old_heights"] = heightPairs(r.Damage.Missing)

@@ -248,7 +248,7 @@ func (d disaster) load(archived bool) func() map[ledger.Position]string {
 	}()
 	await(d.t, "the first entries are safe", func() bool {
 		if archived {
-			survivors, err := recovery.Open(deadline(d.t), c.Genesis(), nil, d.options.Archive)
+			survivors, err := recovery.Open(deadline(d.t), c.Genesis(), nil, []string{d.options.Archive})
 			if err != nil {
 				return false // it has no marker yet
 			}

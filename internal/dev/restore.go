@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,11 +13,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/ledger"
 )
 
 // Consortium returns the cluster's registrar.
@@ -38,7 +41,7 @@ func (c *Cluster) Restore(ctx context.Context, r setup.Restoration) (*setup.Rest
 		return nil, err
 	}
 	var seated []string
-	r.Archive = c.settings.Archive
+	r.Stores = c.survivingStores(ctx, genesis.ID())
 	r.Choose = func(membership *state.Membership, holder string) (_ []string, err error) {
 		seated, err = c.chooseSeats(nodes, membership, holder)
 		if err != nil {
@@ -63,6 +66,25 @@ func (c *Cluster) Restore(ctx context.Context, r setup.Restoration) (*setup.Rest
 		return nil, err
 	}
 	return restored, c.beginEra(restored, seated)
+}
+
+// survivingStores returns the addresses of the cluster's stores, without those that have been wiped, unless all have.
+func (c *Cluster) survivingStores(ctx context.Context, log ledger.Hash) []string {
+	if c.settings.Archive == "" {
+		return nil
+	}
+	all := append([]string{c.settings.Archive}, slices.Sorted(maps.Values(c.Stores()))...)
+	surviving := slices.DeleteFunc(slices.Clone(all), func(address string) bool {
+		store, err := archive.Open(address, log)
+		if err == nil {
+			_, err = store.Marker(ctx)
+		}
+		return errors.Is(err, archive.ErrNoMarker) // the recovery reports any other failure
+	})
+	if len(surviving) == 0 {
+		return all[:1]
+	}
+	return surviving
 }
 
 // addClientsEvidence adds what the clients whose profiles are in the cluster's folder have seen committed.

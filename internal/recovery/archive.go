@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
@@ -22,14 +23,23 @@ type archived struct {
 	unknownEra     error // names an object of an era whose recovery cannot be had, or is nil
 }
 
-// openMarked requires the marker, since an empty mount point must not pass for an empty archive.
-func openMarked(ctx context.Context, address string, log ledger.Hash) (*archive.Archive, error) {
-	place, err := archive.Open(address, log)
-	if err == nil {
-		place.RememberRot()
-		_, err = place.Marker(ctx)
+// openMarked returns all that some stores have. It requires each one's marker, since an empty mount point must not pass for an empty store.
+func openMarked(ctx context.Context, log ledger.Hash, addresses ...string) (*archive.Archive, error) {
+	var stores []*archive.Archive
+	for i, address := range addresses {
+		store, err := archive.Open(address, log)
+		if err == nil {
+			store.RememberRot()
+			_, err = store.Marker(ctx)
+		}
+		if err != nil && len(addresses) > 1 {
+			return nil, fmt.Errorf("store %d of %d: %w. Mend it, or leave it out if it is lost for good", i+1, len(addresses), err)
+		} else if err != nil {
+			return nil, err
+		}
+		stores = append(stores, store)
 	}
-	return place, err
+	return archive.Union(stores...), nil
 }
 
 func newArchived(place *archive.Archive, lineage *ledger.Lineage) *archived {
@@ -39,8 +49,8 @@ func newArchived(place *archive.Archive, lineage *ledger.Lineage) *archived {
 	return &archived{place: place, reader: reader}
 }
 
-func openArchive(ctx context.Context, address string, lineage *ledger.Lineage) (*archived, error) {
-	place, err := openMarked(ctx, address, lineage.ID())
+func openArchive(ctx context.Context, lineage *ledger.Lineage, addresses ...string) (*archived, error) {
+	place, err := openMarked(ctx, lineage.ID(), addresses...)
 	if err != nil {
 		return nil, err
 	}

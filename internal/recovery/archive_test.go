@@ -35,7 +35,7 @@ func object(t *testing.T, address string, kind archive.Kind, high ledger.Height)
 
 func openArchived(t *testing.T, l *ledgertest.Log, address string) *Survivors {
 	t.Helper()
-	survivors, err := Open(t.Context(), l.Genesis, nil, address)
+	survivors, err := Open(t.Context(), l.Genesis, nil, []string{address})
 	check(t, err)
 	t.Cleanup(func() { check(t, survivors.Close()) })
 	return survivors
@@ -217,7 +217,7 @@ func TestTheArchivesBranchIsSavedIfTheFoldersIsKept(t *testing.T) {
 	other.Append("given up")
 	other.Append("given up too")
 	_, address := newArchive(t, other, other.Span(1, 8), other.Span(9, 12))
-	survivors, err := Open(t.Context(), l.Genesis, []string{survivor{top: 11}.write(t, l, snapshot)}, address)
+	survivors, err := Open(t.Context(), l.Genesis, []string{survivor{top: 11}.write(t, l, snapshot)}, []string{address})
 	check(t, err)
 	defer survivors.Close()
 	dir := t.TempDir()

@@ -86,7 +86,7 @@ func TestARecoveryKeepsThePendingBlocksThatASurvivingCertificateCommits(t *testi
 		t.Run(name, func(t *testing.T) {
 			dirs := c.folders(t)
 			for _, declareLost := range []bool{true, false} {
-				survivors, err := Open(t.Context(), l.Genesis, dirs, "")
+				survivors, err := Open(t.Context(), l.Genesis, dirs, nil)
 				check(t, err)
 				draft, err := survivors.Draft(t.Context(), declareLost)
 				check(t, err)
@@ -128,7 +128,7 @@ func TestACertificateBringsBackNothingThatAnEraGaveUp(t *testing.T) {
 	dir := withKept(t, withPending(t, l, survivor{top: 10}.write(t, l, snapshot), l.Block(11).Block), l.Commit(11, 11))
 	wantBase := func(earlier ...*ledger.Recovery) {
 		t.Helper()
-		survivors, err := Open(t.Context(), l.Genesis, []string{dir}, "", earlier...)
+		survivors, err := Open(t.Context(), l.Genesis, []string{dir}, nil, earlier...)
 		check(t, err)
 		defer survivors.Close()
 		draft, err := survivors.Draft(t.Context(), false)

@@ -28,7 +28,7 @@ func declareUnderOneCertificate(t *testing.T, l *ledgertest.Log) (lost, holes bl
 	check(t, f.save(l.Lineage, span))
 	check(t, f.Close())
 
-	survivors, err := Open(t.Context(), l.Genesis, []string{dir}, "")
+	survivors, err := Open(t.Context(), l.Genesis, []string{dir}, nil)
 	check(t, err)
 	defer survivors.Close()
 	draft, err := survivors.Draft(t.Context(), true)

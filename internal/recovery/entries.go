@@ -39,7 +39,7 @@ func FolderEntries(ctx context.Context, dir string, genesis *ledger.Genesis, fro
 // ArchiveEntries is [FolderEntries] for the archive at a URL. It ends at the first block that the archive lacks.
 func ArchiveEntries(ctx context.Context, address string, genesis *ledger.Genesis, from ledger.Height, visit EntryVisitor) error {
 	lineage := ledger.NewLineage(genesis)
-	a, err := openArchive(ctx, address, lineage)
+	a, err := openArchive(ctx, lineage, address)
 	for from = max(from, blockstore.EveryHeight.Low); err == nil; {
 		var span *ledger.Span
 		if span, err = a.reader.Read(ctx, from, readBytes); archive.Lacks(err) {

@@ -28,7 +28,7 @@ func evidenceOf(commits ...*ledger.Commit) (e Evidence) {
 }
 
 func draftGiven(t *testing.T, l *ledgertest.Log, given Evidence, dirs ...string) (*Draft, error) {
-	survivors, err := Open(t.Context(), l.Genesis, dirs, "")
+	survivors, err := Open(t.Context(), l.Genesis, dirs, nil)
 	check(t, err)
 	defer survivors.Close()
 	survivors.Given = given
@@ -178,7 +178,7 @@ func TestACommittedBlockThatNoSourceHasIsNamed(t *testing.T) {
 func TestEarlierListsTellWhichOrphansAreOld(t *testing.T) {
 	useFaultyDisks(t)
 	l, snapshot := sample()
-	survivors, err := Open(t.Context(), l.Genesis, []string{survivor{top: 7}.write(t, l, snapshot)}, "")
+	survivors, err := Open(t.Context(), l.Genesis, []string{survivor{top: 7}.write(t, l, snapshot)}, nil)
 	check(t, err)
 	draft, err := survivors.Draft(t.Context(), false)
 	check(t, errors.Join(err, survivors.Close()))

@@ -88,7 +88,7 @@ func TestPlanningChangesNoSurvivorAndTakesNoFailedReadForALoss(t *testing.T) {
 	for reads, failed := int64(0), true; failed; reads++ {
 		faulty.readsLeft.Store(reads)
 		var draft *Draft
-		survivors, err := Open(t.Context(), l.Genesis, []string{dir}, "")
+		survivors, err := Open(t.Context(), l.Genesis, []string{dir}, nil)
 		if err == nil {
 			draft, err = survivors.Draft(t.Context(), true)
 			err = errors.Join(err, survivors.Close())
@@ -230,7 +230,7 @@ func TestAFolderThatWasGivenUpStillGivesWhatWasKept(t *testing.T) {
 		check(t, err)
 		rot(t, filepath.Join(kept, where), needle)
 
-		survivors, err := Open(t.Context(), l.Genesis, []string{givenUp, kept}, "", &first.Recovery.Signed)
+		survivors, err := Open(t.Context(), l.Genesis, []string{givenUp, kept}, nil, &first.Recovery.Signed)
 		check(t, err)
 		draft, err := survivors.Draft(t.Context(), false)
 		check(t, errors.Join(err, survivors.Close()))
@@ -254,7 +254,7 @@ func TestAFolderThatWasGivenUpGivesNothingOfItsOwnBranch(t *testing.T) {
 	for _, h := range []ledger.Height{8, 9} {
 		rot(t, kept, l.Block(h).Root[:])
 	}
-	survivors, err := Open(t.Context(), l.Genesis, []string{givenUp, kept}, "", &first.Recovery.Signed)
+	survivors, err := Open(t.Context(), l.Genesis, []string{givenUp, kept}, nil, &first.Recovery.Signed)
 	check(t, err)
 	draft, err := survivors.Draft(t.Context(), false)
 	check(t, errors.Join(err, survivors.Close()))

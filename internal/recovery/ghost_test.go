@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/kestrel/internal/archive"
@@ -48,9 +49,10 @@ func newArchive(t *testing.T, l *ledgertest.Log, segments ...*ledger.Span) (*arc
 	return a, address
 }
 
+// draftFrom takes the addresses of any number of stores, with spaces between them.
 func draftFrom(t *testing.T, l *ledgertest.Log, address string, dirs ...string) *Draft {
 	t.Helper()
-	survivors, err := Open(t.Context(), l.Genesis, dirs, address)
+	survivors, err := Open(t.Context(), l.Genesis, dirs, strings.Fields(address))
 	check(t, err)
 	defer survivors.Close()
 	draft, err := survivors.Draft(t.Context(), false)
@@ -105,7 +107,7 @@ func TestAGhostAtTheArchivesEndDisplacesNothing(t *testing.T) {
 				l.Open(l.ByPromises(l.Seat(1), l.Group(0, 1, 2)))
 				l.Append("cancelled")
 				_, address := newArchive(t, l, l.Span(1, parted), l.Span(parted+1, l.Head().Height), ghost.Span(parted+1, ghost.Head().Height))
-				survivors, err := Open(t.Context(), l.Genesis, nil, address)
+				survivors, err := Open(t.Context(), l.Genesis, nil, strings.Fields(address))
 				check(t, err)
 				draft, err := survivors.Draft(t.Context(), false)
 				check(t, err)
@@ -197,7 +199,7 @@ func TestTheOperatorIsToldOfAnArchivedBranchThatIsNoLonger(t *testing.T) {
 	l.Append("cancelled")
 	_, address := newArchive(t, l, l.Span(1, 3))
 	for _, kept := range []*ledgertest.Log{ghost, l} {
-		survivors, err := Open(t.Context(), l.Genesis, []string{survivor{top: 3}.write(t, kept, new(state.Snapshot))}, address)
+		survivors, err := Open(t.Context(), l.Genesis, []string{survivor{top: 3}.write(t, kept, new(state.Snapshot))}, strings.Fields(address))
 		check(t, err)
 		draft, err := survivors.Draft(t.Context(), false)
 		check(t, errors.Join(err, survivors.Close()))

@@ -23,7 +23,7 @@ func TestARestoreDoesNotTakeAFailedListingForAnEmptyArchive(t *testing.T) {
 	t.Cleanup(server.Close)
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
-	survivors, err := Open(t.Context(), l.Genesis, []string{dir}, "s3://orders/log?region=test&endpoint="+server.URL)
+	survivors, err := Open(t.Context(), l.Genesis, []string{dir}, []string{"s3://orders/log?region=test&endpoint=" + server.URL})
 	if err == nil {
 		defer survivors.Close()
 		var draft *Draft

@@ -282,7 +282,7 @@ func (o *Orphans) addFolder(f *folder) error {
 
 // AddArchive takes the blocks of earlier eras that the archive at a URL has, and that the log went on without.
 func (o *Orphans) AddArchive(ctx context.Context, address string) error {
-	a, err := openMarked(ctx, address, o.lineage.ID())
+	a, err := openMarked(ctx, o.lineage.ID(), address)
 	if err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ func TestRotBelowTheCheckpointIsNotKeptInSilence(t *testing.T) {
 		if base := planFrom(t, l, dir).Base().Height; base != 2 {
 			t.Errorf("the base is block %d, and block 3 has rotted", base)
 		}
-		survivors, err := Open(t.Context(), l.Genesis, []string{dir}, "")
+		survivors, err := Open(t.Context(), l.Genesis, []string{dir}, nil)
 		check(t, err)
 		draft, err := survivors.Draft(t.Context(), true)
 		check(t, errors.Join(err, survivors.Close()))

@@ -135,7 +135,7 @@ func TestACharterThatNoSurvivorHasCostsOnlyWhatFollowsIt(t *testing.T) {
 	sound := contentsOf(t, dir)[bundle]
 	rotCharter(t, dir, l.Charter())
 
-	survivors, err := Open(t.Context(), l.Genesis, []string{dir}, "")
+	survivors, err := Open(t.Context(), l.Genesis, []string{dir}, nil)
 	check(t, err)
 	if _, err := survivors.Draft(t.Context(), false); !errors.Is(err, ErrNoBase) {
 		t.Errorf("with nothing declared lost: %v", err)

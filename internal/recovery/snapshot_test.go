@@ -84,7 +84,7 @@ func draftWithNoState(t *testing.T) (*ledgertest.Log, string, error) {
 	dir := trimmedSurvivor(t, l, snapshot)
 	rot(t, filepath.Join(dir, "chunks"), snapshot.Chunks[0].Data)
 	before := contentsOf(t, dir)
-	survivors, err := Open(t.Context(), l.Genesis, []string{dir}, "")
+	survivors, err := Open(t.Context(), l.Genesis, []string{dir}, nil)
 	check(t, err)
 	_, err = survivors.Draft(t.Context(), true)
 	if check(t, survivors.Close()); !maps.Equal(contentsOf(t, dir), before) {

@@ -42,9 +42,9 @@ type Survivors struct {
 	Rival *ledger.Header
 }
 
-// Open reads the data folders, which must all be of one branch, and the archive at a URL unless that is empty.
+// Open reads the data folders, which must all be of one branch, and the archive's stores at some URLs, which may be none.
 // Earlier is the recoveries that are known to have been signed.
-func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveURL string, earlier ...*ledger.Recovery) (_ *Survivors, err error) {
+func Open(ctx context.Context, genesis *ledger.Genesis, dirs, stores []string, earlier ...*ledger.Recovery) (_ *Survivors, err error) {
 	s := &Survivors{index: index{lineage: ledger.NewLineage(genesis)}, dirs: dirs, earlier: earlier}
 	defer func() {
 		if err != nil {
@@ -64,8 +64,8 @@ func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveUR
 	if err := s.learnEras(earlier); err != nil {
 		return nil, err
 	}
-	if archiveURL != "" {
-		if s.archive, err = openArchive(ctx, archiveURL, s.lineage); err != nil {
+	if len(stores) > 0 {
+		if s.archive, err = openArchive(ctx, s.lineage, stores...); err != nil {
 			return nil, fmt.Errorf("the archive: %w", err)
 		}
 		if err := teach(s.lineage, s.folders...); err != nil { // the archive may have had a parent that they lack

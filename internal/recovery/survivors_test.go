@@ -109,7 +109,7 @@ func planFrom(t *testing.T, l *ledgertest.Log, dirs ...string) *Plan {
 
 func draftOfFolders(t *testing.T, l *ledgertest.Log, dirs ...string) *Draft {
 	t.Helper()
-	survivors, err := Open(t.Context(), l.Genesis, dirs, "")
+	survivors, err := Open(t.Context(), l.Genesis, dirs, nil)
 	check(t, err)
 	draft, err := survivors.Draft(t.Context(), false)
 	check(t, err)
@@ -135,14 +135,14 @@ func TestSurvivorsMustBeOfOneBranch(t *testing.T) {
 	l.Append("this")
 	other.Append("that")
 	dirs := []string{survivor{top: 11}.write(t, l, snapshot), survivor{top: 11}.write(t, other, snapshot)}
-	if _, err := Open(t.Context(), l.Genesis, dirs, ""); err == nil || !strings.Contains(err.Error(), "different branches") {
+	if _, err := Open(t.Context(), l.Genesis, dirs, nil); err == nil || !strings.Contains(err.Error(), "different branches") {
 		t.Errorf("opening both: %v", err)
 	}
 }
 
 func TestDeclaringPacksLostKeepsTheRest(t *testing.T) {
 	l, snapshot := sample()
-	survivors, err := Open(t.Context(), l.Genesis, []string{survivor{10, []ledger.Height{3, 8}}.write(t, l, snapshot)}, "")
+	survivors, err := Open(t.Context(), l.Genesis, []string{survivor{10, []ledger.Height{3, 8}}.write(t, l, snapshot)}, nil)
 	check(t, err)
 	defer survivors.Close()
 	draft, err := survivors.Draft(t.Context(), true)
@@ -168,14 +168,14 @@ func TestAnOldProgramPlansNoRecoveryOfASwitchedLog(t *testing.T) {
 	l.Append("after")
 
 	_, address := newArchive(t, l, l.Span(1, before), l.Span(before+1, l.Head().Height))
-	survivors, err := Open(t.Context(), l.Genesis, nil, address)
+	survivors, err := Open(t.Context(), l.Genesis, nil, []string{address})
 	check(t, err)
 	defer survivors.Close()
 	if _, err := survivors.Draft(t.Context(), false); !errors.Is(err, ledger.ErrOldProgram) {
 		t.Errorf("from the archive: got %v", err)
 	}
 	dir := survivor{top: l.Head().Height}.write(t, l, new(state.Snapshot))
-	if _, err := Open(t.Context(), l.Genesis, []string{dir}, ""); !errors.Is(err, ledger.ErrOldProgram) {
+	if _, err := Open(t.Context(), l.Genesis, []string{dir}, nil); !errors.Is(err, ledger.ErrOldProgram) {
 		t.Errorf("from a folder: got %v", err)
 	}
 }

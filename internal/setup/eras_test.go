@@ -29,7 +29,7 @@ func (w *world) archived(l *ledgertest.Log) string {
 func (w *world) recovered(l *ledgertest.Log, era uint64, revoke ...ledger.Key) *signedEra {
 	w.must(writeFiles(w.dir, jsonFile(GenesisFile, l.Genesis)))
 	w.must(os.MkdirAll(w.Issued(""), 0o700))
-	survivors, err := recovery.Open(w.t.Context(), l.Genesis, nil, w.archived(l))
+	survivors, err := recovery.Open(w.t.Context(), l.Genesis, nil, []string{w.archived(l)})
 	w.must(err)
 	draft, err := survivors.Draft(w.t.Context(), false)
 	w.must(err)
@@ -44,7 +44,7 @@ func (w *world) recovered(l *ledgertest.Log, era uint64, revoke ...ledger.Key) *
 }
 
 func (w *world) dryRun(l *ledgertest.Log, unused ...uint) (*Restored, error) {
-	return w.Recover(w.t.Context(), Restoration{Archive: w.archived(l), Profile: new(client.Profile), Unused: unused, DryRun: true})
+	return w.Recover(w.t.Context(), Restoration{Stores: []string{w.archived(l)}, Profile: new(client.Profile), Unused: unused, DryRun: true})
 }
 
 // forkedLog returns a log of four entries, a stale copy with two, and a branch with another second entry.
@@ -134,7 +134,7 @@ func TestASurvivorThatMissedAnEraIsEnoughAlone(t *testing.T) {
 	_, err := w.dryRun(missed)
 	w.refuses(err, "--back-to 1")
 	backTo := func(l *ledgertest.Log, era uint64) (*Restored, error) {
-		return w.Recover(t.Context(), Restoration{Archive: w.archived(l), Profile: new(client.Profile), BackTo: era, DryRun: true})
+		return w.Recover(t.Context(), Restoration{Stores: []string{w.archived(l)}, Profile: new(client.Profile), BackTo: era, DryRun: true})
 	}
 	restored, err := backTo(missed, 1)
 	if w.must(err); restored.Base != stale.Head().Header || restored.Top != missed.Head().Header {
@@ -174,9 +174,9 @@ func TestARecoveryTellsItsCallerOfAFork(t *testing.T) {
 		Restoration
 		forked bool
 	}{
-		"one branch":    {Restoration{Archive: w.archived(kept)}, false},
-		"a proof":       {Restoration{Archive: w.archived(kept), Verdict: ledger.Verdict{lieOf(kept, abandoned)}}, true},
-		"both branches": {Restoration{Archive: both}, true},
+		"one branch":    {Restoration{Stores: []string{w.archived(kept)}}, false},
+		"a proof":       {Restoration{Stores: []string{w.archived(kept)}, Verdict: ledger.Verdict{lieOf(kept, abandoned)}}, true},
+		"both branches": {Restoration{Stores: []string{both}}, true},
 	} {
 		c.Profile, c.DryRun = new(client.Profile), true
 		restored, err := w.Recover(t.Context(), c.Restoration)

@@ -43,7 +43,7 @@ func sign(t *testing.T, l *ledgertest.Log, r Restoration) (*Restored, error) {
 	w.must(err)
 	w.must(writeFiles(w.dir, jsonFile(GenesisFile, l.Genesis), file{RecoveryKeyFile, enrol.EncodeKey(l.RecoveryKey), secret}))
 	w.node("new", "mercy")
-	r.Archive, r.Profile, r.Nodes, r.Despite = w.archived(l), new(client.Profile), []string{"new=0123456789abcdef"}, []string{"new", "n1", "n2", "n3"}
+	r.Stores, r.Profile, r.Nodes, r.Despite = []string{w.archived(l)}, new(client.Profile), []string{"new=0123456789abcdef"}, []string{"new", "n1", "n2", "n3"}
 	return w.Recover(t.Context(), r)
 }
 
@@ -120,7 +120,7 @@ func TestOnlyOneRecoveryIsSignedAtATime(t *testing.T) {
 	other, err := vfs.OS{}.Lock(w.dir)
 	w.must(err)
 	defer other.Close()
-	_, err = w.Recover(t.Context(), Restoration{Archive: w.archived(l), Profile: new(client.Profile), Nodes: []string{"n1"}})
+	_, err = w.Recover(t.Context(), Restoration{Stores: []string{w.archived(l)}, Profile: new(client.Profile), Nodes: []string{"n1"}})
 	wantRefusal(t, err, "another command")
 }
 

@@ -28,7 +28,7 @@ const recoveryFile = "recovery-%d"
 type Restoration struct {
 	KeyFile  string            // of the recovery key; empty means where Found left it
 	Folders  []string          // of stopped nodes on the branch to keep
-	Archive  string            // a URL, or empty
+	Stores   []string          // the URLs of the archive's
 	Evidence recovery.Evidence // from receipts, clients' kept folders and the like
 	Search   recovery.Search
 
@@ -74,6 +74,7 @@ type Restored struct {
 	GivenUpEntries uint64
 
 	ArchiveLeftOut bool // the log has an archive, which was not looked at
+	StoresLeftOut  int  // if it was, by how many stores the log lists more than were given
 
 	// Saved is the folders in which nodes have set aside or saved what the era gives up. Only a caller that applies the plan can fill it.
 	Saved []string
@@ -85,7 +86,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	switch {
 	case err != nil:
 		return nil, err
-	case len(r.Folders) == 0 && r.Archive == "":
+	case len(r.Folders) == 0 && len(r.Stores) == 0:
 		return nil, inputf("there is nothing to go on from: give a data folder, or the archive")
 	case c.authority.PrivateKey == nil && !r.NewRoot:
 		return nil, inputf("%s cannot be read: restore it, or ask for a new root key", filepath.Join(c.dir, rootKeyFile))
@@ -104,7 +105,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	if err := c.addOwnEvidence(&r); err != nil {
 		return nil, err
 	}
-	survivors, err := recovery.Open(ctx, genesis, r.Folders, r.Archive, eras.inForce(r.Unused).recoveries()...)
+	survivors, err := recovery.Open(ctx, genesis, r.Folders, r.Stores, eras.inForce(r.Unused).recoveries()...)
 	if err != nil {
 		return nil, inputError{err}
 	}
@@ -149,7 +150,10 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	restored.Forgotten = forgotten.after(draft.Base())
 	restored.weigh(draft)
 	archives := slices.ContainsFunc(members, func(m state.Member) bool { return m.HasArchive }) // the log records no archive that is only a backup
-	restored.ArchiveLeftOut = r.Archive == "" && (archives || draft.Membership.HasArchive())
+	restored.ArchiveLeftOut = len(r.Stores) == 0 && (archives || draft.Membership.HasArchive())
+	if len(r.Stores) > 0 {
+		restored.StoresLeftOut = max(0, len(draft.Membership.ListedStores())-len(r.Stores))
+	}
 	eras.inForce(r.Unused).addLosses(restored)
 	if restored.Answered, err = c.probe(ctx, r, members, survivors.Top.Height); err != nil {
 		return restored, err
@@ -181,10 +185,10 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 
 // saveGivenUp saves what the archive has and the era will not keep. A folder needs no such care, since it is set aside.
 func (c *Consortium) saveGivenUp(ctx context.Context, genesis *ledger.Genesis, eras signedEras, r *Restored) error {
-	if r.Archive == "" || r.Top.End() <= r.Base.End() && r.Rival == nil {
+	if len(r.Stores) == 0 || r.Top.End() <= r.Base.End() && r.Rival == nil {
 		return nil
 	}
-	survivors, err := recovery.Open(ctx, genesis, r.Folders, r.Archive, eras.inForce(r.Unused).recoveries()...)
+	survivors, err := recovery.Open(ctx, genesis, r.Folders, r.Stores, eras.inForce(r.Unused).recoveries()...)
 	if err != nil {
 		return err
 	}
