@@ -377,8 +377,9 @@ func TestEntriesBeyondALostSegmentAreListedAfterARestore(t *testing.T) {
 	check(t, operator.Close())
 	d.strike()
 	lost := kept[1].Commit.Proposals[0].Height
-	for _, kind := range []string{"outlines", "bodies"} {
-		paths, err := filepath.Glob(strings.TrimPrefix(d.options.Archive, "file://") + "/*/" + kind + "/*/*/*/[0-9]*")
+	first, second := strings.TrimPrefix(d.options.Archive, "file://"), d.OwnStoreDir()
+	for _, kind := range []string{first + "/*/outlines", first + "/*/bodies", second + "/*/outlines", second + "/*/bodies"} {
+		paths, err := filepath.Glob(kind + "/*/*/*/[0-9]*")
 		check(t, err)
 		for _, path := range paths {
 			var low, thousands, high ledger.Height
