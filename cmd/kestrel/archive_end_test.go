@@ -39,6 +39,7 @@ func TestAStaleCopyOfAnArchiveGivesItsTimeAndFailsALaterReceipt(t *testing.T) {
 	check(t, os.RemoveAll(live))
 	check(t, os.CopyFS(live, os.DirFS(strings.TrimPrefix(first, "file://"))))
 	d.strike()
+	check(t, os.RemoveAll(d.OwnStoreDir())) // or the restore would go on from that
 	d.restore()
 	d.run("c\n", "append --receipts "+filepath.Join(receipts, "new")).exits(cli.ExitDone)
 	read(second, "new/1.json").exits(cli.ExitFailed, "is of era 1")

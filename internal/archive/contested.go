@@ -29,7 +29,8 @@ func (r *Reader) Contested(ctx context.Context, heights disk.Range) (contested [
 			return nil, err
 		}
 		contested = append(contested, overlapping(names, heights)...)
-		if names = slices.DeleteFunc(names, func(n Name) bool { return !heights.Has(n.High) }); len(names) > 0 {
+		names = slices.DeleteFunc(names, func(n Name) bool { return !heights.Has(n.High) })
+		if len(names) > 0 {
 			contested = append(contested, slices.MaxFunc(names, func(a, b Name) int { return cmp.Compare(a.High, b.High) }))
 		}
 	}
