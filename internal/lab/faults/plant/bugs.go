@@ -142,7 +142,8 @@ var bugs = []Bug{
 		Name:     "one-store-will-do",
 		Breaks:   "nodes drop entries that only one store had, and that it has lost",
 		Exposure: "delete, cut and spoil one store's objects whose entries the nodes still hold, and then write more than they retain",
-		edits:    []Edit{{"internal/consensus/state/stores_findings.go", "r.Stores, r.Copies = stores, settings.Copies", "r.Stores, r.Copies = stores[:1], 1"}},
+		edits: []Edit{{"internal/consensus/state/stores_findings.go", "r.Stores, r.Copies = stores, settings.Copies", "r.Stores, r.Copies = stores[:1], 1"},
+			{"internal/custody/store.go", "s.archivers == nil || f.Marker != s.record.Marker", "true"}}, // or a reader may come upon the damage in time
 	},
 	{
 		Name:     "no-election",
