@@ -34,7 +34,7 @@ func TestAWipedStoreIsBegunAfreshOnlyWhileTheOthersArePresentAndHaveAllThatItHad
 		"":                           func(*rig) {},
 		"the other is not mounted":   func(r *rig) { r.look(Looked{Store: "second"}) },
 		"the other is away":          func(r *rig) { r.look(Looked{Store: "second", Err: errAway}) },
-		"the other has damage":       func(r *rig) { r.damage("second", blocks(5, 5), 50) },
+		"the other has damage":       func(r *rig) { r.damage("second", blocks(5, 5)) },
 		"this node has found damage": func(r *rig) { r.find("second", blocks(5, 5)) },
 		"it is leaving":              func(r *rig) { r.change(func(m *state.Membership) { m.Store("main").LeavingSince = 9 }) },
 	} {
@@ -68,7 +68,7 @@ func TestAnAcceptorWitnessesOnlyTheDamageThatItHasSeen(t *testing.T) {
 	if told := r.take(Suspected); len(told) == 0 || len(told[0].To) != 4 {
 		t.Errorf("it tells the other acceptors %+v", told)
 	}
-	r.damage("main", blocks(100, 500), 50)
+	r.damage("main", blocks(100, 500))
 	r.take(Suspected)
 	if r.wait(time.Minute); len(r.take(Suspected))+len(r.tasks) > 0 {
 		t.Errorf("the log has the damage, and the node goes on with %+v", r.tasks)
@@ -104,11 +104,11 @@ func TestDamageThatOnlyOneNodeFoundEndsWhenItReadsAgain(t *testing.T) {
 func TestANodeStoresWhatNoStoreHas(t *testing.T) {
 	r := newRig(t, 5, "main", "second")
 	r.give(Holding{Held: blocks(150, 160)})
-	r.damage("main", blocks(100, 200), 50)
+	r.damage("main", blocks(100, 200))
 	if r.wait(time.Minute); len(r.tasks) > 0 {
 		t.Fatalf("the other store has the blocks, and the node has begun %+v", r.tasks)
 	}
-	r.damage("second", blocks(100, 200), 50)
+	r.damage("second", blocks(100, 200))
 	r.wait(2 * rescueAfter)
 	copies := r.open(Copy)
 	if len(copies) != 2 || copies[0].Blocks != blocks(150, 160)[0] {
@@ -131,10 +131,10 @@ func TestUntilTheSwitchANodeReadsBackWhatItDrops(t *testing.T) {
 		"the store allows deletes": {
 			func(r *rig) { r.look(Looked{Store: "main", Marker: markers["main"], Flaw: errDeletable}) }, nil,
 		},
-		"another node has found damage": {func(r *rig) { r.damage("main", blocks(2000, 3000), 50) }, []ledger.Height{1, 99, 101, 1999}},
+		"another node has found damage": {func(r *rig) { r.damage("main", blocks(2000, 3000)) }, []ledger.Height{1, 99, 101, 1999}},
 		"that damage has ended": {
 			func(r *rig) {
-				r.damage("main", blocks(2000, 3000), 50)
+				r.damage("main", blocks(2000, 3000))
 				r.change(func(m *state.Membership) { m.Custody.Damaged = nil })
 			}, []ledger.Height{1, 99, 101, 1999},
 		},
@@ -169,7 +169,7 @@ func TestUntilTheSwitchEachAcceptorReadsMendedBlocksForItself(t *testing.T) {
 	r.find("main", blocks(100, 200))
 	r.wait(tellEvery)
 	r.want("damaged", r.witnessed(state.Damaged), blocks(100, 200))
-	r.damage("main", blocks(100, 200), 50)
+	r.damage("main", blocks(100, 200))
 	for from := range 5 {
 		if from != 2 {
 			r.vouch(from, job(Read, "main", 100, 200, 50), false)

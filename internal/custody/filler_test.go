@@ -37,7 +37,7 @@ func TestAnAcceptorBelievesOnlyAPairOfTheStoreWithAReaderInIt(t *testing.T) {
 		"a word on stocking, and blocks": {[]word{{2, job(Stock, "main", 0, 0, 50), true}, {3, read, false}}, nil},
 	} {
 		r := newRig(t, 1, "main", "second")
-		r.damage("main", blocks(100, 300), 50)
+		r.damage("main", blocks(100, 300))
 		for _, w := range c.words {
 			r.vouch(w.from, w.job, w.wrote)
 		}
@@ -55,7 +55,7 @@ func TestAnAcceptorForgetsAPairsWord(t *testing.T) {
 		},
 	} {
 		r := newRig(t, 1, "main", "second")
-		r.damage("main", blocks(100, 200), 50)
+		r.damage("main", blocks(100, 200))
 		r.vouch(2, job(Copy, "main", 100, 200, 50), true)
 		r.vouch(3, job(Read, "main", 100, 200, 50), false)
 		r.want("at first", r.witnessed(state.Stored), blocks(100, 200))
@@ -81,7 +81,7 @@ func TestOneArchiverCannotFloodAnAcceptorsTable(t *testing.T) {
 func TestAnUploadsSignaturesEndNoDamage(t *testing.T) {
 	r := newRig(t, 1, "main", "second")
 	r.setHas("main", blocks(1, trimmed+10))
-	r.damage("main", blocks(trimmed+5, trimmed+10), 50)
+	r.damage("main", blocks(trimmed+5, trimmed+10))
 	r.give(Attested{Store: "main", Marker: markers["main"], Blocks: blocks(trimmed+1, trimmed+20)})
 	r.give(Attested{Store: "second", Marker: ledger.Hash{9}, Blocks: blocks(trimmed+30, trimmed+40)})
 	r.want("stored", r.witnessed(state.Stored), blocks(trimmed+11, trimmed+20))
@@ -89,7 +89,7 @@ func TestAnUploadsSignaturesEndNoDamage(t *testing.T) {
 
 func TestAWorkerObeysOnlyTheLeaderAndOnlyWhileItAsks(t *testing.T) {
 	r := newRig(t, 5, "main", "second")
-	r.damage("main", blocks(100, 200), 50)
+	r.damage("main", blocks(100, 200))
 	ask := Report{Kind: Asked, Job: job(Copy, "main", 100, 200, 50)}
 	r.give(Heard{key(1), ask})
 	r.give(Heard{key(0), Report{Kind: Asked, Job: job(Copy, "main", 100, 200, 3*trimmed)}})
@@ -182,7 +182,7 @@ func TestTheNextArchiverStandsInForOneThatGetsNowhere(t *testing.T) {
 	}{"silent": {0, silentAfter}, "unable": {Unable, 0}, "never done": {Working, leastAllowed}} {
 		for _, stage := range []TaskKind{Copy, Read} {
 			r := newRig(t, 0, "main", "second")
-			r.damage("main", blocks(100, 200), 50)
+			r.damage("main", blocks(100, 200))
 			var useless ledger.Key
 			r.answer(c.within+time.Second, func(worker ledger.Key, job Job) ReportKind {
 				if useless == (ledger.Key{}) && job.Kind == stage {
@@ -221,8 +221,8 @@ func TestACopierWhoseStockingFailsEveryCheckIsReplaced(t *testing.T) {
 
 func TestLotsThatNoOneHasHoldUpNoOthersAndEachHasItsTurn(t *testing.T) {
 	r := newRig(t, 0, "main", "second")
-	r.damage("second", blocks(lotBlocks+1, trimmed), 50)
-	r.damage("main", blocks(1, trimmed), 50)
+	r.damage("second", blocks(lotBlocks+1, trimmed))
+	r.damage("main", blocks(1, trimmed))
 	var tried ranges.Ranges
 	for range 100 {
 		for _, e := range r.take(Asked) {

@@ -117,8 +117,9 @@ func (r *rig) change(alter func(m *state.Membership)) {
 	r.tick()
 }
 
-// damage has the log record that a store lacks some blocks.
-func (r *rig) damage(store string, lacking ranges.Ranges, at ledger.Height) {
+// damage has the log record, in block 50, that a store lacks some blocks.
+func (r *rig) damage(store string, lacking ranges.Ranges) {
+	const at = 50
 	r.change(func(m *state.Membership) {
 		if m.ReadsBack() {
 			m.Custody.Damaged, m.Custody.DamagedAt = m.Custody.Damaged.Union(lacking), at

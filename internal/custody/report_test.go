@@ -59,7 +59,7 @@ func FuzzReport(f *testing.F) {
 		}
 		for _, self := range []int{0, 1} {
 			r := newRig(t, self, "main", "second")
-			r.damage("main", blocks(100, 200), 50)
+			r.damage("main", blocks(100, 200))
 			r.give(Heard{key(1 - self), report})
 			r.tick()
 			if !slices.Equal(r.kept(true), blocks(100, 200)) || len(r.witnessed(state.Stored)) > 0 {

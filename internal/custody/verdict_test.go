@@ -33,10 +33,10 @@ func TestWhatANodeKeeps(t *testing.T) {
 		happen                   func(r *rig)
 		withRoom, pressed, doubt []ledger.Height
 	}{
-		"the log has damage in one store": {func(r *rig) { r.damage("main", blocks(5, 9), 50) }, []ledger.Height{5, 9}, []ledger.Height{5, 9}, nil},
+		"the log has damage in one store": {func(r *rig) { r.damage("main", blocks(5, 9)) }, []ledger.Height{5, 9}, []ledger.Height{5, 9}, nil},
 		"the node has found damage":       {func(r *rig) { r.find("second", blocks(5, 9)) }, []ledger.Height{5, 9}, []ledger.Height{5, 9}, nil},
 		"both lack some blocks": {
-			func(r *rig) { r.damage("main", blocks(5, 9), 50); r.find("second", blocks(9, 12)) }, []ledger.Height{5, 12}, []ledger.Height{5, 12}, []ledger.Height{9, 9},
+			func(r *rig) { r.damage("main", blocks(5, 9)); r.find("second", blocks(9, 12)) }, []ledger.Height{5, 12}, []ledger.Height{5, 12}, []ledger.Height{9, 9},
 		},
 		"the damage was found in another place": {func(r *rig) { r.give(Found{Store: "main", Marker: ledger.Hash{9}, Missing: all}) }, nil, nil, nil},
 		"a store is away":                       {func(r *rig) { r.look(Looked{Store: "main", Err: errAway}) }, []ledger.Height{1, trimmed}, nil, nil},
@@ -65,17 +65,17 @@ func TestWhatANodeKeeps(t *testing.T) {
 		},
 		"the damage is expired, written off or from before the archive": {
 			func(r *rig) {
-				r.damage("main", blocks(1, 30), 50)
+				r.damage("main", blocks(1, 30))
 				r.change(func(m *state.Membership) {
 					m.ArchivedFrom, m.Custody.ExpiredBelow, m.Custody.Lost = 5, 10, blocks(20, 30)
 				})
 			}, []ledger.Height{10, 19}, []ledger.Height{10, 19}, nil,
 		},
 		"the node's own settings give the damage up": {
-			func(r *rig) { r.give(Declared{Lost: all, ExpiredBelow: trimmed}); r.damage("main", blocks(5, 9), 50) }, []ledger.Height{5, 9}, []ledger.Height{5, 9}, nil,
+			func(r *rig) { r.give(Declared{Lost: all, ExpiredBelow: trimmed}); r.damage("main", blocks(5, 9)) }, []ledger.Height{5, 9}, []ledger.Height{5, 9}, nil,
 		},
 		"one copy is enough": {
-			func(r *rig) { r.damage("main", blocks(5, 9), 50); r.change(func(m *state.Membership) { m.Copies = 1 }) }, nil, nil, nil,
+			func(r *rig) { r.damage("main", blocks(5, 9)); r.change(func(m *state.Membership) { m.Copies = 1 }) }, nil, nil, nil,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -163,8 +163,8 @@ func TestHeadersAreLeftOnlyToEnoughProtectedStores(t *testing.T) {
 	r.want("with damage", r.witnessed(state.Sealed), blocks(1, sealBlocks-1))
 
 	r.give(Holding{Proven: blocks(1, trimmed)})
-	r.damage("main", blocks(9000, 9000), 50)
-	r.damage("second", blocks(9000, 9000), 50)
+	r.damage("main", blocks(9000, 9000))
+	r.damage("second", blocks(9000, 9000))
 	r.change(func(m *state.Membership) { m.Custody.Lost = blocks(9000, 9000) })
 	r.want("with a header that is written off, and is still here", r.witnessed(state.Sealed), blocks(1, sealBlocks-1))
 	for _, name := range r.config.Stores {
@@ -213,7 +213,7 @@ func TestTheStatusSaysWhatIsWrongAndWhatToDo(t *testing.T) {
 		"store second is not this log's":                              func(r *rig) { r.look(Looked{Store: "second", Marker: ledger.Hash{9}}) },
 		"store second has the marker of the store main":               func(r *rig) { r.look(Looked{Store: "second", Marker: markers["main"]}) },
 		"store main: it allows deletes, so no disk is freed":          func(r *rig) { r.look(Looked{Store: "main", Marker: markers["main"], Flaw: errDeletable}) },
-		"has lost blocks 5 to 9 (gaps in all: 1); it is being filled": func(r *rig) { r.damage("main", blocks(5, 9), 50) },
+		"has lost blocks 5 to 9 (gaps in all: 1); it is being filled": func(r *rig) { r.damage("main", blocks(5, 9)) },
 		"has lost blocks 9 to 9 (gaps in all: 1); nodes keep":         func(r *rig) { r.find("main", blocks(5, 9)); r.find("second", blocks(9, 9)) },
 		"blocks 5 to 9 is withheld, not lost (runs in all: 1): no answer": func(r *rig) {
 			r.give(Found{Store: "main", Marker: markers["main"], Missing: blocks(5, 9), Withheld: errAway})
