@@ -85,7 +85,7 @@ One tick of the leader's machine, with its verdict, takes 9 µs at that age. Wit
 
 `internal/lab/sim/stores` runs the real machines and the log's real rules, with signatures. Consensus, uploads and the stores' I/O are models, so it says nothing of `upload`, `verify` or the history's files.
 A run has 100 s of rot, outages, wipes, stale restores, loosened policies, liars, lost reports, pauses, restarts, swaps, added and dropped stores, recoveries and the switch from version 8.
-Then every store must fill, every due copy must go, and the log must come to rest. A run takes about a quarter of a second.
+Then every store must fill, every due copy must go, and the log must come to rest. A run takes about a quarter of a second. Seeds 1 to 4,000 pass, and CI runs the first 1,000.
 
 The hard part was to bound the faults. If a fault may take any copy but the last, a machine that leaves too few copies is spared.
 So the faults go by the promise: a ghost knows which blocks have borne a strike that is not yet made good. After each commit the check also makes the best move that is left, rather than wait for it to be drawn.
