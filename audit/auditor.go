@@ -222,7 +222,7 @@ func (a *Auditor) AddEnrolment(e ledger.Enrolment) {
 
 // eras returns nil, which stands for genesis, and then the recoveries met so far.
 func (a *Auditor) eras() []*ledger.Recovery {
-	return append([]*ledger.Recovery{nil}, a.lineage.Recoveries()...)
+	return append([]*ledger.Recovery{nil}, a.lineage.AllRecoveries()...)
 }
 
 func (a *Auditor) rootUnder(r *ledger.Recovery) ledger.Key {

@@ -20,6 +20,8 @@ type Lineage struct {
 	id      Hash
 	trunk   *Lineage // if this is a branch
 
+	disowning []uint64 // see [Lineage.Disown]
+
 	mu         sync.RWMutex
 	entries    map[Hash]*entry
 	recoveries map[uint64]*Recovery // by era
@@ -193,6 +195,9 @@ func (l *Lineage) JudgeCommit(c *Commit) error {
 	last := &c.Proposals[len(c.Proposals)-1].Header
 	if r := l.Overrider(last); r != nil {
 		return fmt.Errorf("block %d of era %d: %w: era %d goes on from position %d", last.Height, last.Round.Generation.Era(), ErrOverridden, r.Era(), r.End)
+	}
+	if era := last.Round.Generation.Era(); l.toDisown(era) {
+		return fmt.Errorf("block %d: %w: era %d is disowned", last.Height, ErrOverridden, era)
 	}
 	return nil
 }

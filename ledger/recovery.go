@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"fmt"
-	"maps"
-	"slices"
 )
 
 // eraGenerations is more generations than any log will pass through one by
@@ -91,18 +89,7 @@ func (l *Lineage) Recovery(era uint64) *Recovery {
 	return r
 }
 
-// Recoveries returns all that have been met, in order of era.
-func (l *Lineage) Recoveries() []*Recovery {
-	all := map[uint64]*Recovery{}
-	for ; l != nil; l = l.trunk {
-		l.mu.RLock()
-		maps.Copy(all, l.recoveries)
-		l.mu.RUnlock()
-	}
-	return slices.SortedFunc(maps.Values(all), func(a, b *Recovery) int { return cmp.Compare(a.Generation, b.Generation) })
-}
-
-// Overrider returns the first recovery met that gives up a committed block, or nil. Besides what [Recovery.Overrides] says,
+// Overrider returns the first recovery in force that gives up a committed block, or nil. Besides what [Recovery.Overrides] says,
 // it finds a block on another branch below the base, if the lineage has the era's first charter and shows that much.
 func (l *Lineage) Overrider(block *Header) *Recovery {
 	for _, r := range l.Recoveries() {
@@ -165,12 +152,14 @@ func (l *Lineage) Root(era uint64) Key { return l.rootUnder(l.Recovery(era)) }
 
 // Latest returns the latest era that is known.
 func (l *Lineage) Latest() (era uint64) {
-	for ; l != nil; l = l.trunk {
-		l.mu.RLock()
-		for known := range l.recoveries {
-			era = max(era, known)
+	for part := l; part != nil; part = part.trunk {
+		part.mu.RLock()
+		for known := range part.recoveries {
+			if !l.toDisown(known) {
+				era = max(era, known)
+			}
 		}
-		l.mu.RUnlock()
+		part.mu.RUnlock()
 	}
 	return era
 }

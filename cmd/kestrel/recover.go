@@ -36,6 +36,8 @@ data folders and the archive, with the named nodes as its acceptors and
 matchmakers. Acknowledged entries after that block are given up, so it refuses if
 any source shows that there are some, until you choose what to lose. It is for a
 fork, or the loss of a majority's disks. Stop every node first.
+Never run it as a drill, even on copies: the era that it signs halts the real log
+if the two ever meet. Use "kestrel archive drill". --disown undoes such an era.
 See "The last resort" in docs/operate/runbook.md.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -75,6 +77,8 @@ See "The last resort" in docs/operate/runbook.md.`,
 	flags.BoolVar(&r.NewRoot, "new-root", false, "replace a root key that is lost or stolen, and enrol every other key again")
 	flags.StringVar(&profile, "profile", "", "the `FILE` of a client with which to ask the old log's nodes (default: the root key enrols one)")
 	flags.StringSliceVar(&r.Despite, "despite", nil, "the `NAME`s of running nodes that cannot be asked, or whose claim to hold more is not believed")
+	flags.UintSliceVar(&r.Disown, "disown", nil, "the `ERA`s that a drill or a mistake began: the log goes on from the end of the branch that never followed them")
+	flags.StringSliceVar(&r.DisownedIn, "disowned-in", nil, "the data folders and archive URLs, `SOURCE`s, from which the entries of those eras are saved")
 	losses = addLossFlags(cmd, &r)
 	// Shows what would be lost before anything is signed. Off, since the command is for signing; turn it on for a first look. No gain was measured.
 	// journal/bugs/storage/bug-unreadable-taken-for-lost.md only mentions it.
@@ -155,6 +159,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		text += fmt.Sprintf("\n%d entries that are given up could still be read from the archive, and are saved with their proofs in %s, which holds patient data. "+
 			"Give it to `kestrel orphans`.", r.GivenUpEntries, r.GivenUp)
 	}
+	text += describeDisowned(r)
 	if len(r.Saved) > 0 {
 		text += fmt.Sprintf("\nNODES MAY HAVE HELD ACKNOWLEDGED ENTRIES THAT THE ERA GIVES UP. Give these folders to `kestrel orphans`: %s", strings.Join(r.Saved, " "))
 	}
@@ -181,6 +186,9 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	result["unsearched_through_height"] = r.Damage.Unsearched
 	result["unread_through_height"] = r.Damage.Unread.High
 	result["given_up_saved_in"] = r.GivenUp
+	if len(r.Disown) > 0 {
+		result["disowned"], result["disowned_entries"], result["disowned_saved_in"] = r.Disown, r.DisownedEntries, r.DisownedSaved
+	}
 	if len(r.Saved) > 0 {
 		result["nodes_saved_in"] = r.Saved
 	}
@@ -213,6 +221,18 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		text += "\nThe root key is new. First send every node and client the files in its issued folder."
 	}
 	return cli.Print(cmd, result, "%s", text)
+}
+
+func describeDisowned(r *setup.Restored) (text string) {
+	for _, era := range r.Disown {
+		text += fmt.Sprintf("\nEra %d is disowned: its entries are not in the log. Keys that it revoked stay revoked only if this folder signed it.", era)
+	}
+	if r.DisownedSaved != "" {
+		text += fmt.Sprintf("\n%d disowned entries are saved with their proofs in %s, which holds patient data. Give it to `kestrel orphans`.", r.DisownedEntries, r.DisownedSaved)
+	} else if len(r.Disown) > 0 && r.Plan != nil {
+		text += "\nNo source had a disowned block, so none is saved. If real orders went to that era, give its folders and receipts to `kestrel orphans`."
+	}
+	return text
 }
 
 func heightPairs(heights disk.Ranges) [][2]ledger.Height {

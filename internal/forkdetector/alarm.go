@@ -43,7 +43,9 @@ func (a *Alarm) Problems(membership *state.Membership) (problems []string) {
 	switch {
 	case a.Fork == nil:
 	case a.heardEra > a.Fork.Era():
-		problems = append(problems, "FORK: the log has been recovered on a branch that this node is not on; run `kestrel node recover` on it")
+		problems = append(problems, fmt.Sprintf("FORK: the log has been recovered on a branch that this node is not on, as era %d. "+
+			"If the consortium chose that, run `kestrel node recover` on this node. "+
+			`If a drill or a mistake began the era, erase nothing, and disown it (docs/operate/runbook.md, "An era that nobody chose")`, a.heardEra))
 	default:
 		problems = append(problems, fmt.Sprintf(`FORK: %v; appends and reads are halted until it is recovered (docs/operate/runbook.md, "A fork")`, a.Fork))
 	}

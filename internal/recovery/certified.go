@@ -87,8 +87,11 @@ func (s *Survivors) certificatesOfPending(commits []*ledger.Commit) (certificate
 	return certificates
 }
 
-// wasGivenUp reports whether an era has been signed, or entered, that may have gone on without a block.
+// wasGivenUp reports whether an era has been signed, or entered, that may have gone on without a block, or the block's own era is disowned.
 func (s *Survivors) wasGivenUp(block ledger.Tip) bool {
+	if s.lineage.Disowned(block.Round.Generation.Era()) {
+		return true
+	}
 	entered := block.Height > s.last.Height && slices.ContainsFunc(s.eras, func(era uint64) bool { return era > block.Round.Generation.Era() })
 	return entered || slices.ContainsFunc(s.earlier, func(r *ledger.Recovery) bool { return r.Overrides(block) })
 }

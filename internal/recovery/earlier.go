@@ -33,7 +33,7 @@ func (o *Orphans) AddList(list io.Reader) error {
 // noteEras goes by an entry's last copy, since one that was sent again and given up again has yet to be dealt with.
 func (o *Orphans) noteEras() {
 	last := o.lastCopies()
-	recoveries := o.lineage.Recoveries()
+	recoveries := o.lineage.AllRecoveries()
 	for at, orphan := range o.found {
 		orphan.Era = last[at.leaf].round.Generation.Era()
 		listedEra, listed := o.listed[at.leaf]

@@ -14,7 +14,9 @@ import (
 // recovery is taken from those that were signed earlier. What it gave up is then no longer taken for the log.
 func (s *Survivors) learnEras(earlier []*ledger.Recovery) error {
 	for _, f := range s.folders {
-		s.eras = append(s.eras, f.era)
+		if !s.lineage.Disowned(f.era) {
+			s.eras = append(s.eras, f.era)
+		}
 	}
 	for _, r := range earlier {
 		if !slices.Contains(s.eras, r.Era()) {
@@ -33,7 +35,7 @@ func (s *Survivors) Latest() *ledger.Recovery {
 	for _, f := range s.folders {
 		var r chain.Recovery
 		held := safety.Disk{HardState: f.found.HardState}.Recovery()
-		if ledger.Unmarshal(held, &r) != nil || s.lineage.CheckRecovery(&r.Signed) != nil {
+		if ledger.Unmarshal(held, &r) != nil || s.lineage.CheckRecovery(&r.Signed) != nil || s.lineage.Disowned(r.Signed.Era()) {
 			continue
 		}
 		if latest == nil || r.Signed.Era() > latest.Era() {

@@ -2,15 +2,11 @@ package recovery
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"slices"
 	"time"
 
 	"example.com/kestrel/internal/archive"
-	"example.com/kestrel/internal/forkdetector"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
@@ -41,7 +37,7 @@ func (d *Draft) proofToCarry(v ledger.Verdict) (carried []byte) {
 // showFork reports whether the survivors show a second branch, or that a fork has halted a node in the base's era.
 func (s *Survivors) showFork(ctx context.Context, base *ledger.Header) (bool, error) {
 	for _, dir := range s.dirs {
-		if _, err := os.Stat(forkdetector.ForkPath(dir, base.Round.Generation.Era())); !errors.Is(err, fs.ErrNotExist) {
+		if halted, err := s.wasHaltedByFork(dir, base.Round.Generation.Era()); halted {
 			return true, err
 		}
 	}

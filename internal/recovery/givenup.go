@@ -42,25 +42,36 @@ func (s *Survivors) SaveGivenUp(ctx context.Context, base ledger.Height, dir str
 }
 
 func (s *Survivors) saveFrom(ctx context.Context, from *archived, heights blockstore.Range, dir string) (entries uint64, _ error) {
+	err := s.saveSpans(ctx, from, heights, dir, func(b *ledger.Block) { entries += uint64(b.End() - b.First) })
+	if err != nil {
+		return 0, fmt.Errorf("copying from the archive: %w", err)
+	}
+	return entries, nil
+}
+
+// saveSpans makes a data folder of what a source has at some heights, and calls saved for each block.
+func (s *Survivors) saveSpans(ctx context.Context, from source, heights blockstore.Range, dir string, saved func(*ledger.Block)) error {
 	f, err := openFolder(dir, s.lineage.ID())
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer f.Close()
 	for found, err := range walk(ctx, from, heights) {
 		if err != nil {
-			return 0, fmt.Errorf("the archive: %w", err)
+			return err
 		} else if found.span == nil {
 			continue
 		} else if err := f.save(s.lineage, found.span); err != nil {
-			return 0, err
+			return err
 		}
-		entries += uint64(lastBlock(found.span).End() - found.span.Blocks[0].First)
+		for _, b := range found.span.Blocks {
+			saved(b)
+		}
 	}
 	if err := f.closePacks(); err != nil {
-		return 0, err
+		return err
 	}
-	return entries, f.Store.Close()
+	return f.Store.Close()
 }
 
 // save commits whole blocks, which need not follow those before.

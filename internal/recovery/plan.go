@@ -47,6 +47,7 @@ type Draft struct {
 	AtCeiling  bool          // the base is the highest block that may be kept
 	lineage    *ledger.Lineage
 	eras       []uint64 // that the folders have been in
+	disowned   []uint64
 }
 
 // Draft finds the base. If declareLost is set, that is the last block whose outline survives. Entries that are missing before it keep
@@ -88,7 +89,7 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	damage.Unverified, damage.Unsearched = s.unverified, s.unsearched
 	damage.Bundles = slices.Concat(s.held.damagedBundles(), s.Given.damagedBundles())
 	damage.Records = s.withOtherRecords(p.History(damage))
-	d := &Draft{Plan: *p, Membership: base.membership, Damage: damage, Forked: forked, lineage: s.lineage, eras: s.eras}
+	d := &Draft{Plan: *p, Membership: base.membership, Damage: damage, Forked: forked, lineage: s.lineage, eras: s.eras, disowned: s.disowned}
 	if err := s.findLosses(ctx, d); err != nil {
 		return nil, err
 	}
@@ -140,10 +141,10 @@ func (d *Draft) Sign(key ed25519.PrivateKey, choice Choice) (*Plan, error) {
 			return nil, err
 		}
 	}
-	for _, r := range d.lineage.Recoveries() {
+	for _, r := range d.lineage.AllRecoveries() {
 		choice.LeastEra = max(choice.LeastEra, r.Era()+1)
 	}
-	for _, era := range d.eras {
+	for _, era := range slices.Concat(d.eras, d.disowned) {
 		choice.LeastEra = max(choice.LeastEra, era+1)
 	}
 	p := d.Plan

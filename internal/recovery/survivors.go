@@ -19,6 +19,8 @@ type Survivors struct {
 	eras    []uint64           // that the folders have been in
 	earlier []*ledger.Recovery // that are known to have been signed
 
+	disowned []uint64 // the eras that the new one is to disown
+
 	held  Evidence        // in the folders, beside their blocks
 	judge *ledger.Lineage // of the evidence
 
@@ -44,41 +46,62 @@ type Survivors struct {
 
 // Open reads the data folders, which must all be of one branch, and the archive at a URL unless that is empty.
 // Earlier is the recoveries that are known to have been signed.
-func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveURL string, earlier ...*ledger.Recovery) (_ *Survivors, err error) {
-	s := &Survivors{index: index{lineage: ledger.NewLineage(genesis)}, dirs: dirs, earlier: earlier}
+func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveURL string, earlier ...*ledger.Recovery) (*Survivors, error) {
+	return OpenDisowning(ctx, genesis, dirs, archiveURL, nil, earlier)
+}
+
+// OpenDisowning is [Open] for a recovery that disowns some eras. The survivors are read as if those had never begun.
+func OpenDisowning(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveURL string, eras []uint64, earlier []*ledger.Recovery) (*Survivors, error) {
+	s := newSurvivors(genesis, dirs, earlier)
+	s.disowned = eras
+	s.lineage.Disown(eras...)
+	if err := s.open(ctx, archiveURL); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func newSurvivors(genesis *ledger.Genesis, dirs []string, earlier []*ledger.Recovery) *Survivors {
+	return &Survivors{index: index{lineage: ledger.NewLineage(genesis)}, dirs: dirs, earlier: earlier}
+}
+
+func (s *Survivors) open(ctx context.Context, archiveURL string) (err error) {
 	defer func() {
 		if err != nil {
 			_ = s.Close() // nothing was written
 		}
 	}()
-	for _, dir := range dirs {
+	for _, dir := range s.dirs {
 		f, err := openExisting(dir, s.lineage.ID())
 		if err != nil {
-			return nil, err
+			return err
 		}
 		s.folders = append(s.folders, f)
 	}
-	if err := teach(s.lineage, s.folders...); err != nil {
-		return nil, err
+	if err := s.checkNoneFollowed(); err != nil {
+		return err
 	}
-	if err := s.learnEras(earlier); err != nil {
-		return nil, err
+	if err := teach(s.lineage, s.folders...); err != nil {
+		return err
+	}
+	if err := s.learnEras(s.earlier); err != nil {
+		return err
 	}
 	if archiveURL != "" {
 		if s.archive, err = openArchive(ctx, archiveURL, s.lineage); err != nil {
-			return nil, fmt.Errorf("the archive: %w", err)
+			return fmt.Errorf("the archive: %w", err)
 		}
 		if err := teach(s.lineage, s.folders...); err != nil { // the archive may have had a parent that they lack
-			return nil, err
+			return err
 		}
 	}
 	if err := s.compare(); err != nil {
-		return nil, err
+		return err
 	}
 	if err := s.chooseBranch(ctx); err != nil {
-		return nil, fmt.Errorf("the archive: %w", err)
+		return fmt.Errorf("the archive: %w", err)
 	}
-	return s, nil
+	return nil
 }
 
 // Close unlocks the folders. If it fails, one could not all be read, and no draft may be relied on.
@@ -103,7 +126,7 @@ func (s *Survivors) compare() error {
 		if err != nil {
 			return fmt.Errorf("%s has committed blocks, and its last cannot be verified: %w. Add other nodes' folders or the archive, or else leave it out", f.dir, err)
 		}
-		if top != nil && s.lineage.Overrider(&top.Header) == nil {
+		if top != nil && s.lineage.Overrider(&top.Header) == nil && !s.lineage.Disowned(top.Round.Generation.Era()) {
 			tops[f] = top
 			usable = append(usable, f)
 		}

@@ -106,14 +106,15 @@ func (c *Consortium) signedEras(genesis *ledger.Genesis) (eras signedEras, _ err
 	return eras, nil
 }
 
-// inForce leaves out the given eras, and each that a later one shows to be unused by keeping what it gave up.
-func (eras signedEras) inForce(unused []uint) (inForce signedEras) {
-	for i, r := range eras {
-		passedOver := slices.ContainsFunc(eras[i+1:], func(later *signedEra) bool { return r.givesUp(&later.base) })
-		if !passedOver && !slices.Contains(unused, uint(r.Signed.Era())) {
+// inForce leaves out the given eras, and each that a later one in force has disowned by keeping what it gave up.
+func (eras signedEras) inForce(setAside []uint) (inForce signedEras) {
+	for _, r := range slices.Backward(eras) {
+		disowned := slices.ContainsFunc(inForce, func(later *signedEra) bool { return r.givesUp(&later.base) })
+		if !disowned && !slices.Contains(setAside, uint(r.Signed.Era())) {
 			inForce = append(inForce, r)
 		}
 	}
+	slices.Reverse(inForce)
 	return inForce
 }
 
@@ -154,7 +155,7 @@ func (eras signedEras) passOnForks(draft *recovery.Draft, verdict ledger.Verdict
 // addLosses tells a recovery that goes back behind some eras what those show it to lose.
 func (eras signedEras) addLosses(restored *Restored) {
 	for _, r := range eras {
-		if !r.follows(&restored.Base) {
+		if !r.follows(&restored.Base) || slices.Contains(restored.disowned(), r.base.Round.Generation.Era()) {
 			continue
 		}
 		if r.base.End() > restored.Top.End() {
@@ -186,14 +187,14 @@ func (eras signedEras) goBack(survivors *recovery.Survivors, era uint64) error {
 func (c *Consortium) checkEarlierEras(genesis *ledger.Genesis, eras signedEras, draft *recovery.Draft, r Restoration) error {
 	for _, era := range r.Unused {
 		if draft.Shows(uint64(era)) {
-			return inputf("era %d is not unused: the survivors have been in it", era)
+			return inputf("era %d is not unused: the survivors have been in it. If a drill or a mistake began it, see --disown", era)
 		}
 	}
 	if r.BackTo > 0 && draft.Shows(r.BackTo) {
 		return inputf("the survivors have been in era %d: leave out --back-to", r.BackTo)
 	}
 	base := draft.Base()
-	for _, earlier := range eras.inForce(r.Unused) {
+	for _, earlier := range eras.inForce(r.setAside()) {
 		if !earlier.givesUp(base) {
 			continue
 		}
@@ -202,7 +203,8 @@ func (c *Consortium) checkEarlierEras(genesis *ledger.Genesis, eras signedEras, 
 			how = fmt.Sprintf("from position %d on", earlier.Signed.End)
 		}
 		return inputf("the survivors end at position %[2]d, on blocks that era %[1]d gave up %[3]s. Give folders that have been in era %[1]d, "+
-			"and list these entries with `kestrel orphans`. If none is left, --back-to %[1]d goes on from that era's base. Only if that era was never given to any node or client, add --unused %[1]d",
+			"and list these entries with `kestrel orphans`. If a drill or a mistake began that era, and these are the true log, --disown %[1]d keeps all their entries. "+
+			"If nothing of a true era is left, --back-to %[1]d gives them up, and goes on from that era's base. Only if that era was never given to any node or client, add --unused %[1]d",
 			earlier.Signed.Era(), base.End(), how)
 	}
 	lineage := ledger.NewLineage(genesis)

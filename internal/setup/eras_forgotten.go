@@ -14,7 +14,7 @@ import (
 func (eras signedEras) with(shown []recovery.ShownEra, unused []uint) (all, forgotten signedEras, _ error) {
 	for _, era := range shown {
 		if slices.Contains(unused, uint(era.Recovery.Era())) {
-			return nil, nil, inputf("era %d is not unused: the evidence has a charter of it", era.Recovery.Era())
+			return nil, nil, inputf("era %d is not unused: the evidence has a charter of it. If a drill or a mistake began it, see --disown", era.Recovery.Era())
 		}
 		if !slices.ContainsFunc(eras, func(r *signedEra) bool { return r.Signed.Signature == era.Recovery.Signature }) {
 			forgotten = append(forgotten, recordOf(era))

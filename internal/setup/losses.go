@@ -36,7 +36,11 @@ func (r *Restored) weigh(draft *recovery.Draft) {
 // checkLosses refuses to give up what a plain start would keep, or what is known to have been committed, unless the operator has chosen to.
 // The base was proposed no sooner than earliest.
 func (r *Restored) checkLosses(draft *recovery.Draft, earliest time.Time) error {
-	if r.Startable && !r.GiveUpPending {
+	if r.Startable && !r.GiveUpPending && len(r.Disown) > 0 {
+		return errors.New("the folders hold pending entries that may have been acknowledged as the nodes halted. Whoever acknowledged one has its certificate: " +
+			"give every node's folder with --keep, and every writer's PROFILE.kept folder with --evidence. " +
+			"What is still pending then was never acknowledged: add --give-up-pending, and `kestrel orphans` lists it")
+	} else if r.Startable && !r.GiveUpPending {
 		return errors.New("these are the folders of most acceptors, and they hold pending entries that may have been acknowledged. " +
 			"A plain start commits those, and a recovery would give them up: start the nodes, as in \"A lost quorum\" in the runbook. " +
 			"If the log cannot go on that way, or the folders are old backups, add --give-up-pending")

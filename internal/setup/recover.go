@@ -44,6 +44,9 @@ type Restoration struct {
 	Unused      []uint // eras that were signed, and never given to any node or client
 	BackTo      uint64 // an era of which nothing is left, and beyond whose base the survivors go; or 0
 
+	Disown     []uint   // eras that a drill or a mistake began, while the true log went on without them
+	DisownedIn []string // data folders and archives' URLs with entries of those eras
+
 	Profile       *client.Profile // with which to ask the old log's nodes; nil means that the root key enrols one
 	Despite       []string        // nodes that are not asked
 	GiveUp        time.Duration   // the most of the log, by its own clock, that may be shown to be lost; with 0, none may
@@ -73,6 +76,10 @@ type Restored struct {
 	GivenUp        string
 	GivenUpEntries uint64
 
+	// DisownedSaved is a folder with the blocks of the disowned eras, or is empty if no source had any.
+	DisownedSaved   string
+	DisownedEntries uint64
+
 	ArchiveLeftOut bool // the log has an archive, which was not looked at
 
 	// Saved is the folders in which nodes have set aside or saved what the era gives up. Only a caller that applies the plan can fill it.
@@ -87,6 +94,8 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		return nil, err
 	case len(r.Folders) == 0 && r.Archive == "":
 		return nil, inputf("there is nothing to go on from: give a data folder, or the archive")
+	case len(r.DisownedIn) > 0 && len(r.Disown) == 0:
+		return nil, inputf("--disowned-in needs --disown")
 	case c.authority.PrivateKey == nil && !r.NewRoot:
 		return nil, inputf("%s cannot be read: restore it, or ask for a new root key", filepath.Join(c.dir, rootKeyFile))
 	}
@@ -104,7 +113,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	if err := c.addOwnEvidence(&r); err != nil {
 		return nil, err
 	}
-	survivors, err := recovery.Open(ctx, genesis, r.Folders, r.Archive, eras.inForce(r.Unused).recoveries()...)
+	survivors, err := r.openSurvivors(ctx, genesis, eras)
 	if err != nil {
 		return nil, inputError{err}
 	}
@@ -115,7 +124,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		eras, forgotten, err = eras.with(shown, r.Unused)
 	}
 	if err == nil && r.BackTo > 0 {
-		err = eras.inForce(r.Unused).goBack(survivors, r.BackTo)
+		err = eras.inForce(r.setAside()).goBack(survivors, r.BackTo)
 	}
 	if err != nil {
 		return nil, errors.Join(err, survivors.Close())
@@ -133,10 +142,10 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	if err = errors.Join(err, survivors.Close()); err != nil {
 		return nil, err
 	}
-	if err := c.checkEarlierEras(genesis, eras, draft, r); err != nil {
+	if err := cmp.Or(r.checkDisowned(eras, draft.Base()), c.checkEarlierEras(genesis, eras, draft, r)); err != nil {
 		return nil, err
 	}
-	for _, recorded := range eras.inForce(r.Unused) {
+	for _, recorded := range eras.inForce(r.setAside()) {
 		if latest == nil || recorded.Signed.Era() > latest.Era() {
 			latest = &recorded.Signed
 		}
@@ -146,7 +155,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	}
 	r.Verdict = eras.passOnForks(draft, r.Verdict)
 	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost, Damage: draft.Damage}
-	restored.Forgotten = forgotten.after(draft.Base())
+	restored.Forgotten = forgotten.inForce(r.Disown).after(draft.Base())
 	restored.weigh(draft)
 	archives := slices.ContainsFunc(members, func(m state.Member) bool { return m.HasArchive }) // the log records no archive that is only a backup
 	restored.ArchiveLeftOut = r.Archive == "" && (archives || draft.Membership.HasArchive())
@@ -165,12 +174,16 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 			return nil, err
 		}
 	}
-	if err := c.saveGivenUp(ctx, genesis, eras, restored); err != nil {
+	if err = c.saveGivenUp(ctx, genesis, eras, restored); err == nil {
+		err = c.saveDisowned(ctx, genesis, restored)
+	}
+	if err != nil {
+		restored.removeSaved()
 		return nil, fmt.Errorf("nothing is signed, since the entries that would be given up could not be saved: %w", err)
 	}
 	if restored.Plan, err = c.signEra(genesis, eras, draft, ancestors, r); err != nil {
-		if restored.Plan == nil && restored.GivenUp != "" {
-			_ = os.RemoveAll(restored.GivenUp) // the next attempt saves them again
+		if restored.Plan == nil {
+			restored.removeSaved()
 		}
 		return nil, err
 	}
@@ -179,12 +192,21 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	return restored, err
 }
 
+func (r *Restoration) openSurvivors(ctx context.Context, genesis *ledger.Genesis, eras signedEras) (*recovery.Survivors, error) {
+	return recovery.OpenDisowning(ctx, genesis, r.Folders, r.Archive, r.disowned(), eras.inForce(r.setAside()).recoveries())
+}
+
+// removeSaved removes the copies that were made for an era which is not signed. The next attempt makes them again.
+func (r *Restored) removeSaved() {
+	_ = errors.Join(os.RemoveAll(r.GivenUp), os.RemoveAll(r.DisownedSaved)) // an empty path removes nothing
+}
+
 // saveGivenUp saves what the archive has and the era will not keep. A folder needs no such care, since it is set aside.
 func (c *Consortium) saveGivenUp(ctx context.Context, genesis *ledger.Genesis, eras signedEras, r *Restored) error {
 	if r.Archive == "" || r.Top.End() <= r.Base.End() && r.Rival == nil {
 		return nil
 	}
-	survivors, err := recovery.Open(ctx, genesis, r.Folders, r.Archive, eras.inForce(r.Unused).recoveries()...)
+	survivors, err := r.openSurvivors(ctx, genesis, eras)
 	if err != nil {
 		return err
 	}
