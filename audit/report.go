@@ -23,6 +23,8 @@ type Report struct {
 	Verdict ledger.Verdict
 	// Recoveries is the charters by which the log went on in a new era.
 	Recoveries []*ledger.Charter
+	// Disowned is the eras among those that a later recovery has disowned. The log kept the branch that they left.
+	Disowned []uint64
 
 	Head      ledger.Header // the highest committed block
 	Committed int           // blocks
@@ -55,6 +57,9 @@ func (a *Auditor) Report() *Report {
 			continue
 		}
 		r.Recoveries = append(r.Recoveries, t.Charter)
+		if era := t.Recovery.Era(); a.lineage.Disowned(era) {
+			r.Disowned = append(r.Disowned, era)
+		}
 		// Evidence from an abandoned branch may show the fork and convict no one. The recovery's own proof does.
 		p := new(ledger.Proof)
 		if ledger.Unmarshal(t.Recovery.Proof, p) != nil {

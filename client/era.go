@@ -118,7 +118,7 @@ func (v *verifier) findAbandoned(ctx context.Context, from link, ours, theirs []
 // leaveEra leaves an old era, once the lineage has a later one's recovery. If that recovery
 // followed a fork and gave up what the client holds, the comparison of commits reports it instead.
 func (v *verifier) leaveEra() error {
-	recoveries := v.lineage.Recoveries()
+	recoveries := v.lineage.AllRecoveries()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if len(recoveries) == v.recoveries {
@@ -128,6 +128,12 @@ func (v *verifier) leaveEra() error {
 	e := &EraError{Era: latest.Era(), end: latest.End, shared: latest.End}
 	if heir := v.lineage.Heir(v.era); heir != nil && v.used {
 		e.end = min(e.end, heir.End)
+		if v.era > heir.Base.Round.Generation.Era() { // the log has gone on without this client's era, so it parts where that era began
+			e.end = min(e.end, v.lineage.MostSurvived(v.era))
+		}
+	}
+	if v.overridden != nil && v.lineage.Disowned(v.overridden.Era) {
+		v.overridden = nil
 	}
 	records := v.kept.All()
 	for _, record := range records {

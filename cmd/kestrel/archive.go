@@ -25,7 +25,7 @@ const (
 )
 
 func archiveCommand() *cobra.Command {
-	return cli.Group("archive", "Use an archive, with no cluster", archiveReadCommand(), archiveMarkCommand())
+	return cli.Group("archive", "Use an archive, with no cluster", archiveReadCommand(), archiveDrillCommand(), archiveMarkCommand())
 }
 
 // withArchive makes a command of what is done to the archive that its one argument names.

@@ -131,6 +131,9 @@ func conclude(cmd *cobra.Command, r *audit.Report, whole bool, out string, unrea
 		"fork": nil, "whole": whole && unread == nil, "unjudged": len(r.Unjudged), "breaks": len(r.Breaks), "named": named, "recoveries": len(r.Recoveries),
 		"blocks": r.Committed, "next_position": r.Head.End(), "unproven": r.Unproven, "orphans": r.Orphans, "rejected": r.Rejected, "gaps": len(r.Gaps),
 	}
+	if len(r.Disowned) > 0 {
+		result["disowned_eras"] = r.Disowned
+	}
 	if decided { // null otherwise, since false would say that there is none
 		result["fork"] = r.Fork != nil
 	}
@@ -228,7 +231,11 @@ func describeReport(r *audit.Report, named []audit.Finding, decided, whole bool)
 		say("\nMissing: the lineage or the header of %d commits, from %v to %v. Add the published lineage, the archive or a node.", n, r.Unjudged[0], r.Unjudged[n-1])
 	}
 	for _, c := range r.Recoveries {
-		say("\nThe recovery key began era %d at position %d, and gave up whatever else was committed from there.", c.Recovery.Era(), c.Base.End())
+		if slices.Contains(r.Disowned, c.Recovery.Era()) {
+			say("\nThe recovery key began era %d at position %d, and has since disowned it. That era gave up nothing, and its entries are not in the log.", c.Recovery.Era(), c.Base.End())
+		} else {
+			say("\nThe recovery key began era %d at position %d, and gave up whatever else was committed from there.", c.Recovery.Era(), c.Base.End())
+		}
 	}
 	if r.Unproven+r.Orphans+r.Rejected > 0 {
 		say("\nLeft aside: %d blocks not shown to be committed, %d charters that lack their lineage, and %d forged or foreign items.",

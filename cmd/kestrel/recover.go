@@ -133,7 +133,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	if r.Forked && r.Damage.Unsearched == 0 {
 		text += "\nThe log has had a second branch. Entries that only that has are lost, at whatever position: `kestrel orphans` lists them."
 	}
-	text += "\nAny later revocation or change of members is undone too. Name such keys with --revoke, or revoke them again once the log goes on."
+	text += describeRevoked(r.Revoked)
 	for _, era := range r.Forgotten {
 		text += fmt.Sprintf("\nTHE EVIDENCE SHOWS ERA %d, OF WHICH THIS FOLDER HAS NO RECORD. Which keys that era revoked is not known: find out, and revoke them again.", era)
 	}
@@ -185,6 +185,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	result["unlisted_through_height"] = r.Damage.Unlisted.High
 	result["unsearched_through_height"] = r.Damage.Unsearched
 	result["unread_through_height"] = r.Damage.Unread.High
+	result["revoked_after_base"] = append([]setup.Revoked{}, r.Revoked...)
 	result["given_up_saved_in"] = r.GivenUp
 	if len(r.Disown) > 0 {
 		result["disowned"], result["disowned_entries"], result["disowned_saved_in"] = r.Disown, r.DisownedEntries, r.DisownedSaved
@@ -221,6 +222,19 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		text += "\nThe root key is new. First send every node and client the files in its issued folder."
 	}
 	return cli.Print(cmd, result, "%s", text)
+}
+
+func describeRevoked(revoked []setup.Revoked) (text string) {
+	for _, v := range revoked {
+		name := cmp.Or(v.Name, fmt.Sprintf("%x", v.Key[:]))
+		if v.Again {
+			text += fmt.Sprintf("\nThe key of %s was revoked after that block, and stays revoked.", name)
+		} else {
+			text += fmt.Sprintf("\nONE HOSPITAL HAD REVOKED THE KEY OF %s, and nothing here shows a second. If there was one, add --revoke, or its operator's PROFILE.kept folder.", name)
+		}
+	}
+	return text + "\nAny later change of members is undone. So is a later revocation whose note is only in an operator's PROFILE.kept folder, " +
+		"until that operator runs `kestrel status`: give those folders with --evidence."
 }
 
 func describeDisowned(r *setup.Restored) (text string) {

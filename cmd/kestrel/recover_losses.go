@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
@@ -19,7 +20,7 @@ type lossFlags struct {
 func addLossFlags(cmd *cobra.Command, r *setup.Restoration) *lossFlags {
 	f := &lossFlags{r: r}
 	flags := cmd.Flags()
-	flags.StringSliceVar(&f.evidence, "evidence", nil, "`SOURCE`s that prove blocks committed: receipts, clients' PROFILE.kept folders, evidence bundles, or folders of those")
+	flags.StringSliceVar(&f.evidence, "evidence", nil, "`SOURCE`s that prove blocks committed: receipts, clients' PROFILE.kept folders, evidence bundles, or folders of those; operators' kept folders also show revocations")
 	flags.DurationVar(&r.GiveUp, "give-up", 0, "give up at most this much of the log that is known to have been committed")
 	// Keeps what follows a hole. Off, since the log then answers for nothing before the hole; turn it on when no survivor can fill it. No gain was measured.
 	// See journal/design/last-resort.md.
@@ -44,6 +45,7 @@ func (f *lossFlags) readEvidence(cmd *cobra.Command, log ledger.Hash) error {
 		return cli.Usagef("--search-for and --give-up must not be negative")
 	}
 	s := &sources{cmd: cmd, flags: flagsOf(cmd), log: log, each: f.r.Evidence.Add, needsRecords: true}
+	s.revocations = func(note *kept.Revocation) { f.r.Revocations = append(f.r.Revocations, note) }
 	s.read(f.evidence)
 	if s.failed == nil && s.damaged != nil && !f.r.DeclareLost {
 		return fmt.Errorf("%w. To count its sound records, and give up whatever the rest proved, add --declare-lost", s.damaged)

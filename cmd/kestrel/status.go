@@ -34,16 +34,21 @@ func statusCommand() *cobra.Command {
 		Long: `Say whether the cluster is healthy, what to do if not, and who its members are.
 It exits with 1 if the cluster is not healthy, with 75 if no quorum answers, and with 3 after a fork.
 Routine work exits with 0. So does any answer of a quorum with --json, whose "healthy" gives the verdict.
-With --wait it exits with 0 only when the cluster is healthy, and with 75 at --timeout.`,
+With --wait it exits with 0 only when the cluster is healthy, and with 75 at --timeout.
+After a recovery, an operator's first status also repeats that operator's revocations.`,
 		Args: cobra.NoArgs,
 	}
 	wait := cmd.Flags().Bool("wait", false, "return once the cluster is healthy, or at --timeout")
 	var last *admin.Status
 	withClient(cmd, func(c *client.Client, _ []string) error {
-		for {
+		for repeated := false; ; {
 			status, err := c.Status(cmd.Context())
 			if err != nil {
 				return err
+			}
+			if status.Fresh && !repeated {
+				repeated = true
+				repeatRevocations(cmd, c)
 			}
 			if !*wait {
 				return reportStatus(cmd, status)
@@ -258,6 +263,8 @@ func describeLag(s *admin.Status, m admin.Member) string {
 		return "NOT FOLLOWING"
 	case m.Heartbeat == nil && m.Replica && s.Fresh:
 		return "following"
+	case m.Heartbeat == nil && s.Fork: // a halted node hears no heartbeat, and sends none
+		return "-"
 	case m.Heartbeat == nil && (m.Acceptor || m.Matchmaker) && (s.Leader == s.Node || s.Leader == ""): // that node would have heard it
 		return "DOWN"
 	case m.Heartbeat == nil:

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/setup"
@@ -34,7 +35,7 @@ func (c *Cluster) Restore(ctx context.Context, r setup.Restoration) (*setup.Rest
 	if err != nil {
 		return nil, err
 	}
-	if err := c.addClientsEvidence(&r.Evidence); err != nil {
+	if err := c.addClientsEvidence(&r); err != nil {
 		return nil, err
 	}
 	var seated []string
@@ -65,15 +66,18 @@ func (c *Cluster) Restore(ctx context.Context, r setup.Restoration) (*setup.Rest
 	return restored, c.beginEra(restored, seated)
 }
 
-// addClientsEvidence adds what the clients whose profiles are in the cluster's folder have seen committed.
-func (c *Cluster) addClientsEvidence(e *recovery.Evidence) error {
+// addClientsEvidence adds what the clients whose profiles are in the cluster's folder have seen committed, and have revoked.
+func (c *Cluster) addClientsEvidence(r *setup.Restoration) error {
 	dir := filepath.Dir(c.ProfilePath())
 	for _, pattern := range []string{"*.kept", "*/*.kept"} {
 		folders, _ := fs.Glob(os.DirFS(dir), pattern) // only a bad pattern fails
 		for _, folder := range folders {
-			if err := e.AddBundles(filepath.Join(dir, folder)); err != nil {
+			path := filepath.Join(dir, folder)
+			notes, err := kept.ReadRevocations(path)
+			if err = errors.Join(err, r.Evidence.AddBundles(path)); err != nil {
 				return err
 			}
+			r.Revocations = append(r.Revocations, notes...)
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -43,7 +44,7 @@ func (a *Alarm) Problems(membership *state.Membership) (problems []string) {
 	switch {
 	case a.Fork == nil:
 	case a.heardEra > a.Fork.Era():
-		problems = append(problems, fmt.Sprintf("FORK: the log has been recovered on a branch that this node is not on, as era %d. "+
+		problems = append(problems, fmt.Sprintf(api.OtherEraWarning+", as era %d. "+
 			"If the consortium chose that, run `kestrel node recover` on this node. "+
 			`If a drill or a mistake began the era, erase nothing, and disown it (docs/operate/runbook.md, "An era that nobody chose")`, a.heardEra))
 	default:

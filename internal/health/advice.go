@@ -12,7 +12,14 @@ import (
 // advise says what an operator can do about a status. docs/operate/runbook.md has the whole procedures.
 // It also reports whether all that is unhealthy is work that the cluster is getting on with.
 func advise(s *admin.Status, view *api.StatusResponse) (advice []string, working bool) {
-	if s.Fork {
+	metEra := slices.ContainsFunc(s.Problems, func(problem string) bool { return strings.HasPrefix(problem, api.OtherEraWarning) })
+	if s.Fork && metEra {
+		return []string{
+			"Erase nothing. The nodes that have halted are up: they have met a later era. Ask the holder of the recovery key whether it was meant.",
+			"If it was, start that era's acceptors, and run kestrel node recover on each halted node.",
+			`If a drill or a mistake began it, follow "An era that nobody chose" in docs/operate/runbook.md, which keeps every entry.`,
+		}, false
+	} else if s.Fork {
 		return []string{`Erase nothing, and follow "A fork" in docs/operate/runbook.md.`}, false
 	}
 	if !s.Fresh {

@@ -77,7 +77,20 @@ func (rs *Reports) Fresh(r *Report) bool {
 // forked takes the proof of an earlier era's fork only if two hospitals are still halted.
 func (rs *Reports) forked(r *Report) bool {
 	shown := slices.ContainsFunc(rs.All, func(r *Report) bool { return r.ShowedFork })
-	return r.Status.GetFork() && (r.ProvedFork || shown && rs.Agreed((*api.StatusResponse).GetFork))
+	return r.Status.GetFork() && (r.ProvedFork || shown && (rs.Agreed((*api.StatusResponse).GetFork) || rs.onlyHaltedAnswer()))
+}
+
+// onlyHaltedAnswer reports whether nodes of enough hospitals show a fork, and no acceptor of the latest charter answers unless it has halted too.
+// That is what a client sees once it has learnt of an era that a drill began: the true log's acceptors are not in that era's charter.
+func (rs *Reports) onlyHaltedAnswer() bool {
+	hospitals := map[string]bool{}
+	for _, r := range rs.All {
+		if r.ShowedFork {
+			hospitals[r.From.Hospital] = true
+		}
+	}
+	running := rs.sayers(func(s *api.StatusResponse) bool { return !s.GetFork() })
+	return len(hospitals) >= rs.EnoughHospitals() && rs.AcceptorHospitals(running) == 0
 }
 
 // convicted takes two hospitals beside the proof, which outlives the revocation of its culprit.

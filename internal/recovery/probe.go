@@ -25,13 +25,14 @@ const probeTimeout = 5 * time.Second
 // ErrAlive reports a log that needs no recovery, or that has more than the survivors show.
 var ErrAlive = errors.New("the old log is still running")
 
-// Members returns the members that any survivor knows of, at the base or beyond it. A node that has moved may come more than once.
-func (s *Survivors) Members(ctx context.Context, d *Draft) ([]state.Member, error) {
-	members := slices.Clone(d.Membership.Members)
+// Later returns the memberships that the survivors show beyond the base, whose blocks the new era gives up.
+func (s *Survivors) Later(ctx context.Context, d *Draft) (later []*state.Membership, _ error) {
 	if s.Top.Height <= d.Base().Height {
-		return members, nil
+		return nil, nil
 	}
 	s.declare(true) // outlines are enough
+	defer func(ceiling *ledger.Certificate) { s.Ceiling = ceiling }(s.Ceiling)
+	s.Ceiling = nil
 	for start, err := range s.starts(ctx) {
 		if err != nil {
 			return nil, err
@@ -41,13 +42,13 @@ func (s *Survivors) Members(ctx context.Context, d *Draft) ([]state.Member, erro
 			return nil, err
 		}
 		if end.Height > 0 {
-			members = append(members, end.membership.Members...)
+			later = append(later, end.membership)
 		}
 		if end.Height >= s.Top.Height || start.height <= d.Base().Height {
 			break
 		}
 	}
-	return members, nil
+	return later, nil
 }
 
 // ErrUnasked reports running nodes that would not say whether the log can commit.

@@ -125,6 +125,17 @@ func (eras signedEras) recoveries() (all []*ledger.Recovery) {
 	return all
 }
 
+// lineage returns one that knows the root keys of the eras, and of one more unless that is nil.
+func (eras signedEras) lineage(genesis *ledger.Genesis, more *ledger.Recovery) *ledger.Lineage {
+	lineage := ledger.NewLineage(genesis)
+	for _, r := range append([]*ledger.Recovery{more}, eras.recoveries()...) {
+		if r != nil {
+			_ = lineage.AddRecovery(r) // each has been verified, and of two for one era the first counts
+		}
+	}
+	return lineage
+}
+
 // revokedSince returns the keys that eras after a block's have revoked. A log that goes on from that block would not know of them.
 func (eras signedEras) revokedSince(block *ledger.Header) (keys []ledger.Key) {
 	for _, r := range eras {

@@ -15,6 +15,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/disk/vfs"
@@ -31,6 +32,8 @@ type Restoration struct {
 	Archive  string            // a URL, or empty
 	Evidence recovery.Evidence // from receipts, clients' kept folders and the like
 	Search   recovery.Search
+
+	Revocations []*kept.Revocation // from operators' kept folders; none has been verified
 
 	// Nodes names the next acceptors and matchmakers, as [recovery.DrawSeat] does. If it is empty, Choose is asked, given the membership
 	// at the base and the folder that has the history.
@@ -64,6 +67,7 @@ type Restored struct {
 	Lost      disk.Ranges    // the blocks that are declared lost
 	Unlinked  uint64         // an earlier era that may have kept another branch than the base's, or 0
 	Forgotten []uint64       // the eras after the base that only the evidence shows, and whose revocations are not known
+	Revoked   []Revoked      // after the base
 	Damage    recovery.Damage
 	Answered  []string       // the nodes of the old log that are still running
 	Plan      *recovery.Plan // nil after a dry run
@@ -130,13 +134,13 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		return nil, errors.Join(err, survivors.Close())
 	}
 	draft, err := survivors.Draft(ctx, r.DeclareLost)
-	var members []state.Member
+	var later []*state.Membership
 	var ancestors []ledger.Hash
 	var earliest time.Time
 	if err == nil {
 		earliest = survivors.EarliestBaseTime(ctx, draft, time.Now())
 		ancestors = survivors.Ancestors(draft)
-		members, err = survivors.Members(ctx, draft)
+		later, err = survivors.Later(ctx, draft)
 	}
 	latest := survivors.Latest()
 	if err = errors.Join(err, survivors.Close()); err != nil {
@@ -157,6 +161,13 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost, Damage: draft.Damage}
 	restored.Forgotten = forgotten.inForce(r.Disown).after(draft.Base())
 	restored.weigh(draft)
+	if restored.Revoked, err = c.findRevoked(eras.lineage(genesis, latest), &r, draft.Membership, later); err != nil {
+		return nil, err
+	}
+	members := slices.Clone(draft.Membership.Members) // a node that has moved may come more than once
+	for _, m := range later {
+		members = append(members, m.Members...)
+	}
 	archives := slices.ContainsFunc(members, func(m state.Member) bool { return m.HasArchive }) // the log records no archive that is only a backup
 	restored.ArchiveLeftOut = r.Archive == "" && (archives || draft.Membership.HasArchive())
 	eras.inForce(r.Unused).addLosses(restored)
@@ -181,7 +192,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		restored.removeSaved()
 		return nil, fmt.Errorf("nothing is signed, since the entries that would be given up could not be saved: %w", err)
 	}
-	if restored.Plan, err = c.signEra(genesis, eras, draft, ancestors, r); err != nil {
+	if restored.Plan, err = c.signEra(genesis, eras, draft, ancestors, r, revokedAgain(restored.Revoked)); err != nil {
 		if restored.Plan == nil {
 			restored.removeSaved()
 		}
@@ -260,7 +271,7 @@ func (c *Consortium) probe(ctx context.Context, r Restoration, members []state.M
 }
 
 // signEra signs the draft and writes it down, with any new root key.
-func (c *Consortium) signEra(genesis *ledger.Genesis, eras signedEras, draft *recovery.Draft, ancestors []ledger.Hash, r Restoration) (*recovery.Plan, error) {
+func (c *Consortium) signEra(genesis *ledger.Genesis, eras signedEras, draft *recovery.Draft, ancestors []ledger.Hash, r Restoration, revoked []ledger.Key) (*recovery.Plan, error) {
 	key, err := enrol.ReadKey(cmp.Or(r.KeyFile, filepath.Join(c.dir, RecoveryKeyFile)))
 	if err != nil {
 		return nil, inputf("the recovery key: %w", err)
@@ -284,7 +295,7 @@ func (c *Consortium) signEra(genesis *ledger.Genesis, eras signedEras, draft *re
 	if _, era, err := enrol.NamedRoot(c.authority.Root, ledger.NewLineage(genesis)); err == nil {
 		choice.LeastEra = max(choice.LeastEra, era+1)
 	}
-	choice.Revoke = append(choice.Revoke, eras.revokedSince(draft.Base())...) // a stolen key stays stolen, though its era was never used
+	choice.Revoke = slices.Concat(choice.Revoke, revoked, eras.revokedSince(draft.Base())) // a stolen key stays stolen, though its era was never used
 	plan, err := draft.Sign(key, choice)
 	if err != nil {
 		return nil, inputError{err}

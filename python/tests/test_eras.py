@@ -6,14 +6,15 @@ import unittest
 from types import SimpleNamespace
 
 import kestrel
-from kestrel.structures import ZERO_HEADER, tip_of
+from kestrel.lineage import Lineage
+from kestrel.structures import GENERATIONS_PER_ERA, ZERO_HEADER, tip_of
 
 
 def told(heights, parted_at, start=0, strayed=None, base=5):
     """The follower has had these blocks, of one entry each, and the one at strayed was of another branch. The recovery names no fork."""
     client = object.__new__(kestrel.Client)
     client._lineage_lock = threading.Lock()
-    heir = SimpleNamespace(base=SimpleNamespace(height=base), end=base, proof=b"")
+    heir = SimpleNamespace(base=SimpleNamespace(height=base, round=ZERO_HEADER.round), end=base, proof=b"")
     client._lineage = SimpleNamespace(heir=lambda era: heir)
     client._nodes = SimpleNamespace(retry=lambda attempt, seconds, avoid=None: attempt("n1", seconds))
     client._is_kept = lambda block, node, seconds: block.height < parted_at and block.height != strayed
@@ -59,7 +60,28 @@ def chain(length, strayed):
     return blocks[1:]
 
 
+def told_after_disowning(era: int, heights: range) -> int:
+    """Era 1 began after block 3, and era 2 has disowned it from block 7 of era 0. The follower has had these blocks of an era, of one entry each."""
+    client = object.__new__(kestrel.Client)
+    client._lineage_lock = threading.Lock()
+    client._lineage = Lineage(SimpleNamespace(genesis=SimpleNamespace(root=b"")))
+    for later, end in {1: 3, 2: 7}.items():
+        client._lineage.recoveries[later] = SimpleNamespace(base=ZERO_HEADER._replace(height=end), end=end, proof=b"")
+    client._lineage.latest_era = 2
+    client._nodes = SimpleNamespace(retry=lambda attempt, seconds, avoid=None: attempt("n1", seconds))
+    client._is_kept = lambda block, node, seconds: era == 0
+    round_ = ZERO_HEADER.round._replace(generation=era * GENERATIONS_PER_ERA)
+    trail = [ZERO_HEADER._replace(round=round_, height=h, first=h - 1, count=1) for h in heights]
+    return client._kept_until(heights[0] - 1, heights[-1], trail, era, 1)
+
+
 class EraTest(unittest.TestCase):
+    def test_disowning_an_era_keeps_all_of_the_true_branch(self):
+        self.assertEqual(told_after_disowning(0, range(1, 8)), 7)
+
+    def test_a_follower_of_a_disowned_era_goes_back_to_where_that_era_began(self):
+        self.assertEqual(told_after_disowning(1, range(9, 12)), 3)
+
     def test_a_block_of_another_branch_stops_a_follower_before_the_trail_can_drop_it(self):
         delivered = []
         with self.assertRaisesRegex(kestrel.Refused, "REASON_FORKED"):

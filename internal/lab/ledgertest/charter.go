@@ -68,8 +68,18 @@ func (l *Log) settling(kind ledger.Kind, c *ledger.Charter) ledger.Statement {
 // ByRecovery returns a charter that goes on from the last block in a new era,
 // with the given groups, whose seats should be new. The proof may be nil.
 func (l *Log) ByRecovery(proof *ledger.Proof, leader ledger.Seat, acceptors, matchmakers ledger.Group) *ledger.Charter {
+	return l.byRecoveryInto(l.Head().Round.Generation.NextEra(), proof, leader, acceptors, matchmakers)
+}
+
+// ByDisowning is ByRecovery into the era after another branch's, with that branch's acceptors.
+func (l *Log) ByDisowning(other *Log) *ledger.Charter {
+	seats := other.Charter().Acceptors
+	return l.byRecoveryInto(other.Head().Round.Generation.NextEra(), nil, seats[0], seats, seats)
+}
+
+func (l *Log) byRecoveryInto(first ledger.Generation, proof *ledger.Proof, leader ledger.Seat, acceptors, matchmakers ledger.Group) *ledger.Charter {
 	head := l.Head()
-	round := ledger.Round{Generation: head.Round.Generation.NextEra(), Number: 1, Leader: leader}
+	round := ledger.Round{Generation: first, Number: 1, Leader: leader}
 	c := l.booked(round, acceptors, matchmakers)
 	r := ledger.Recovery{Base: head.Tip(), End: head.End(), Generation: round.Generation, Matchmakers: matchmakers, Root: ledger.KeyOf(l.Root)}
 	if r.Changes = state.HashChanges(nil); proof != nil {
