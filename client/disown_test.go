@@ -3,10 +3,10 @@ package client_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/lab/ledgertest"
 )
 
@@ -49,27 +49,35 @@ func TestAClientOfADisownedEraIsToldWhereThatEraBegan(t *testing.T) {
 	}
 }
 
-func TestAClientThatMetADisownedEraCountsNoLoss(t *testing.T) {
+// A consumer that is restarted while the nodes are halted must not deliver the true branch's last orders again.
+func TestAClientThatWaitsOutADisownedEraCountsNoLoss(t *testing.T) {
 	t.Parallel()
-	f := newLetters(t, 1)
+	f := newLetters(t, 1).keep()
 	drill := f.drill()
 	f.do(func() { f.nodes[0].discreet = true })
-	c := f.dial(client.Options{Node: "n1"})
-	end, err := c.End(deadline(t), false)
-	check(t, err)
+	earlier := f.dial(client.Options{Node: "n1"})
+	end, err := earlier.End(deadline(t), false)
+	check(t, errors.Join(err, earlier.Close()))
 	f.do(func() {
 		own, other := f.log.Head().Height, drill.Head().Height
-		f.nodes[0].say(&api.StatusResponse{Fork: true})
 		f.nodes[0].exhibit = audit.Exhibit(f.log.Lineage, f.log.Commit(own, own), drill.Commit(other, other))
 	})
-	if _, err := c.End(deadline(t), false); !errors.Is(err, client.ErrNewEra) || c.MostSurvived(0) >= end {
-		t.Fatalf("it has not met era 1: %v", err)
+	c := f.dial(client.Options{Node: "n1"})
+	waited := make(chan error, 1)
+	ctx := deadline(t)
+	go func() {
+		_, err := c.End(ctx, false)
+		waited <- err
+	}()
+	for c.Overridden() == nil {
+		check(t, ctx.Err())
+		time.Sleep(time.Millisecond)
 	}
 	f.do(func() {
 		f.log.Open(f.log.ByDisowning(drill))
 		f.nodes[0].exhibit = nil
 	})
-	_, _ = c.End(deadline(t), false) // it has ended, and still learns of the era
+	check(t, <-waited)
 	if kept := c.MostSurvived(0); kept != end || c.Overridden() != nil {
 		t.Errorf("%d of %d entries survive, by its account: %v", kept, end, c.Overridden())
 	}
