@@ -10,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from unittest import mock
 
 import kestrel
-from kestrel.consumer_instance import _Held
+from kestrel.consumer_instance import Instance, Start, _Held
 from kestrel.consumer_records import (
     Member,
     Record,
@@ -187,6 +187,29 @@ class ConsumerTest(unittest.TestCase):
                 kestrel.Consumer(self.client, self.name, start=start, start_era=era, new=True).run(lambda _: 1 / 0)
 
 
+class StandbyTest(unittest.TestCase):
+    """An instance whose reader is at position 10, beside a holder that has saved position 2,000."""
+
+    def setUp(self):
+        self.instance = Instance(mock.Mock(), "pharmacy", frozenset(), frozenset(), 2, Start(0, 0, False), threading.Event())
+        self.instance._reader, self.instance._read_to, self.instance._store.end = mock.Mock(), 10, 2001
+        self.read_from = self.enterContext(mock.patch.object(self.instance, "_read_from"))
+
+    def hold(self, second_shard):
+        self.instance._hold(Record(revision=3, instances=[Member("holder"), Member(self.instance._id)], shards=[Shard("holder", 1, 2000), second_shard]))
+
+    def test_a_standby_reads_on_from_the_holders_place(self):
+        self.hold(Shard("holder", 1, 1900))
+        self.read_from.assert_called_once_with(1900)
+
+    def test_an_instance_that_lags_on_its_own_shard_skips_nothing_and_doubts_the_holder(self):
+        self.hold(Shard(self.instance._id, 2, 1900, [10]))
+        self.read_from.assert_not_called()
+        self.assertTrue(self.instance._has_work("holder"))
+        self.instance._read_to = 2000
+        self.assertFalse(self.instance._has_work("holder"))
+
+
 class PlaceTest(unittest.TestCase):
     def test_what_was_delivered_of_inherited_entries_is_saved(self):
         held = _Held(Shard("me", 1, 4, [0, 1]), 0)
@@ -203,7 +226,9 @@ class PlaceTest(unittest.TestCase):
 
     def test_a_record_with_fields_of_other_programs_is_in_force(self):
         known = Record(revision=9, instances=[Member("a", variant="narrow"), Member("b")], shards=[Shard(next=40)])
-        self.assertEqual(known.encode().count(b"variant"), 1)
+        stored = json.loads(known.encode().partition(b" ")[2])
+        self.assertEqual(stored["variants"], {"a": "narrow"})
+        self.assertEqual([sorted(member) for member in stored["instances"]], [["due", "id", "wrote"]] * 2)
         later = known.encode().replace(b'"wrote"', b'"new":1,"wrote"').replace(b'"fence"', b'"new":1,"fence"')
         self.assertEqual(decode_record(later, 60, 0), known)
 
@@ -211,3 +236,4 @@ class PlaceTest(unittest.TestCase):
         payload = (b'kestrel-consumer/1 {"revision":7,"seen":50,"era":0,"filter":"f","from":0,"reads":"log",'
                    b'"instances":[{"id":"a","wrote":7,"due":true,"variant":"with FHIR documents"}],"shards":[{"holder":"a","fence":3,"next":48}]}')
         self.assertEqual(decode_record(payload, 60, 0).revision, 7)
+        self.assertEqual(decode_record(payload, 60, 0).instances[0].variant, "with FHIR documents")
