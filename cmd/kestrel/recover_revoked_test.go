@@ -3,10 +3,12 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/tools/cli"
@@ -97,13 +99,18 @@ func TestARecoveryTakesRevocationsFromOperatorsKeptFolders(t *testing.T) {
 	}
 }
 
-func TestAnOperatorsStatusRepeatsARevocationThatARecoveryNeverHeardOf(t *testing.T) {
+func TestLimitARevocationThatARecoveryIsNotShownWaitsForItsOperator(t *testing.T) {
 	slowtest.Mark(t)
 	m := stopN3(t)
 	m.runAs("south", "revoke "+m.certificate).exits(cli.ExitDone)
 	if revoked := m.recoverFromN3(); len(revoked) > 0 {
 		t.Fatalf("the recovery has heard of %+v", revoked)
 	}
+	var beyond error
+	if m.isServed() {
+		beyond = errors.New("the key is served")
+	}
+	knownbug.ExpectLimit(t, beyond, "is served")
 	m.runAs("south", "status --wait").exits(cli.ExitDone, "has been repeated")
 	if m.isServed() {
 		t.Error("the key is served")

@@ -142,6 +142,11 @@ func (d *Drill) findBase(ctx context.Context) (*Survivors, *Draft, *Drilled, err
 
 // writeFolder writes what `kestrel node recover` would, but for the hard state. With none, the folder has no seat and is in no new era.
 func (d *Drill) writeFolder(p *Plan) (err error) {
+	if d.Scratch != "" {
+		if err := os.MkdirAll(d.Scratch, 0o700); err != nil {
+			return err
+		}
+	}
 	dir, err := os.MkdirTemp(d.Scratch, "kestrel-drill-")
 	if err != nil {
 		return err
