@@ -117,7 +117,9 @@ func TestDisowningADrillsEraKeepsEveryAcknowledgedOrder(t *testing.T) {
 	acked := d.appendWhile(func() {
 		check(t, drill.Start(deadline(t), "n4"))
 		for _, name := range []string{"n1", "n2", "n3"} {
-			await(t, name+" halts", func() bool { return strings.Contains(d.run("", "status --node "+name).stdout, "An era that nobody chose") })
+			await(t, name+" halts", func() bool {
+				return strings.Contains(d.run("", "status --node "+name).stdout, "An era that nobody chose")
+			})
 		}
 	})
 	if said := d.run("", "status").exits(cli.ExitFork).stdout; strings.Contains(said, "DOWN") || strings.Contains(said, "Start every") {
