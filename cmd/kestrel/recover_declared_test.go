@@ -16,10 +16,7 @@ import (
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/pack"
-	"example.com/kestrel/internal/store/blockstore"
-	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/internal/tools/cli"
-	"example.com/kestrel/ledger"
 )
 
 func TestEntriesBeforeADeclaredLossOutliveTheNodeThatHadThem(t *testing.T) {
@@ -162,26 +159,22 @@ func TestTheOutlineOfADeclaredLossOutlivesTheNodeThatHadIt(t *testing.T) {
 	d.run("", "lookup --timeout 1m anna --node "+newcomer).exits(cli.ExitDone) // it fails unless the history is complete
 }
 
-// The holes are below the last checkpoint.
-func TestAnEraThatDeclaresALossBeginsWithACheckpoint(t *testing.T) {
+// The holes are below the last checkpoint, so the restart replays the block that writes them off.
+func TestANodeRestartsInAnEraThatDeclaredALoss(t *testing.T) {
 	slowtest.Mark(t)
 	d := newDisaster(t, 1, false)
 	key := d.appendAroundTwoLosses()
 	d.passACheckpoint()
 	check(t, d.Down())
 	d.rotPacks(key)
-	var base struct{ Height ledger.Height }
-	kestrel(t, "", "dev", "restore", "--json", "--declare-lost", "--dir", d.options.Dir).decode(&base)
+	kestrel(t, "", "dev", "restore", "--declare-lost", "--dir", d.options.Dir).exits(cli.ExitDone)
 	d.up()
-	d.run("later\n", "append").exits(cli.ExitDone)
-	log := d.dial().Genesis().ID()
+	d.run("in the new era\n", "append").exits(cli.ExitDone)
 	check(t, d.Down())
-	store, found, err := blockstore.Open(d.node("n1").DataDir, blockstore.Options{Log: log, FS: vfs.OS{}})
-	check(t, err)
-	defer store.Close()
-	if found.Snapshot == nil || found.Snapshot.Height <= base.Height {
-		t.Fatal("the next start would replay the era's first block")
-	}
+	d.up()
+	d.run("after the restart\n", "append").exits(cli.ExitDone)
+	d.run("", "read --fresh --raw --from 1105").exits(cli.ExitDone).prints("in the new era\nafter the restart\n")
+	d.run("", "read --raw").exits(cli.ExitFailed, "position 2").prints("first\n")
 }
 
 // appendAroundTwoLosses appends five entries, and returns the key of the second and the fourth.

@@ -13,7 +13,7 @@ Those started from the checkpoint, took the sound blocks below the hole for disc
 
 **Not chosen.** That release accepts only a trim there, which [writes off every earlier entry](bug-declared-loss-wrote-off-sound-entries.md).
 
-**Tests.** `TestAnEraThatDeclaresALossBeginsWithACheckpoint` and `TestNoCheckpointIsHastenedPastBlocksThatAnOldNodeWouldLetGo`.
+**Tests.** No node goes back to `0a5b7b2` any more, so the checkpoint and its tests are gone. `TestANodeRestartsInAnEraThatDeclaredALoss` replays that block instead.
 
 ## The same loss after an ordinary checkpoint
 
