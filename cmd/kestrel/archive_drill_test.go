@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/tools/cli"
 )
@@ -167,6 +168,7 @@ func TestADrillRefusesWhatIsNoArchiveOrNoReceipt(t *testing.T) {
 }
 
 func TestADrillOnARunningLogAndAfterARecovery(t *testing.T) {
+	slowtest.Mark(t)
 	d, receipts := newDisaster(t, 3, true), t.TempDir()
 	l := drilledLog{t: t, genesis: d.GenesisPath()}
 	folder := strings.TrimPrefix(d.options.Archive, "file://")
@@ -181,9 +183,15 @@ func TestADrillOnARunningLogAndAfterARecovery(t *testing.T) {
 	if r := l.drill(cli.ExitDone, folder, "--receipt", receipts); r.Entries != 2 || r.Receipts != 2 {
 		t.Errorf("it reports %+v", r)
 	}
+	await(t, "the second store has both entries", func() bool {
+		return kestrel(t, "", "archive", "read", "--genesis", l.genesis, "--receipt", receipts+"/1.json", "file://"+d.OwnStoreDir()).code == cli.ExitDone
+	})
+	l.drill(cli.ExitDone, d.OwnStoreDir(), "--receipt", receipts)
 	d.run("", "status --wait").exits(cli.ExitDone)
 
 	d.strike()
+	check(t, os.RemoveAll(d.OwnStoreDir()))
+	check(t, os.Mkdir(d.OwnStoreDir(), 0o700))
 	check(t, os.RemoveAll(folder))
 	check(t, os.Rename(stale, folder))
 	d.restore()

@@ -215,4 +215,3 @@ func TestAnEraThatWroteToTheLogsOwnArchiveCanBeDisowned(t *testing.T) {
 	d.restore()
 	d.run("", "read --fresh --raw").exits(cli.ExitDone).prints(log)
 }
-

@@ -13,21 +13,22 @@ import (
 const amazonEndpoint = "https://s3.amazonaws.com"
 
 // usualEndpoint returns the store that AWS's own tools would use here. A site that has pointed those at its own store must not reach Amazon.
-// An empty profile means the environment's.
+// An empty profile means the environment's. One that is named comes before the variables, which are set for another store.
 func usualEndpoint(profile string) (*url.URL, error) {
 	source := "AWS_ENDPOINT_URL_S3"
 	if os.Getenv(source) == "" {
 		source = "AWS_ENDPOINT_URL"
 	}
 	text := os.Getenv(source)
-	if text == "" {
+	if text == "" || profile != "" {
 		settings, err := readAWSProfile(profileName(profile))
 		if err != nil {
 			return nil, fmt.Errorf("%w: mend it, or give endpoint=URL", err)
 		} else if settings["services"] != "" {
 			return nil, errors.New("the AWS profile has a services section, which Kestrel does not read: give endpoint=URL")
+		} else if settings["endpoint_url"] != "" {
+			source, text = "endpoint_url in the AWS profile", settings["endpoint_url"]
 		}
-		source, text = "endpoint_url in the AWS profile", settings["endpoint_url"]
 	}
 	endpoint, err := parseEndpoint(cmp.Or(text, amazonEndpoint))
 	if err != nil {

@@ -51,55 +51,48 @@ func (s *Survivors) wasHaltedByFork(dir string, era uint64) (bool, error) {
 
 // A Disowning saves the entries of eras that are to be disowned. Afterwards no reader of the log or the archive returns them.
 type Disowning struct {
-	Genesis  *ledger.Genesis
-	Eras     []uint64
-	Folders  []string // of stopped nodes that have followed those eras
-	Archives []string // the URLs of any that those eras may have written to
+	Genesis *ledger.Genesis
+	Eras    []uint64
+	Folders []string // of stopped nodes that have followed those eras
+	Stores  []string // the URLs of any that those eras may have written to
 }
 
 // Save copies the eras' blocks, with their certificates and charters, to data folders in dir, for [Orphans].
 // It returns how many entries it has saved.
 func (d *Disowning) Save(ctx context.Context, dir string) (entries uint64, _ error) {
-	archives := d.Archives
-	if len(archives) == 0 {
-		archives = []string{""}
-	}
-	whole := map[ledger.Hash]uint64{}
 	for _, era := range d.Eras {
-		for i, address := range archives {
-			if err := d.saveEra(ctx, era, address, filepath.Join(dir, fmt.Sprintf("era-%d.%d", era, i+1)), whole); err != nil {
-				return 0, fmt.Errorf("era %d: %w", era, err)
-			}
+		saved, err := d.saveEra(ctx, era, filepath.Join(dir, fmt.Sprint("era-", era)))
+		if err != nil {
+			return 0, fmt.Errorf("era %d: %w", era, err)
 		}
-	}
-	for _, count := range whole {
-		entries += count
+		entries += saved
 	}
 	return entries, nil
 }
 
-// saveEra reads one era as a recovery would that kept it. It adds to whole the counts of the blocks that it saves with all their entries.
-func (d *Disowning) saveEra(ctx context.Context, era uint64, archiveURL, dir string, whole map[ledger.Hash]uint64) (err error) {
+// saveEra reads one era as a recovery would that kept it. It counts the entries of the blocks that it saves whole.
+func (d *Disowning) saveEra(ctx context.Context, era uint64, dir string) (entries uint64, err error) {
 	later := slices.DeleteFunc(slices.Clone(d.Eras), func(other uint64) bool { return other <= era })
 	s := newSurvivors(d.Genesis, d.Folders, nil)
 	s.lineage.Disown(later...)
-	if err := s.open(ctx, archiveURL); err != nil {
-		return err
+	if err := s.open(ctx, d.Stores); err != nil {
+		return 0, err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
 	if s.last.Round.Generation.Era() != era {
-		return nil
+		return 0, nil
 	}
 	s.declare(true) // whatever is left of a block is worth saving
 	if err := s.gatherEvidence(); err != nil {
-		return err
+		return 0, err
 	}
 	s.findCertified()
 	last := s.last.Height + ledger.Height(len(s.certified.line))
 	heights := blockstore.Range{Low: s.lineage.Recovery(era).Base.Height + 1, High: last}
-	return s.saveSpans(ctx, query{index: &s.index, carry: true, check: s.lineage.JudgeSpan}, heights, dir, func(b *ledger.Block) {
+	err = s.saveSpans(ctx, query{index: &s.index, carry: true, check: s.lineage.JudgeSpan}, heights, dir, func(b *ledger.Block) {
 		if b.Whole() {
-			whole[b.Hash()] = uint64(b.End() - b.First)
+			entries += uint64(b.End() - b.First)
 		}
 	})
+	return entries, err
 }

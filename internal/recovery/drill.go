@@ -16,7 +16,7 @@ import (
 // and it only reads the archive. The log may be running meanwhile.
 type Drill struct {
 	Genesis  *ledger.Genesis
-	Archive  string   // a URL
+	Archive  string   // the URL of one store
 	Evidence Evidence // of how far the log has got, and on which branch
 	Receipts []NamedReceipt
 	Search   Search
@@ -120,7 +120,7 @@ func (d *Drill) Run(ctx context.Context) (*Drilled, error) {
 // findBase drafts a recovery as `kestrel consortium recover` would. Survivors with no folder need no closing.
 func (d *Drill) findBase(ctx context.Context) (*Survivors, *Draft, *Drilled, error) {
 	began := time.Now()
-	s, err := Open(ctx, d.Genesis, nil, d.Archive)
+	s, err := Open(ctx, d.Genesis, nil, []string{d.Archive})
 	if err != nil {
 		return nil, nil, nil, err
 	}

@@ -44,18 +44,18 @@ type Survivors struct {
 	Rival *ledger.Header
 }
 
-// Open reads the data folders, which must all be of one branch, and the archive at a URL unless that is empty.
+// Open reads the data folders, which must all be of one branch, and the archive's stores at some URLs, which may be none.
 // Earlier is the recoveries that are known to have been signed.
-func Open(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveURL string, earlier ...*ledger.Recovery) (*Survivors, error) {
-	return OpenDisowning(ctx, genesis, dirs, archiveURL, nil, earlier)
+func Open(ctx context.Context, genesis *ledger.Genesis, dirs, stores []string, earlier ...*ledger.Recovery) (*Survivors, error) {
+	return OpenDisowning(ctx, genesis, dirs, stores, nil, earlier)
 }
 
 // OpenDisowning is [Open] for a recovery that disowns some eras. The survivors are read as if those had never begun.
-func OpenDisowning(ctx context.Context, genesis *ledger.Genesis, dirs []string, archiveURL string, eras []uint64, earlier []*ledger.Recovery) (*Survivors, error) {
+func OpenDisowning(ctx context.Context, genesis *ledger.Genesis, dirs, stores []string, eras []uint64, earlier []*ledger.Recovery) (*Survivors, error) {
 	s := newSurvivors(genesis, dirs, earlier)
 	s.disowned = eras
 	s.lineage.Disown(eras...)
-	if err := s.open(ctx, archiveURL); err != nil {
+	if err := s.open(ctx, stores); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -65,7 +65,7 @@ func newSurvivors(genesis *ledger.Genesis, dirs []string, earlier []*ledger.Reco
 	return &Survivors{index: index{lineage: ledger.NewLineage(genesis)}, dirs: dirs, earlier: earlier}
 }
 
-func (s *Survivors) open(ctx context.Context, archiveURL string) (err error) {
+func (s *Survivors) open(ctx context.Context, stores []string) (err error) {
 	defer func() {
 		if err != nil {
 			_ = s.Close() // nothing was written
@@ -87,8 +87,8 @@ func (s *Survivors) open(ctx context.Context, archiveURL string) (err error) {
 	if err := s.learnEras(s.earlier); err != nil {
 		return err
 	}
-	if archiveURL != "" {
-		if s.archive, err = openArchive(ctx, archiveURL, s.lineage); err != nil {
+	if len(stores) > 0 {
+		if s.archive, err = openArchive(ctx, s.lineage, stores...); err != nil {
 			return fmt.Errorf("the archive: %w", err)
 		}
 		if err := teach(s.lineage, s.folders...); err != nil { // the archive may have had a parent that they lack

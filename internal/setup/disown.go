@@ -50,10 +50,10 @@ func (c *Consortium) saveDisowned(ctx context.Context, genesis *ledger.Genesis, 
 		return nil
 	}
 	d := recovery.Disowning{Genesis: genesis, Eras: r.disowned()}
-	for _, source := range append(slices.Clone(r.DisownedIn), r.Archive) {
+	for _, source := range slices.Concat(r.DisownedIn, r.Stores) {
 		if strings.Contains(source, "://") {
-			d.Archives = append(d.Archives, source)
-		} else if source != "" {
+			d.Stores = append(d.Stores, source)
+		} else {
 			d.Folders = append(d.Folders, source)
 		}
 	}

@@ -29,7 +29,7 @@ const recoveryFile = "recovery-%d"
 type Restoration struct {
 	KeyFile  string            // of the recovery key; empty means where Found left it
 	Folders  []string          // of stopped nodes on the branch to keep
-	Archive  string            // a URL, or empty
+	Stores   []string          // the URLs of the archive's
 	Evidence recovery.Evidence // from receipts, clients' kept folders and the like
 	Search   recovery.Search
 
@@ -85,6 +85,7 @@ type Restored struct {
 	DisownedEntries uint64
 
 	ArchiveLeftOut bool // the log has an archive, which was not looked at
+	StoresLeftOut  int  // if it was, by how many stores the log lists more than were given
 
 	// Saved is the folders in which nodes have set aside or saved what the era gives up. Only a caller that applies the plan can fill it.
 	Saved []string
@@ -96,7 +97,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	switch {
 	case err != nil:
 		return nil, err
-	case len(r.Folders) == 0 && r.Archive == "":
+	case len(r.Folders) == 0 && len(r.Stores) == 0:
 		return nil, inputf("there is nothing to go on from: give a data folder, or the archive")
 	case len(r.DisownedIn) > 0 && len(r.Disown) == 0:
 		return nil, inputf("--disowned-in needs --disown")
@@ -169,7 +170,10 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		members = append(members, m.Members...)
 	}
 	archives := slices.ContainsFunc(members, func(m state.Member) bool { return m.HasArchive }) // the log records no archive that is only a backup
-	restored.ArchiveLeftOut = r.Archive == "" && (archives || draft.Membership.HasArchive())
+	restored.ArchiveLeftOut = len(r.Stores) == 0 && (archives || draft.Membership.HasArchive())
+	if len(r.Stores) > 0 {
+		restored.StoresLeftOut = max(0, len(draft.Membership.ListedStores())-len(r.Stores))
+	}
 	eras.inForce(r.Unused).addLosses(restored)
 	if restored.Answered, err = c.probe(ctx, r, members, survivors.Top.Height); err != nil {
 		return restored, err
@@ -204,7 +208,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 }
 
 func (r *Restoration) openSurvivors(ctx context.Context, genesis *ledger.Genesis, eras signedEras) (*recovery.Survivors, error) {
-	return recovery.OpenDisowning(ctx, genesis, r.Folders, r.Archive, r.disowned(), eras.inForce(r.setAside()).recoveries())
+	return recovery.OpenDisowning(ctx, genesis, r.Folders, r.Stores, r.disowned(), eras.inForce(r.setAside()).recoveries())
 }
 
 // removeSaved removes the copies that were made for an era which is not signed. The next attempt makes them again.
@@ -214,7 +218,7 @@ func (r *Restored) removeSaved() {
 
 // saveGivenUp saves what the archive has and the era will not keep. A folder needs no such care, since it is set aside.
 func (c *Consortium) saveGivenUp(ctx context.Context, genesis *ledger.Genesis, eras signedEras, r *Restored) error {
-	if r.Archive == "" || r.Top.End() <= r.Base.End() && r.Rival == nil {
+	if len(r.Stores) == 0 || r.Top.End() <= r.Base.End() && r.Rival == nil {
 		return nil
 	}
 	survivors, err := r.openSurvivors(ctx, genesis, eras)

@@ -95,7 +95,7 @@ func (r *Membership) revoke(key ledger.Key, operator *ledger.Enrolment, at Place
 	case already >= maxRevoked:
 		return refuse(tooManyRevoked, operator.Hospital)
 	case r.needsWitnesses(key, operator.Hospital):
-		r.asks = append(slices.Clip(r.asks), ask{matter{ledger.VerbRevoke, key, uint64(at.Height)}, operator.Hospital, operator.Key})
+		r.asks = append(slices.Clip(r.asks), ask{matter{verb: ledger.VerbRevoke, leaver: key, number: uint64(at.Height)}, operator.Hospital, operator.Key})
 		return r.checkQuorums(at.Charter)
 	}
 	r.enforce(key, at.Height) // if a revocation is pending, this one seconds it
