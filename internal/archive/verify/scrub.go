@@ -10,6 +10,7 @@ import (
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
@@ -78,6 +79,10 @@ type readingChore struct {
 	store *Store
 	rota  rota
 
+	// Rot comes in runs, and a sample would take long to find each segment of one. So the segments beside rot are read at once.
+	beside ranges.Ranges // the first block of each
+	rotten ranges.Ranges // what has been found since beside was last empty
+
 	debt         float64 // bytes that were read, and that the rate has yet to allow
 	paidAt       time.Time
 	head         ledger.Header // the log's at that time
@@ -94,6 +99,10 @@ func newReading(s *Store) chore {
 
 func (c *readingChore) step(ctx context.Context, w *watch) time.Duration {
 	s := c.store
+	c.beside = c.beside.Common(w.has)
+	if len(c.beside) > 0 {
+		return c.followRot(ctx, w)
+	}
 	if wait := c.pay(w); wait > 0 {
 		return min(wait, choreEvery)
 	} else if c.roundBegan.IsZero() {
@@ -116,12 +125,49 @@ func (c *readingChore) step(ctx context.Context, w *watch) time.Duration {
 		return err
 	})
 	s.tell(w.marker, r)
+	c.noteRot(ctx, r.Missing)
 	if err != nil && !errors.Is(err, ErrNotLinked) {
 		c.noteFailure(s.unlessAway(ctx, w.marker, err))
 		return disk.LeastScrubPause
 	}
 	c.noteFailure(nil)
 	c.rota.take(next)
+	return stepPause
+}
+
+// noteRot has the segments on both sides of some missing blocks read next. The listing finds those that have no evidence.
+func (c *readingChore) noteRot(ctx context.Context, missing ranges.Ranges) {
+	if len(c.beside)+len(missing) == 0 {
+		c.rotten = nil
+	}
+	c.rotten = c.rotten.Union(missing)
+	for _, run := range missing {
+		c.beside = c.beside.With(ranges.Range{Low: run.High + 1, High: run.High + 1})
+		below, err := bounded(ctx, func(ctx context.Context) (*archive.Segment, error) {
+			return c.store.whole.unlinked.Find(ctx, max(run.Low-1, 1), archive.EvidenceOnly)
+		})
+		if err == nil {
+			c.beside = c.beside.With(below.Name.Bottom(1))
+		}
+	}
+	c.beside = c.beside.Minus(c.rotten)
+}
+
+// followRot reads one segment beside rot. The rate does not hold that back, and a failure leaves the segment to the rota.
+func (c *readingChore) followRot(ctx context.Context, w *watch) time.Duration {
+	s, first := c.store, c.beside[0].Bottom(1)
+	c.beside = c.beside.Without(first)
+	had, _ := w.has.Around(first.Low)
+	blocks := ranges.Range{Low: first.Low, High: had.High}.Bottom(segmentBlocks)
+	r, _ := s.marked(ctx, w.marker, func(r *Result) error {
+		_, err := bounded(ctx, func(ctx context.Context) (next ledger.Height, err error) {
+			next, _, err = s.readOne(ctx, blocks, r)
+			return next, err
+		})
+		return err
+	})
+	s.tell(w.marker, r)
+	c.noteRot(ctx, r.Missing)
 	return stepPause
 }
 

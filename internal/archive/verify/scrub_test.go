@@ -27,6 +27,19 @@ func TestTheScrubFindsWhatEachStoreLoses(t *testing.T) {
 }
 
 // Without the gap's headers nothing links the blocks before it. Their bodies are what `kestrel archive read --unlinked` would need.
+// At this rate the sample alone would take hours over the run.
+func TestTheScrubFollowsARunOfRotToBothItsEnds(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.grow(24, first)
+		for h := ledger.Height(4); h <= 69; h += 3 {
+			w.flipBit(w.objectAt(first, archive.Bodies, h))
+		}
+		w.adjust = func(c *Config) { c.ScrubRate = 1 << 10 }
+		w.start(0)
+		w.await("the whole run is found", func() bool { return slices.Equal(w.findings(first).Missing, run(4, 69)) })
+	})
+}
+
 func TestTheScrubGoesOnPastSegmentsThatItCannotLink(t *testing.T) {
 	for name, declared := range map[string]bool{"below a declared gap": true, "with none": false} {
 		t.Run(name, func(t *testing.T) {

@@ -148,6 +148,11 @@ func (c *cluster) storeStatus(s *store) admin.StoreStatus {
 	return admin.StoreStatus{}
 }
 
+// isMended reports whether a store has been given some blocks again, and the log knows of no damage there.
+func (c *cluster) isMended(s *store, blocks ...ranges.Range) bool {
+	return len(ranges.Ranges(blocks).Minus(s.soundBlocks())) == 0 && c.storeStatus(s).DamagedBlocks == 0
+}
+
 // awaitWhole waits for as long as the store gains, and then requires that it alone has all that is trimmed.
 func (c *cluster) awaitWhole(s *store) {
 	for lacks := c.storeStatus(s).LackingBlocks; lacks > 0; lacks = c.storeStatus(s).LackingBlocks {
@@ -196,7 +201,7 @@ func rotAfterACheck(c *cluster) {
 		s.rot(rotten[i])
 	}
 	for i, s := range c.stores {
-		c.awaitFor(scrubWithin, custody, s.Name+" to be mended", func() bool { return len(s.soundBlocks().Holes(rotten[i])) == 0 })
+		c.awaitFor(scrubWithin, custody, s.Name+" to be mended", func() bool { return c.isMended(s, rotten[i]) })
 		c.awaitWhole(s)
 	}
 	c.awaitSealable()
@@ -221,7 +226,7 @@ func lastingDamage(c *cluster) {
 		c.atMost(archived, "the megabytes that "+m.Name+" holds while the damage lasts", float64(m.kept())/mb, mostKept/mb)
 	}
 	main.closedThrough.Store(0)
-	c.awaitFor(scrubWithin, archived, "the damage to be mended", func() bool { return len(main.soundBlocks().Holes(old)) == 0 })
+	c.awaitFor(scrubWithin, archived, "the damage to be mended", func() bool { return c.isMended(main, old) })
 	c.awaitWhole(main)
 	c.await(archived, "health", c.healthy)
 }
@@ -247,7 +252,7 @@ func lastingRefusal(c *cluster) {
 	c.letDamageLast()
 	second.rot(damaged...)
 	main.closedThrough.Store(0)
-	c.awaitFor(scrubWithin, custody, "the damage to be mended", func() bool { return len(damaged.Minus(main.soundBlocks())) == 0 })
+	c.awaitFor(scrubWithin, custody, "the damage to be mended", func() bool { return c.isMended(main, damaged...) })
 	main.judgeHas(damaged...)
 }
 

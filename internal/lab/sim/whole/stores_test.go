@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// storeRate is the least that a store must carry, both ways together.
-	storeRate = 2.5 * logRate
+	// storeRate is the least that a store must carry, both ways together: 2.5 times the log, which with its outlines is a tenth more than its entries.
+	storeRate = logRate * 11 / 4
 	// mostLag is the bound on each store's lag at that rate.
 	mostLag = 10 * time.Second
 )
