@@ -238,3 +238,13 @@ func TestLotsThatNoOneHasHoldUpNoOthersAndEachHasItsTurn(t *testing.T) {
 	r.want("stored", r.witnessed(state.Stored), blocks(1, lotBlocks))
 	r.want("tried", tried, blocks(lotBlocks+1, trimmed))
 }
+
+func TestSignaturesThatOnlyTheLeaderHasOfTrimmedBlocksHoldUpNoTrim(t *testing.T) {
+	r := newRig(t, 0, "main", "second")
+	r.setHas("main", blocks(1, 100))
+	r.give(Attested{Store: "main", Marker: markers["main"], Blocks: blocks(200, 200, 300, 300, 400, 400, trimmed-5, trimmed+20)})
+	want := state.Finding{Fact: state.Stored, Blocks: ranges.Range{Low: trimmed + 1, High: trimmed + 20}, Store: "main", Marker: markers["main"]}
+	if proposed := r.verdict().Findings; !slices.Contains(proposed, want) {
+		t.Errorf("the leader proposes only %v", proposed)
+	}
+}

@@ -57,8 +57,10 @@ func (s *store) uploadFindings() (found state.Findings) {
 		return nil
 	}
 	runs := s.attested.Blocks.Minus(s.record.Has).Minus(s.record.Damaged)
-	if s.leads() { // the runs above a hole soon join these
-		runs = runs[:min(len(runs), 2)]
+	if s.leads() { // the runs above a hole soon join those below it. Blocks that KeepFrom has passed may never find witnesses
+		passed := runs.Within(below(s.log.Membership.KeepFrom))
+		runs = runs.Minus(passed)
+		runs = slices.Concat(runs[:min(len(runs), 2)], s.fewOf(passed))
 	}
 	for _, run := range runs {
 		found = append(found, s.finding(state.Stored, run))
