@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/kestrel/internal/await"
 )
 
 // A store's link is shared by three classes of work. Uploads never wait. Checks wait only while this node has many transfers
@@ -12,6 +14,7 @@ import (
 // filled or read.
 //
 // One node cannot see another's transfers. But every archiver sees a store fall behind, and all then hold their spare work back.
+// Reads slow down. Work that no reader waits for all but stops, since a tenth of the time of each of many nodes would fill the link.
 
 // A Class says how urgent the requests of a context are.
 type Class int
@@ -33,6 +36,12 @@ const (
 	// While a store is behind, a node makes one spare transfer at a time, and then rests this many times as long as that took.
 	spareRestFactor  = 9
 	longestSpareRest = 10 * time.Second
+
+	// While a store is behind, a node's scrubbing and filling take one segment in this time. So they go on in a store that is always behind.
+	yieldFor = 30 * time.Second
+	// For this long after a store was last behind, such work takes one segment at a time.
+	tightFor  = time.Minute
+	yieldPoll = 100 * time.Millisecond
 )
 
 type classKey struct{}
@@ -51,8 +60,38 @@ func ClassOf(ctx context.Context) Class {
 // SetBehind says whether the store is falling behind the log, though it takes uploads.
 func (a *Archive) SetBehind(behind bool) {
 	if a.traffic.behind.Swap(behind) != behind {
-		a.traffic.change(func() {})
+		a.traffic.change(func() { a.traffic.turnedAt = time.Now() })
 	}
+}
+
+// Behind reports what SetBehind last said.
+func (a *Archive) Behind() bool { return a.traffic.behind.Load() }
+
+// Yield comes before each step of scrubbing or filling. It waits while the store is behind, unless the context's class is above Spare.
+// It reports whether the step may take several segments at once.
+func (a *Archive) Yield(ctx context.Context) (ample bool) {
+	if ClassOf(ctx) > Spare {
+		return true
+	}
+	for {
+		goOn, ample := a.traffic.mayStep(time.Now())
+		if goOn || !await.Sleep(ctx, yieldPoll) {
+			return ample
+		}
+	}
+}
+
+func (t *traffic) mayStep(now time.Time) (goOn, ample bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch since := now.Sub(t.turnedAt); {
+	case !t.behind.Load():
+		return true, since > tightFor
+	case since > yieldFor:
+		t.turnedAt = now
+		return true, false
+	}
+	return false, false
 }
 
 // traffic is one node's large transfers to and from one store.
@@ -64,6 +103,7 @@ type traffic struct {
 	mu        sync.Mutex
 	running   [Upload + 1]int
 	restUntil time.Time     // of spare work; it counts only while the store is behind
+	turnedAt  time.Time     // when behind last changed, or a step was let through all the same
 	changed   chan struct{} // closed when a waiting transfer may be admitted; nil if none waits
 }
 

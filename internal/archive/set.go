@@ -94,6 +94,11 @@ func (s *Set) CheckWriteOffs(lineage *ledger.Lineage, recorded disk.Ranges) (err
 	return err
 }
 
+// Behind reports whether some store is falling behind the log.
+func (s *Set) Behind() bool {
+	return slices.ContainsFunc(s.names, func(name string) bool { return s.stores[name].Behind() })
+}
+
 // SetAway says whether the last look at the store failed to find its marker. A [SetReader] asks such a store last.
 func (a *Archive) SetAway(away bool) { a.away.Store(away) }
 

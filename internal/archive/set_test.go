@@ -270,3 +270,25 @@ func TestSpareWorkTakesATenthOfTheTimeWhileTheStoreIsBehind(t *testing.T) {
 		}
 	})
 }
+
+func TestScrubbingAndFillingAllButStopWhileTheStoreIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := new(Archive)
+		want := func(ctx context.Context, waits time.Duration, ample bool) {
+			t.Helper()
+			began := time.Now()
+			if got := a.Yield(ctx); got != ample || time.Since(began).Truncate(time.Second) != waits {
+				t.Errorf("a step waits %v, and may take several segments: %v", time.Since(began), got)
+			}
+		}
+		want(t.Context(), 0, true)
+		a.SetBehind(true)
+		want(Check.Apply(t.Context()), 0, true)
+		want(t.Context(), yieldFor, false)
+		want(t.Context(), yieldFor, false)
+		time.AfterFunc(time.Second, func() { a.SetBehind(false) })
+		want(t.Context(), time.Second, false)
+		time.Sleep(tightFor + time.Second)
+		want(t.Context(), 0, true)
+	})
+}

@@ -27,6 +27,8 @@ const (
 
 	// behindAfter is the lag at which a store's spare work is held back. A segment is open for half of that.
 	behindAfter = 5 * time.Second
+	// behindLasts is longer than a segment is open, since the lag falls by that much each time that one is stored.
+	behindLasts = 2500 * time.Millisecond
 )
 
 // A store is one that this node has an address for.
@@ -43,6 +45,7 @@ type store struct {
 	// These belong to tick.
 	archivers *custody.Archivers
 	refill    refill
+	behindAt  time.Time
 }
 
 // A StoreStanding is what a node knows of one store. It is zero for a store that the log does not use, or that the node has no address for.
@@ -72,7 +75,10 @@ func (s *store) stand(status *paxos.Status, verdict *custody.Verdict, v *custody
 	progress := s.archiver.uploads.Progress(s.name)
 	standing := StoreStanding{Marker: v.Marker, Reliable: v.Reliable, Lag: progress.Lag, has: v.Has, failure: progress.Failure}
 	present := v.Marker != ledger.Hash{}
-	s.place.SetBehind(present && progress.Lag > behindAfter)
+	if progress.Lag > behindAfter {
+		s.behindAt = now
+	}
+	s.place.SetBehind(present && now.Sub(s.behindAt) < behindLasts)
 	if failure := s.markFailure.Load(); failure != nil && !present {
 		standing.failure = *failure
 	}

@@ -82,9 +82,12 @@ func (c *copier) stored(blocks ranges.Range, err error) error {
 func (c *copier) fromStore(from *Store) filler {
 	return func(ctx context.Context, gap ranges.Range) error {
 		for left := c.result.Sound.Holes(gap); len(left) > 0; left = c.result.Sound.Holes(gap) {
+			toAmple, fromAmple := c.to.archive.Yield(ctx), from.archive.Yield(ctx)
 			next, err := bounded(ctx, func(ctx context.Context) (ledger.Height, error) {
-				if next := c.copySeveral(ctx, from, left[0]); next > left[0].Low {
-					return next, nil
+				if toAmple && fromAmple {
+					if next := c.copySeveral(ctx, from, left[0]); next > left[0].Low {
+						return next, nil
+					}
 				}
 				return c.copyOne(ctx, from, left[0])
 			})

@@ -49,9 +49,10 @@ func (s *Store) Read(ctx context.Context, marker ledger.Hash, blocks ranges.Rang
 func (s *Store) readAll(ctx context.Context, blocks ranges.Range, r *Result) (unlinked error) {
 	since := s.config.Status().Committed.Height
 	for blocks.Len() > 0 {
+		ample := s.archive.Yield(ctx)
 		next, err := bounded(ctx, func(ctx context.Context) (ledger.Height, error) {
 			// Rot comes in runs, and a rotten segment wastes those that are read with it. So just above a gap one is read alone.
-			if !r.Missing.Has(blocks.Low - 1) {
+			if ample && !r.Missing.Has(blocks.Low-1) {
 				if next := s.readSeveral(ctx, blocks, since); next > blocks.Low {
 					r.addSound(ranges.Range{Low: blocks.Low, High: next - 1})
 					return next, nil

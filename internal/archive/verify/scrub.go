@@ -112,6 +112,7 @@ func (c *readingChore) step(ctx context.Context, w *watch) time.Duration {
 	if blocks.Len() == 0 {
 		return c.endRound(w)
 	}
+	s.archive.Yield(ctx)
 	var next ledger.Height
 	r, err := s.marked(ctx, w.marker, func(r *Result) error {
 		bytes, err := bounded(ctx, func(ctx context.Context) (bytes uint64, err error) {
@@ -157,6 +158,7 @@ func (c *readingChore) noteRot(ctx context.Context, missing ranges.Ranges) {
 func (c *readingChore) followRot(ctx context.Context, w *watch) time.Duration {
 	s, first := c.store, c.beside[0].Bottom(1)
 	c.beside = c.beside.Without(first)
+	s.archive.Yield(ctx)
 	had, _ := w.has.Around(first.Low)
 	blocks := ranges.Range{Low: first.Low, High: had.High}.Bottom(segmentBlocks)
 	r, _ := s.marked(ctx, w.marker, func(r *Result) error {

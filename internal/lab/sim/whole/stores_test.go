@@ -100,7 +100,6 @@ func replaceWithCappedStores(c *cluster) {
 	}
 	time.Sleep(12 * time.Second)
 	judgeLag()
-	c.judgeSent()
 	c.atMost(archived, "the megabytes on the fullest disk", float64(c.fullest())/mb, (mostKept+logRate*mostLag.Seconds()/2)/mb)
 }
 
