@@ -37,7 +37,7 @@ const (
 	spareRestFactor  = 9
 	longestSpareRest = 10 * time.Second
 
-	// While a store is behind, a node's scrubbing and filling take one segment in this time. So they go on in a store that is always behind.
+	// While a store is behind, a node's filling takes one segment in this time. So it goes on in a store that is always behind.
 	yieldFor = 30 * time.Second
 	// For this long after a store was last behind, such work takes one segment at a time.
 	tightFor  = time.Minute
@@ -67,7 +67,7 @@ func (a *Archive) SetBehind(behind bool) {
 // Behind reports what SetBehind last said.
 func (a *Archive) Behind() bool { return a.traffic.behind.Load() }
 
-// Yield comes before each step of scrubbing or filling. It waits while the store is behind, unless the context's class is above Spare.
+// Yield comes before each step of filling a store, or of following rot. It waits while the store is behind, unless the context's class is above Spare.
 // It reports whether the step may take several segments at once.
 func (a *Archive) Yield(ctx context.Context) (ample bool) {
 	if ClassOf(ctx) > Spare {

@@ -271,7 +271,7 @@ func TestSpareWorkTakesATenthOfTheTimeWhileTheStoreIsBehind(t *testing.T) {
 	})
 }
 
-func TestScrubbingAndFillingAllButStopWhileTheStoreIsBehind(t *testing.T) {
+func TestFillingAllButStopsWhileTheStoreIsBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := new(Archive)
 		want := func(ctx context.Context, waits time.Duration, ample bool) {

@@ -17,6 +17,7 @@ type Observed struct {
 	Era        uint64            // likewise
 	Following  bool              // the node has caught up. One that has not does no work and witnesses nothing
 	Seated     bool              // it has an acceptor's seat in the present round
+	Behind     bool              // some store is falling behind the log, so every archiver holds its filling back
 }
 
 // Holding is what this node has on its disk. It replaces the last Holding.

@@ -70,6 +70,8 @@ func (l *lot) advance(f *filler, wanted ranges.Ranges, at ledger.Height) {
 	case s.finished:
 	case f.now > s.heardAt+silentAfter:
 		l.passOn(f, benchFor)
+	case f.log.Behind:
+		s.began = f.now
 	case f.now > s.began+min(max(overdueFactor*f.took, leastAllowed), mostAllowed)<<min(l.overdue, maxDoublings):
 		l.overdue++
 		l.passOn(f, benchFor)

@@ -32,6 +32,8 @@ type segment struct {
 
 	time   uint64    // of its first block with entries or a change of members, as in a header
 	seenAt time.Time // when this node met that block; zero if there is none
+	// waitingSince is when that block was made, by the headers' times. It is zero until the segment is the oldest.
+	waitingSince time.Time
 
 	upload  duty
 	offer   *claim // the upload that it is waiting on, or nil
@@ -139,12 +141,11 @@ func (c *cutter) waiting() bool {
 func (c *cutter) lag(committed *ledger.Header, now time.Time) time.Duration {
 	for _, p := range c.segments {
 		if !p.seenAt.IsZero() {
-			const maxMillis = 1 << 40 // a Duration holds that
-			lag := now.Sub(p.seenAt)
-			if c.next <= committed.Height { // the segment may have waited long before this node came to it
-				lag = max(lag, time.Duration(min(committed.Time-p.time, maxMillis))*time.Millisecond)
+			if p.waitingSince.IsZero() { // the segment may have waited long before this node came to it
+				const maxMillis = 1 << 40 // a Duration holds that
+				p.waitingSince = now.Add(-time.Duration(min(max(committed.Time, p.time)-p.time, maxMillis)) * time.Millisecond)
 			}
-			return lag
+			return max(now.Sub(p.seenAt), now.Sub(p.waitingSince))
 		}
 	}
 	return 0

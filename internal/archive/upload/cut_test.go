@@ -100,3 +100,19 @@ func TestTheLargestSegmentFitsAnObject(t *testing.T) {
 		t.Errorf("a segment can take %d bytes", most)
 	}
 }
+
+// A newcomer must see at once that a store is behind, or it would add its own reading to the store's load.
+func TestANodeThatComesLateKnowsHowLongAnEntryHasWaited(t *testing.T) {
+	const top = 12
+	outline := func(h ledger.Height) (*ledger.Block, error) { //nolint:unparam // as sizes takes it
+		b := &ledger.Block{Packs: []ledger.Listing{{}}}
+		b.Height, b.Time = h, uint64(h)*1000
+		return b, nil
+	}
+	var c cutter
+	now, head := time.Now(), &ledger.Header{Height: top, Time: top * 1000}
+	c.advance(3, top, (&sizes{outline: outline}).of, now)
+	if first, later := c.lag(head, now), c.lag(head, now.Add(time.Second)); first != 9*time.Second || later != 10*time.Second {
+		t.Errorf("the lag is %v, and a second later %v", first, later)
+	}
+}

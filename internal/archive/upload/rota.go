@@ -21,6 +21,8 @@ const (
 	leastTurn = 2 * time.Second
 	// It gets blindTurn if no other node has done a task to compare with.
 	blindTurn = 10 * time.Second
+	// The allowance doubles with each holder that has fallen far behind, up to so many times, since a stand-in slows a full link further.
+	maxDoublings = 3
 	// comparedSegments is how many nearby segments a task is compared with.
 	comparedSegments = 7
 )
@@ -83,7 +85,7 @@ func (u *Uploader) finish(d *duty, by ledger.Key, at time.Time) {
 func (u *Uploader) passOn(d *duty, fit func(ledger.Key) bool, neighbours func() []*duty, now time.Time) (farBehind ledger.Key) {
 	holder := d.holder()
 	held := now.Sub(d.turns[holder])
-	if len(u.workers) > 1 && held > leastTurn && u.able(holder, now) && held > u.allowance(holder, neighbours()) {
+	if len(u.workers) > 1 && held > leastTurn && u.able(holder, now) && held > u.allowance(holder, neighbours())<<min(d.slow, maxDoublings) {
 		farBehind = holder
 		d.slow++
 		d.give(d.index+1, now)

@@ -112,7 +112,6 @@ func (c *readingChore) step(ctx context.Context, w *watch) time.Duration {
 	if blocks.Len() == 0 {
 		return c.endRound(w)
 	}
-	s.archive.Yield(ctx)
 	var next ledger.Height
 	r, err := s.marked(ctx, w.marker, func(r *Result) error {
 		bytes, err := bounded(ctx, func(ctx context.Context) (bytes uint64, err error) {
@@ -191,6 +190,9 @@ func (c *readingChore) pay(w *watch) time.Duration {
 	}
 	c.store.sample.setRate(rate)
 	rate = c.store.scrubRate(w.has.Count())
+	if c.store.archive.Behind() { // a wait would have all the acceptors go on at the same moment
+		rate /= restFactor
+	}
 	c.debt = max(0, c.debt-rate*now.Sub(c.paidAt).Seconds())
 	c.paidAt, c.head = now, head
 	return pace.TimeFor(c.debt, rate)

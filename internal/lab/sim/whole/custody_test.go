@@ -26,11 +26,11 @@ func init() {
 	maps.Copy(stories, map[string]story{
 		"full-retentions":    {long: true, layout: layout{shares: fourHospitals, link: 2 * linkRate, adjust: keepLittle}, trouble: fillRetentions},
 		"sixteen-retentions": {long: true, layout: layout{shares: slices.Repeat([]int{1}, 16), link: 2 * linkRate, adjust: keepLittle}, trouble: fillRetentions},
-		"rot-before-a-drop":  ofStores(nil, rotBeforeADrop),
-		"rot-after-a-check":  ofStores(fewWriteAllOff, rotAfterACheck),
-		"lasting-damage":     ofStores(nil, lastingDamage),
-		"lasting-refusal":    ofStores(oneKeepsMore, lastingRefusal),
-		"sealing":            ofStores(guardStores, sealHeaders),
+		"rot-before-a-drop":  ofStores(rotBeforeADrop),
+		"rot-after-a-check":  ofStores(rotAfterACheck, scrubOften, fewWriteAllOff),
+		"lasting-damage":     ofStores(lastingDamage, scrubOften),
+		"lasting-refusal":    ofStores(lastingRefusal, scrubOften, oneKeepsMore),
+		"sealing":            ofStores(sealHeaders, guardStores),
 	})
 	liars["drops-wait-for-a-reading"] = change{"custody/verdict.go", "if m.log.Membership.ReadsBack() {", "if PLANTED || m.log.Membership.ReadsBack() {"}
 	maps.Copy(bugs, map[string]bug{
@@ -48,7 +48,7 @@ func init() {
 		},
 		"seals-in-any-store": {
 			change: change{"custody/findings.go", "protected := s.sight.flaw == nil", "protected := PLANTED || s.sight.flaw == nil"},
-			story:  "rot-after-a-check", breaks: custody,
+			story:  "wiped-and-added", breaks: custody,
 		},
 		"damage-stops-every-drop": {
 			change: change{"custody/verdict.go", "v.kept = v.Short\n", "v.kept = v.Short; if PLANTED && len(v.Short) > 0 { v.kept = owed }\n"},
@@ -62,11 +62,12 @@ func init() {
 }
 
 // ofStores is a story that ends with its trouble. The usual bounds on costs are for stores that are sound throughout.
-func ofStores(adjust, trouble func(*cluster)) story {
+func ofStores(trouble func(*cluster), adjustments ...func(*cluster)) story {
 	return story{
 		long: true,
 		layout: layout{shares: fourHospitals, adjust: func(c *cluster) {
-			if keepLittle(c); adjust != nil {
+			keepLittle(c)
+			for _, adjust := range adjustments {
 				adjust(c)
 			}
 		}},
@@ -156,7 +157,7 @@ func (c *cluster) isMended(s *store, blocks ...ranges.Range) bool {
 // awaitWhole waits for as long as the store gains, and then requires that it alone has all that is trimmed.
 func (c *cluster) awaitWhole(s *store) {
 	for lacks := c.storeStatus(s).LackingBlocks; lacks > 0; lacks = c.storeStatus(s).LackingBlocks {
-		c.await(archived, s.Name+" to lack less", func() bool { return c.storeStatus(s).LackingBlocks < lacks })
+		c.awaitFor(time.Minute, archived, s.Name+" to lack less", func() bool { return c.storeStatus(s).LackingBlocks < lacks })
 	}
 	s.judgeHas(c.trimmed())
 }
@@ -177,16 +178,15 @@ func rotBeforeADrop(c *cluster) {
 	second.judgeHas(c.trimmed())
 }
 
-// fewWriteAllOff gives a minority of the acceptors settings that write the whole log off. Only one of the stores refuses deletes.
+// fewWriteAllOff gives a minority of the acceptors settings that write the whole log off.
 func fewWriteAllOff(c *cluster) {
-	c.stores[0].guarded = true
 	for _, m := range c.seats[:majority-1] {
 		m.config.Archive += "&lost=1-1000000"
 	}
 }
 
 // Much of each store rots when no node has those blocks any more, but never the same blocks in both.
-// Whatever a scrub finds must be mended from the other store. The story is long enough for headers to be sealed, which takes two guarded stores.
+// Whatever a scrub finds must be mended from the other store.
 func rotAfterACheck(c *cluster) {
 	time.Sleep(10 * time.Second)
 	early := c.trimmed()
@@ -204,12 +204,19 @@ func rotAfterACheck(c *cluster) {
 		c.awaitFor(scrubWithin, custody, s.Name+" to be mended", func() bool { return c.isMended(s, rotten[i]) })
 		c.awaitWhole(s)
 	}
-	c.awaitSealable()
-	c.atMost(custody, "the findings that seal headers where a liar could delete them", float64(len(c.recorded(state.Sealed))), 0)
 }
 
-// scrubWithin is long enough for the scrub to come upon rot that has a fifth of a store.
-const scrubWithin = 2 * time.Minute
+// At its usual rate the scrub is slower than this log, and comes upon rot only by chance. These stories need it to be found.
+const (
+	scrubPeriod = 20 * time.Second
+	scrubWithin = 6 * scrubPeriod
+)
+
+func scrubOften(c *cluster) {
+	for _, m := range c.seats {
+		m.config.ScrubPeriod = scrubPeriod
+	}
+}
 
 // The oldest objects of one store rot, and it takes no new copies for as long as the log takes to fill a disk that drops nothing.
 // The damage must hold up no other drop. Then it is mended from the other store, with no backup.
@@ -231,8 +238,8 @@ func lastingDamage(c *cluster) {
 	c.await(archived, "health", c.healthy)
 }
 
-// longRetention is a minute of the log.
-const longRetention = 60 * logRate
+// longRetention is 45 s of the log.
+const longRetention = 45 * logRate
 
 // oneKeepsMore gives one replica the last node's copy of each block.
 func oneKeepsMore(c *cluster) { c.hospitals[0].config.RetainBytes = longRetention }
@@ -246,7 +253,7 @@ func lastingRefusal(c *cluster) {
 	main.closedThrough.Store(uint64(old.High))
 	main.rot(old)
 	due := c.now() + longRetention/logRate*time.Second
-	c.awaitFor(due-c.now()-15*time.Second, custody, "a node to try to mend the damage", func() bool { return len(main.refusedBlocks()) > 0 })
+	c.awaitFor(due-c.now()-10*time.Second, custody, "a node to try to mend the damage", func() bool { return len(main.refusedBlocks()) > 0 })
 	damaged := main.refusedBlocks()
 	time.Sleep(due - c.now())
 	c.letDamageLast()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
 )
 
@@ -19,10 +20,10 @@ const (
 
 func init() {
 	maps.Copy(stories, map[string]story{
-		"capped-stores":   ofStores(addSpares, replaceWithCappedStores),
-		"store-away":      ofStores(nil, oneStoreAway),
-		"wiped-and-added": ofStores(nil, wipeAndAdd),
-		"capped-refill":   ofStores(nil, refillWithCappedStores),
+		"capped-stores":   ofStores(replaceWithCappedStores, addSpares),
+		"store-away":      ofStores(oneStoreAway),
+		"wiped-and-added": ofStores(wipeAndAdd, func(c *cluster) { c.stores[0].guarded = true }),
+		"capped-refill":   ofStores(refillWithCappedStores),
 	})
 	maps.Copy(bugs, map[string]bug{
 		"a-trim-rests-on-one-store": {
@@ -147,6 +148,7 @@ func (c *cluster) wipe(s *store) {
 }
 
 // One store is wiped when no node has the oldest blocks. Once it is full again, two hospitals add a third and drop the first.
+// The story is long enough for headers to be sealed, which takes two stores that refuse deletes. Only the first does.
 func wipeAndAdd(c *cluster) {
 	main, second := c.stores[0], c.stores[1]
 	time.Sleep(15 * time.Second)
@@ -167,7 +169,8 @@ func wipeAndAdd(c *cluster) {
 	c.twoHospitals(func(operator *client.Client) (bool, error) { return operator.DropStore(c.ctx, main.Name) })
 	c.await(archived, "the first store to be dropped", func() bool { return c.archiveStatus().Store(main.Name) == nil })
 	main.away.Store(true)
-	c.awaitTrimmed(c.height())
+	c.awaitSealable()
+	c.atMost(custody, "the findings that seal headers where a liar could delete them", float64(len(c.recorded(state.Sealed))), 0)
 	for _, s := range []*store{second, third} {
 		s.judgeHas(c.trimmed())
 	}
