@@ -33,5 +33,5 @@ type Disclosure struct {
 	Until time.Time `json:"until,omitzero"`
 	Count uint64    `json:"count,omitempty"` // of the answers that are added up; a long lookup has one for each page
 
-	Detail string `json:"detail,omitempty"` // the node's role, or why its records are missing
+	Detail string `json:"detail,omitempty"` // the node's role, why its records are missing, or that a lookup was refused
 }

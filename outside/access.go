@@ -11,8 +11,9 @@ import (
 // A disclosure is one line of `kestrel access --json`.
 type disclosure struct {
 	Kind, Hospital, User, Purpose, Node string
-	OutOfScope                          bool `json:"out_of_scope"`
-	Count                               int  // of the records that it adds up, if they are several
+	Detail                              string // of a lookup, only if it was refused
+	OutOfScope                          bool   `json:"out_of_scope"`
+	Count                               int    // of the records that it adds up, if they are several
 	Time, Until                         time.Time
 	During                              span // those two by the run's clock, for missing records
 }
@@ -112,7 +113,9 @@ func (j *judgement) judgeRecordOf(l *lookup, outOfScope bool, lines []disclosure
 	}) {
 		return lines
 	}
-	i := slices.IndexFunc(lines, func(line disclosure) bool { return line.tellsOf(l) && (line.OutOfScope || !outOfScope) })
+	i := slices.IndexFunc(lines, func(line disclosure) bool {
+		return line.tellsOf(l) && line.Detail == "" && (line.OutOfScope || !outOfScope)
+	})
 	if i < 0 {
 		j.breach(promise, "the records of %s lack the lookup by %s of %s, user %q, at %v, begun at %.3f s",
 			keyOf(l.Patient), l.Group, hospitalName(l.Hospital), l.User, l.Sources, seconds(l.Began))

@@ -5,8 +5,18 @@ import "example.com/kestrel/ledger"
 // A lookup out of scope is recorded before the node knows whether it may answer, and no record is ever taken back.
 // So a refusal is a further, routine event: a receipt of no position, whose two ends are the time of the lookup's event.
 // A keeper that knows of no refusals stores it, and lists it for no patient.
+// A lookup that is refused before it has an event has only the refusal, whose two ends are then zero.
 
-const refusedDetail = "the node says that it refused this lookup, and gave no entries"
+const (
+	refusedDetail    = "the node says that it refused this lookup, and gave no entries"
+	outOfScopeDetail = "refused as out of scope: it gave no entries, but showed that the patient has one"
+)
+
+// NoteRefused is [Recorder.Note] for a lookup that was refused because it met an entry which its hospital is not owed.
+func (r *Recorder) NoteRefused(lookup Event) {
+	lookup.Time = 0
+	r.Note(refusalOf(lookup))
+}
 
 func refusalOf(lookup Event) Event {
 	lookup.Kind = Receipt
@@ -15,6 +25,9 @@ func refusalOf(lookup Event) Event {
 }
 
 func (e *Event) isRefusal() bool { return e.Kind == Receipt && e.From == e.Next && len(e.Keys) > 0 }
+
+// isLoneRefusal reports whether the event is a refusal that is the only record of its lookup.
+func (e *Event) isLoneRefusal() bool { return e.isRefusal() && e.From == 0 }
 
 // addRefusal counts one against the line of its lookup.
 func (t *tally) addRefusal(b *batch, e *Event) {

@@ -33,6 +33,9 @@ func lineOf(b *batch, e *Event) cursor {
 		when -= when % dayMillis
 	}
 	texts := []string{b.Node.Name, b.Node.Hospital, e.Hospital, e.System, e.Via, e.User, e.Purpose}
+	if e.isLoneRefusal() {
+		texts = append(texts, outOfScopeDetail)
+	}
 	sum := sha256.Sum256(fmt.Appendf(nil, "%v %v %v %q", b.OutOfScope, e.Kind, e.Scoped, texts))
 	return cursor(append(binary.BigEndian.AppendUint64(nil, when), sum[:]...))
 }
@@ -41,7 +44,7 @@ func (t *tally) inPage(at cursor) bool { return at > t.after && (t.last == "" ||
 
 func (t *tally) add(b *batch, e *Event) {
 	at := lineOf(b, e)
-	if e.isRefusal() {
+	if e.isRefusal() && !e.isLoneRefusal() {
 		t.addRefusal(b, e)
 		return
 	} else if !t.inPage(at) {
@@ -53,6 +56,9 @@ func (t *tally) add(b *batch, e *Event) {
 		line = &api.Disclosure{
 			Kind: e.Kind.String(), Hospital: text(e.Hospital), System: text(e.System), User: text(e.User), Purpose: text(e.Purpose),
 			Node: b.Node.Name, Via: text(e.Via), OutOfScope: b.OutOfScope, UnixMs: e.Time,
+		}
+		if e.isLoneRefusal() {
+			line.Kind, line.Detail = Lookup.String(), outOfScopeDetail
 		}
 		t.lines[at] = line
 	}

@@ -16,6 +16,9 @@ func (s *lookupServer) answerHits(ctx context.Context, req *api.LookupRequest, e
 	if c := callOf(ctx); req.Briefs != api.Briefs_BRIEFS_UNSPECIFIED && !c.passedOn() && c.caller.Hospital == s.credentials.Hospital {
 		known = s.index.Briefs(era, hits)
 	}
+	if slices.ContainsFunc(known, func(b index.Brief) bool { return b.Origin != caller(ctx).Hospital }) {
+		s.chargeStranger(ctx, req)
+	}
 	var unread []index.Hit
 	var briefs []*api.Brief
 	size := 0

@@ -29,21 +29,74 @@ var (
 		errBusy, outsideBurst, outsidePerSecond)
 )
 
-// grantLookup requires that a lookup may give some positions of a block. At a scoped node, errNotHeld says to pass it on.
-// Entries that are not owed take a user and a purpose, even if the key is now the hospital's patient. They are limited, and recorded first.
+// Whatever tells a scoped key that a patient has an entry which its hospital is not owed is limited and recorded: an answer, a brief or a refusal.
+
+// judgesOthers reports whether the answer to a lookup depends on entries that the caller's hospital may not be owed.
+// A hospital is owed all its own entries, so a lookup of only those is the same whatever others have written.
+func judgesOthers(ctx context.Context, req *api.LookupRequest) bool {
+	id := caller(ctx)
+	return id.Scoped && req.Origin != id.Hospital
+}
+
+// admitLookup refuses a scoped key that has used up its allowance any patient who is not its hospital's.
+// It runs before the index is asked. A key could otherwise tell who has entries by which lookups are busy.
+func (s *lookupServer) admitLookup(ctx context.Context, req *api.LookupRequest) error {
+	if !judgesOthers(ctx, req) || s.outside.hasRoom(callOf(ctx), pack.HashKey(req.Key)) || s.treats(ctx, req.Key) {
+		return nil
+	}
+	return s.quotas.refuse(callOf(ctx), errManyOutside)
+}
+
+// treats reports whether a key is known to be a patient of the caller's hospital now.
+func (s *lookupServer) treats(ctx context.Context, key string) bool {
+	if s.scopes == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTime)
+	defer cancel()
+	treats, err := s.scopes.Treats(ctx, caller(ctx).Hospital, pack.HashKey(key))
+	return treats && err == nil
+}
+
+// charge takes a patient from the caller's allowance, and reports whether the lookup may go on.
+// A stranger's lookup has passed admitLookup, so it always may: if others have used up the allowance since, the key goes into debt.
+func (s *lookupServer) charge(ctx context.Context, key string) bool {
+	c, patient := callOf(ctx), pack.HashKey(key)
+	if !s.outside.hasRoom(c, patient) && s.treats(ctx, key) {
+		return false
+	}
+	s.outside.charge(c, patient)
+	return true
+}
+
+// chargeStranger charges for an answer that tells where another hospital's patient has entries, and does not judge those entries.
+func (s *lookupServer) chargeStranger(ctx context.Context, req *api.LookupRequest) {
+	if judgesOthers(ctx, req) && !s.treats(ctx, req.Key) {
+		s.outside.charge(callOf(ctx), pack.HashKey(req.Key))
+	}
+}
+
+// grantLookup requires that a lookup may cover some positions of a block. At a scoped node, errNotHeld says to pass it on.
+// Entries that are not owed take a user and a purpose, even if the key is now the hospital's patient.
 func (s *lookupServer) grantLookup(ctx context.Context, req *api.LookupRequest, b *ledger.Block, positions []ledger.Position) error {
 	waiting, cancel := context.WithTimeout(ctx, lookupTime)
 	defer cancel()
 	_, err := s.grant(waiting, b, positions)
+	_, unowed := errors.AsType[outOfScopeError](err)
+	named := req.User != "" && !req.OwedOnly
 	switch {
-	case err == nil || req.OwedOnly || req.User == "":
+	case err == nil || !named && !unowed:
 		return err
-	case s.held != nil:
+	case named && s.held != nil:
 		return errNotHeld
-	case !s.outside.allow(callOf(ctx), pack.HashKey(req.Key)):
+	case !s.charge(ctx, req.Key):
+		factsOf(ctx).refused.Store(true)
 		return s.quotas.refuse(callOf(ctx), errManyOutside)
+	case !named:
+		factsOf(ctx).refused.Store(true)
+		return err
 	case !errors.Is(err, patients.ErrTooFast): // which is said only of entries that are owed
-		noteOutOfScope(ctx)
+		factsOf(ctx).givesUnowed.Store(true)
 	}
 	return nil
 }
@@ -61,9 +114,25 @@ type outsideAccount struct {
 	since   time.Time // when paid was last emptied
 }
 
-func (o *outsideLookups) allow(c *call, patient pack.KeyHash) bool {
+// hasRoom reports whether the caller has paid for a patient, or could now.
+func (o *outsideLookups) hasRoom(c *call, patient pack.KeyHash) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	a := o.account(c)
+	return a.paid[patient] || a.limiter.Tokens() >= 1
+}
+
+// charge has the caller pay for a patient, unless it has. The balance may fall below zero.
+func (o *outsideLookups) charge(c *call, patient pack.KeyHash) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if a := o.account(c); !a.paid[patient] {
+		a.limiter.Reserve()
+		a.paid[patient] = true
+	}
+}
+
+func (o *outsideLookups) account(c *call) *outsideAccount {
 	if o.accounts == nil {
 		o.accounts = map[[2]ledger.Key]*outsideAccount{}
 	}
@@ -76,8 +145,5 @@ func (o *outsideLookups) allow(c *call, patient pack.KeyHash) bool {
 	if time.Since(a.since) > outsideFreeFor {
 		a.paid, a.since = map[pack.KeyHash]bool{}, time.Now()
 	}
-	if !a.paid[patient] && a.limiter.Allow() {
-		a.paid[patient] = true
-	}
-	return a.paid[patient]
+	return a
 }

@@ -18,14 +18,18 @@ import (
 // recordTimeout is how long a lookup out of scope waits for its record. It is under the Go client's limit on one attempt.
 const recordTimeout = 3 * time.Second
 
-type outOfScopeKey struct{}
+// lookupFacts are what a lookup's handler tells the recorder.
+type lookupFacts struct {
+	givesUnowed atomic.Bool // the answer rests on an entry that the scoped caller's hospital is not owed. It waits until most acceptors have its record
+	refused     atomic.Bool // the lookup met such an entry, and may not give it
+}
 
-// noteOutOfScope says that a lookup gives a scoped key more than its hospital is owed.
-// The recorder then withholds the answer until its record is on the disks of most acceptors.
-func noteOutOfScope(ctx context.Context) {
-	if flag, ok := ctx.Value(outOfScopeKey{}).(*atomic.Bool); ok {
-		flag.Store(true)
-	}
+type lookupFactsKey struct{}
+
+// factsOf returns the facts of the lookup that ctx belongs to. At a node that keeps no records, no one reads them.
+func factsOf(ctx context.Context) *lookupFacts {
+	facts, _ := ctx.Value(lookupFactsKey{}).(*lookupFacts)
+	return cmp.Or(facts, new(lookupFacts))
 }
 
 // A givenRecorder puts each answer that gives a client entries in the node's signed records.
@@ -111,15 +115,18 @@ func (g givenRecorder) noteOthers(ctx context.Context, res *api.TraceResponse) e
 }
 
 func (g givenRecorder) lookup(ctx context.Context, request connect.AnyRequest, next connect.UnaryFunc) (connect.AnyResponse, error) {
-	outOfScope := new(atomic.Bool)
-	res, err := next(context.WithValue(ctx, outOfScopeKey{}, outOfScope), request)
+	facts := new(lookupFacts)
+	res, err := next(context.WithValue(ctx, lookupFactsKey{}, facts), request)
 	req := request.Any().(*api.LookupRequest)
-	if err != nil || req.Key == "" {
+	if err != nil && !facts.refused.Load() || req.Key == "" {
 		return res, err
 	}
 	e := g.given(callOf(ctx), disclosure.Lookup, req.Key, req.Origin)
 	e.User, e.Purpose = clip(req.User), clip(req.Purpose)
-	if !outOfScope.Load() {
+	if err != nil { // the refusal tells of the patient, so it too is withheld until it is recorded
+		return nil, cmp.Or(wire(g.record(ctx, func() { g.records.NoteRefused(e) })), err)
+	}
+	if !facts.givesUnowed.Load() {
 		if err := g.record(ctx, func() { g.records.Note(e) }); err != nil {
 			return nil, wire(err)
 		}

@@ -421,6 +421,7 @@ func TestAReadStopsBeforeAnEntryThatIsNotAdmittedYet(t *testing.T) {
 
 func TestLookupsOutsideAScopeAreLimited(t *testing.T) {
 	w := startWards(t)
+	w.treats.Store(true)
 	patients := make([]ledger.Entry, 1000)
 	for i := range patients {
 		patients[i] = ledger.Entry{Origin: "south", Key: fmt.Sprint("patient ", i)}

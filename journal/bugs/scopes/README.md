@@ -36,6 +36,7 @@ Scoped keys, and records of access. These causes recur:
 - [One entry opened a patient's whole history, with no user or purpose](bug-one-entry-opened-a-history.md)
 - [Orders that came in a neighbour's pack were not recorded](bug-neighbours-were-not-recorded.md)
 - [Records of access were dropped for room, and no restore brought them back](bug-records-were-not-archived.md)
+- [Refused lookups told where and when a stranger was treated](bug-refused-lookups-told-where-and-when.md)
 - [Repeated lookups of a patient were counted once](bug-repeated-lookups-counted-once.md)
 - [Replacements and empty disks lost records of access](bug-release-did-not-wait-for-records.md)
 - [Replacements lost a hospital's set of patients, and so its orders](bug-replacements-lost-the-sets.md)
