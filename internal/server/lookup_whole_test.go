@@ -61,3 +61,30 @@ func TestALookupDoesNotGoOnFromAnAbandonedPage(t *testing.T) {
 		w.wantReason(err, api.Reason_REASON_ABANDONED)
 	})
 }
+
+// A page of era 0 ended at position 8, which the recovery has given to another entry.
+func TestALookupWithNoAfterBlockDoesNotJoinTwoEras(t *testing.T) {
+	atEachKindOfNode(t, func(w *wards, url string) {
+		w.lead(func(l *holdertest.Leader) {
+			group := l.Group(0, 1, 2)
+			l.Open(l.ByRecovery(nil, l.Seat(1), group, group))
+		})
+		w.list([]ledger.Entry{{Origin: "south", Key: "dan"}, {Origin: "south", Key: "dan"}})
+		c := w.keyAt(url, "north", "reader,scoped")
+		lookUp := func(req *api.LookupRequest) (*api.LookupResponse, error) {
+			req.Key, req.User, req.Purpose = "dan", "nurse", "admission"
+			return patiently(c, api.LogClient.Lookup, req)
+		}
+		whole, err := lookUp(&api.LookupRequest{Fresh: true})
+		w.must(err)
+		for _, fresh := range []bool{true, false} {
+			_, err := lookUp(&api.LookupRequest{From: 8, Fresh: fresh})
+			w.wantReason(err, api.Reason_REASON_ABANDONED)
+		}
+		for _, req := range []*api.LookupRequest{{From: 7, Fresh: true}, {From: 8, AsOf: whole.AsOf}, {From: 8, Fresh: true, AfterBlock: whole.LastBlock}} {
+			if page, err := lookUp(req); page.GetAsOf() != whole.AsOf {
+				w.Errorf("%v gets %v, %v", req, page, err)
+			}
+		}
+	})
+}
