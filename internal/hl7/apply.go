@@ -8,6 +8,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/bridge"
@@ -35,13 +36,14 @@ type slot struct {
 	last *chart        // as of this bridge's last append, if that was the slot's last attempt
 }
 
-// A chart stands in for a lookup: it has a hash of the id of each of a patient's messages in the window, up to a mark.
+// A chart stands in for a lookup: it has a hash of the id of each of a patient's messages, up to a mark.
 // If it is stale, the append that is conditional on its mark fails.
 type chart struct {
-	key       string
-	ids       []uint64
-	cancelled bool // one of the messages is a cancellation, so only a lookup can judge a new order
-	mark      ledger.Mark
+	key          string
+	ids          []uint64
+	cancelled    bool // one of the messages is a cancellation, so only a lookup can judge a new order
+	mark         ledger.Mark
+	completeFrom ledger.Position // it lacks any earlier message
 }
 
 func (c *chart) add(id uint64, d *digest) {
@@ -64,9 +66,9 @@ func (s *server) check(payload []byte) (order, *answer) {
 		return unfit(codeSegment, "%v", errHiddenHeader)
 	case hidesMessage(payload):
 		return unfit(codeSegment, "it has a header with other delimiters, or an indented MSH or PID, and so may hide a second message: send each in a frame of its own")
-	case s.RequireFinalCR && !terminated(payload):
+	case s.mayBeCutShort(m, payload):
 		return unfit(codeSegment, "the last segment must end with a carriage return, or the message may have been cut short: "+
-			"if the sender cannot add one, start the bridge with --require-final-cr=false")
+			"if the sender cannot add one, name its last segment in the bridge's --ends-with, or else give --require-final-cr=false")
 	case shiftsOut(payload):
 		return unfit(codeDataType, "ISO 2022's Korean and Chinese forms are not taken: send UTF-8, with UNICODE UTF-8 in MSH-18")
 	case !ValidType(m.code()) && !isASCII(m[0]):
@@ -104,6 +106,18 @@ func (s *server) check(payload []byte) (order, *answer) {
 	}
 	o.digest = digestOf(m)
 	return o, nil
+}
+
+// mayBeCutShort reports whether a message lacks all that this bridge takes for a sign of its end.
+func (s *server) mayBeCutShort(m message, payload []byte) bool {
+	switch {
+	case terminated(payload):
+		return false
+	case len(s.EndsWith) > 0:
+		last := piece(m[len(m)-1], "|", 0)
+		return !slices.Contains(s.EndsWith, last) || !m.has(last, payload)
+	}
+	return s.RequireFinalCR
 }
 
 // take appends an order, unless it is a resend or its condition fails. After an error, it may or may not be in the log.
@@ -150,20 +164,21 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	id := maphash.Comparable(s.seed, o.digest.id)
 	known := slot.last
 	slot.last = nil
-	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id) && (!known.cancelled || !o.digest.places())
+	_, mayBeEcho := o.deliveredFrom()
+	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id) && (!known.cancelled || !o.digest.places()) &&
+		!mayBeEcho && !s.mayBeOrphan(o, known.mark.Era)
 	var history *history
 	if !usable || o.since != nil && *o.since != (condition{Mark: known.mark}) {
 		var err error
 		if history, err = s.confirmedHistory(ctx, o); err != nil {
 			return answer{}, err
 		}
-		a, decided, err := s.decide(o, history)
-		if a == markBeyond {
-			return s.refuseMark(ctx, o, history)
-		} else if decided || err != nil {
-			return a, err
+		if a, err := s.answerByHistory(ctx, o, history); err != nil {
+			return answer{}, err
+		} else if a != nil {
+			return *a, nil
 		}
-		known = &chart{key: strings.Clone(o.key), mark: history.asOf}
+		known = &chart{key: strings.Clone(o.key), mark: history.asOf, completeFrom: history.completeFrom}
 		for _, e := range history.entries {
 			if e.digest != nil {
 				known.add(maphash.Comparable(s.seed, e.digest.id), e.digest)
@@ -175,6 +190,11 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	} else if refusal != nil {
 		return *refusal, nil
 	}
+	if covered, err := s.reach.Covers(ctx, known.completeFrom, o.writtenBy()); err != nil {
+		return answer{}, err
+	} else if !covered {
+		return olderThanIndex, nil
+	}
 	position, err := s.appendIf(ctx, o, known.mark)
 	if err != nil {
 		return answer{}, err
@@ -185,6 +205,38 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 		slot.last = known
 	}
 	return accept("appended", known.mark.Era, position, s.index.Hospital()), nil
+}
+
+// olderThanIndex cannot be AE, since the first copy may be in the log.
+var olderThanIndex = answer{
+	status: "AR", code: codeLocked,
+	text: "it was not tried, because MSH-7 is earlier than the index reaches, so it may be in the log already: " +
+		"read the patient's entries of that time and, if it is not among them, send it with a mark",
+}
+
+// writtenBy returns the end of MSH-7, or the zero time if that cannot be read. It is zero too if the order has a mark,
+// which no copy precedes, and which the history is known to cover.
+func (o order) writtenBy() time.Time {
+	if o.since != nil {
+		return time.Time{}
+	}
+	sent := parseStamp(o.header(mshTime))
+	return sent.start.Add(sent.span)
+}
+
+// answerByHistory returns nil if the patient's entries let an order in.
+func (s *server) answerByHistory(ctx context.Context, o order, history *history) (*answer, error) {
+	if a, err := s.answerEcho(ctx, o, history); a != nil || err != nil {
+		return a, err
+	}
+	a, decided, err := s.decide(o, history)
+	if a == markBeyond {
+		a, err = s.refuseMark(ctx, o, history)
+	}
+	if decided || err != nil {
+		return &a, err
+	}
+	return s.refuseOrphan(ctx, o, history)
 }
 
 // confirmedHistory looks an order's patient up, and checks any first copy that it finds against the log.
@@ -221,8 +273,8 @@ type keyIndex interface {
 	Hospital() string
 }
 
-// lookup returns the first entry that fails the order's condition, if any does, and then the hospital's own entries for the patient
-// in the resend window or under the condition. It reads no more, or another hospital could bury the patient in entries.
+// lookup returns the first entry that fails the order's condition, if any does, and then the hospital's own entries for the patient,
+// as far back as the index goes. It reads no more, or another hospital could bury the patient in entries.
 // It takes the word of the hospital's own node, which could anyway write a message twice or pass its condition.
 func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*history, error) {
 	end := s.end.Load()
@@ -233,10 +285,8 @@ func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*history,
 		}
 		end = uint64(position)
 	}
-	own := client.LookupOptions{
-		Fresh: true, From: ledger.Position(end - min(end, s.ResendWindow)), Origin: index.Hospital(),
-		OwnWord: true, Briefs: client.BriefDigests,
-	}
+	own := client.LookupOptions{Fresh: true, Origin: index.Hospital(), OwnWord: true, Briefs: client.BriefDigests}
+	needed := ledger.Position(end - min(end, s.ResendWindow))
 	var covered *history
 	if o.since != nil {
 		// This lookup comes first. So if the winner is a copy of the order, the second lookup finds that too.
@@ -246,9 +296,9 @@ func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*history,
 			return nil, err
 		}
 		own.Fresh = false
-		own.From = min(own.From, o.since.from())
+		needed = min(needed, o.since.from())
 	}
-	history, err := s.resume(ctx, index, o.key, own)
+	history, err := s.resume(ctx, index, o.key, own, needed)
 	if err != nil {
 		return nil, err
 	}
@@ -307,7 +357,7 @@ func (o order) judge(history *history, window ledger.Position) (_ answer, decide
 		a.segment = placeSegment("ZKW", era, cancellation.position, cancellation.origin)
 		return a, true
 	case o.since == nil:
-		return answer{}, false
+		return o.judgeByOldCancellation(history, seen)
 	case o.since.Era != era && o.since.Position > 0: // "no entry at all" means the same in every era
 		return refuse(codeLocked, "the condition failed: ZKC-1 is of another era, and the log is in era %d: look the patient up again", era), true
 	case o.since.Position > history.asOf.Position:
@@ -332,7 +382,20 @@ func (o order) judge(history *history, window ledger.Position) (_ answer, decide
 			"look the patient up, and send the message with the new mark under the same control id", history.completeFrom)
 		return answer{status: "AR", code: codeLocked, text: text}, true
 	}
-	return answer{}, false
+	return o.judgeByOldCancellation(history, seen)
+}
+
+// judgeByOldCancellation keeps out an order whose cancellation came first, however long ago. That cannot be AE:
+// a bridge whose index is shorter may have let a copy in. A sender whose mark covers the cancellation has seen it.
+func (o order) judgeByOldCancellation(history *history, seen ledger.Position) (_ answer, decided bool) {
+	end := history.asOf.Position
+	cancellation := o.digest.overtakenBy(history.entries, end, end, seen)
+	if cancellation == nil || cancellation.position < seen {
+		return answer{}, false
+	}
+	text := fmt.Sprintf("it was not tried, because an order's cancellation came first, long ago, at position %d: "+
+		"if it is still wanted, give it a new order number, or a mark", cancellation.position)
+	return answer{status: "AR", code: codeLocked, text: text, segment: placeSegment("ZKW", history.asOf.Era, cancellation.position, cancellation.origin)}, true
 }
 
 // firstCopy returns the entry of which the order is a resend, or nil.
