@@ -74,6 +74,12 @@ func (id Identity) Rights() []string {
 	return names
 }
 
+// LosesRightsTo reports whether a key's renewed identity may do less than this one in some way.
+func (id Identity) LosesRightsTo(renewed Identity) bool {
+	dropped := slices.ContainsFunc(id.Rights(), func(right string) bool { return right != "scoped" && !slices.Contains(renewed.Rights(), right) })
+	return dropped || renewed.Scoped && !id.Scoped && (id.Reader || id.Node)
+}
+
 // SetRights gives the identity the named rights.
 func (id *Identity) SetRights(names []string) error {
 	rights := id.rights()

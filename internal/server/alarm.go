@@ -37,6 +37,7 @@ type rights struct {
 	*host
 	activity *activity
 
+	renewals    *renewals
 	shutOuts    *budget.ShutOuts
 	savedOrders savedOrders
 	orderCalls  sync.Map           // each operator's last call to shut a key out, by the operator's key
@@ -73,6 +74,8 @@ func (s *rights) checkKey(ctx context.Context) error {
 		return wire(fmt.Errorf("the key of the node %s is revoked: use another node", c.sender.Name))
 	} else if s.barred(c.caller) || s.onlyOperates(c) {
 		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the key of %s is revoked: ask the consortium to enrol a new one", c.caller.Name))
+	} else if err := s.renewals.check(c); err != nil {
+		return err
 	} else if c.passedOn() && s.node.Status().Membership.Released(c.sender.Key) {
 		return wire(errReleased)
 	} else if err := s.checkReleased(c); err != nil {

@@ -38,6 +38,7 @@ func assemble(config *Config) *server {
 	commits := &commitKeeper{host: host, activity: activity, kept: cmp.Or(config.Kept, kept.New())}
 	commits.keptFolder = kept.Open(commits.kept, config.KeptDir, host.lineage.ID())
 	rights := &rights{host: host, activity: activity, shutOuts: cmp.Or(config.ShutOuts, new(budget.ShutOuts))}
+	rights.renewals = loadRenewals(config.Folder, config.Logger)
 	rights.loadOrders(config.Folder)
 	pacer := &readPacer{host: host, activity: activity, quotas: quotas, reads: newReadQueue(config.Spare)}
 	freshness := &freshness{host: host, activity: activity, commits: commits, rights: rights, barriers: config.Barriers, hurrier: config.Hurrier}

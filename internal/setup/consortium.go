@@ -197,11 +197,9 @@ func (c *Consortium) checkUnclaimed(id enrol.Identity) error {
 	return earlier.checkKeepsRights(id)
 }
 
-// checkKeepsRights refuses a renewal that would only seem to take a right away. Nodes go by the certificate that they are shown.
+// checkKeepsRights refuses a renewal that would only seem to take a right away. A node that is never shown the new certificate goes by the old.
 func (h holder) checkKeepsRights(renewed enrol.Identity) error {
-	dropped := slices.ContainsFunc(h.Rights(), func(right string) bool { return right != "scoped" && !slices.Contains(renewed.Rights(), right) })
-	scoped := renewed.Scoped && !h.Scoped && (h.Reader || h.Node)
-	if !dropped && !scoped || time.Now().After(h.expires) {
+	if !h.LosesRightsTo(renewed) || time.Now().After(h.expires) {
 		return nil
 	}
 	return inputf("a renewal cannot take rights from %[1]s, whose certificate gives it %[2]s until %[3]s: "+

@@ -7,7 +7,7 @@ from consortium import Consortium, until
 
 
 class KnownBugs(unittest.TestCase):
-    def test_a_key_that_an_earlier_release_narrowed_reads_on(self):
+    def test_a_key_that_an_earlier_release_narrowed_reads_on_until_it_shows_its_new_certificate(self):
         c = Consortium(self)
         c.key("ward", "east", "reader --whole-log")
         shutil.copytree(c.dir / "ward", c.dir / "old")
@@ -16,5 +16,5 @@ class KnownBugs(unittest.TestCase):
         c.enrol("ward", "east", "reader,scoped")
         c.install("ward")
         c.must("append --key ann", "op1", b"warfarin\n")
-        until("the new certificate was served", lambda: c.run("read --fresh --raw", "ward") == (0, ""))
         self.assertIn("warfarin", c.must("read --fresh --raw", "old"))
+        until("the old certificate was refused", lambda: c.run("read --fresh --raw", "ward") == (0, "") and c.run("read --fresh --raw", "old")[0] != 0)
