@@ -37,6 +37,8 @@ type Status struct {
 	// SilentReplicas are the replicas and gateway-only nodes that have not lately been heard of. Only a fresh status has them.
 	SilentReplicas []string `json:"silent_replicas"`
 
+	Room Room `json:"room"`
+
 	// Archive is nil if the log has none, or the node that answered takes no part in filling it.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
 
@@ -53,6 +55,13 @@ type Status struct {
 	NextPosition ledger.Position `json:"next_position"`
 	Height       ledger.Height   `json:"height"`
 	Round        string          `json:"round"`
+}
+
+// Room says how most acceptors' disks stand.
+type Room struct {
+	Full bool `json:"full"` // appends are refused until there is room; reads and replacements go on
+	// SecondsLeft is about how long it is until then, while nothing can be dropped. It is 0 if there is no telling, or no end in sight.
+	SecondsLeft uint64 `json:"left_s"`
 }
 
 // An ArchiveStatus says how the archive keeps up. What is wrong with it is among the Problems.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"example.com/kestrel/internal/api"
 )
 
 // A busyNode is a node's refusal for one of its limits.
@@ -20,9 +22,17 @@ func (d *directory) noteBusy(n *node, err error) {
 	}
 }
 
+var errDisksFull error = refusal{ErrBusy, api.DisksFull}
+
+// noteDisksFull remembers a node's word that the client's entries wait for room.
+func (d *directory) noteDisksFull() { d.busy.Store(&busyNode{errDisksFull, time.Now()}) }
+
 // whyStalled explains a wait with no progress. It suspects the quorum only if no node has given another reason.
 func (a *appender) whyStalled() error {
 	c := a.client
+	if c.packer != nil && c.packer.DisksFull() {
+		return errDisksFull
+	}
 	if busy := c.nodes.busy.Load(); busy != nil && busy.at.After(a.progressAt) {
 		return busy.err
 	}

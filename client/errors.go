@@ -16,7 +16,7 @@ import (
 var (
 	// ErrUnavailable reports that the cluster could not be reached, or made no progress.
 	ErrUnavailable = errors.New("the cluster is unavailable")
-	// ErrBusy reports that a node had no room for the request. The text names the limit.
+	// ErrBusy reports that a node had no room for the request, or that the acceptors' disks are full. The text says which.
 	// The client keeps trying until its time is up, so this comes with [ErrUnavailable] or the context's error.
 	ErrBusy = errors.New("busy")
 	// ErrOutcomeUnknown reports an append that may be in the log, now or later.

@@ -135,6 +135,7 @@ func describeHealth(s *admin.Status) string {
 	case s.Tolerates > 1:
 		text += fmt.Sprintf(" It can take %d more failures.", s.Tolerates)
 	}
+	text += describeRoom(s)
 	if a := s.Archive; a != nil && a.OnlyCopyBelow != nil && *a.OnlyCopyBelow > 0 {
 		text += fmt.Sprintf(" Only the archive can be counted on for positions 0 to %d.", *a.OnlyCopyBelow-1)
 	}

@@ -985,7 +985,9 @@ type AppendStreamResponse struct {
 	// released, so there is time to connect to another first.
 	Leaving bool `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// For each acknowledged entry, in order, the link to give with its writer's next. It is 0 if the entry's own was not known.
-	Links         []uint64 `protobuf:"fixed64,4,rep,packed,name=links,proto3" json:"links,omitempty"`
+	Links []uint64 `protobuf:"fixed64,4,rep,packed,name=links,proto3" json:"links,omitempty"`
+	// The entries wait, since most acceptors' disks are full. They go on by themselves once there is room.
+	DisksFull     bool `protobuf:"varint,12,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1046,6 +1048,13 @@ func (x *AppendStreamResponse) GetLinks() []uint64 {
 		return x.Links
 	}
 	return nil
+}
+
+func (x *AppendStreamResponse) GetDisksFull() bool {
+	if x != nil {
+		return x.DisksFull
+	}
+	return false
 }
 
 // An Acknowledgement proves where a block lists some entries of one pack. Each has a position,
@@ -1418,7 +1427,7 @@ type PackStreamResponse struct {
 	Key []byte `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	// The number of acceptors, if the node is one, and otherwise 0.
 	Group uint32 `protobuf:"varint,6,opt,name=group,proto3" json:"group,omitempty"`
-	// The next round will begin in a moment, without this node.
+	// Send this node no bodies if others will do: the next round will begin in a moment without it, or its disk is full.
 	Leaving bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	Leads   bool `protobuf:"varint,8,opt,name=leads,proto3" json:"leads,omitempty"`
 	// The latest that is answered.
@@ -1430,7 +1439,9 @@ type PackStreamResponse struct {
 	Failure     *Failure `protobuf:"bytes,12,opt,name=failure,proto3" json:"failure,omitempty"`
 	FailureCode uint32   `protobuf:"varint,13,opt,name=failure_code,json=failureCode,proto3" json:"failure_code,omitempty"`
 	// If set, why no block will ever list a pack of this hospital.
-	NoRoom        string `protobuf:"bytes,14,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
+	NoRoom string `protobuf:"bytes,14,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
+	// The log has no room for more entries now. Sign none while most acceptors say so.
+	DisksFull     bool `protobuf:"varint,24,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1561,6 +1572,13 @@ func (x *PackStreamResponse) GetNoRoom() string {
 		return x.NoRoom
 	}
 	return ""
+}
+
+func (x *PackStreamResponse) GetDisksFull() bool {
+	if x != nil {
+		return x.DisksFull
+	}
+	return false
 }
 
 // Late says that some holders of an offered pack are so far behind the others that it cannot be listed yet.
@@ -4491,7 +4509,11 @@ type StatusResponse struct {
 	ScopeAskedBy   string `protobuf:"bytes,50,opt,name=scope_asked_by,json=scopeAskedBy,proto3" json:"scope_asked_by,omitempty"`
 	ScopeAskedDays uint32 `protobuf:"varint,51,opt,name=scope_asked_days,json=scopeAskedDays,proto3" json:"scope_asked_days,omitempty"`
 	// The seated members that have left this node's pings unanswered for a second. Only acceptors send pings.
-	Unanswered    []string `protobuf:"bytes,52,rep,name=unanswered,proto3" json:"unanswered,omitempty"`
+	Unanswered []string `protobuf:"bytes,52,rep,name=unanswered,proto3" json:"unanswered,omitempty"`
+	// Appends are refused, since most acceptors' disks are full. Before protocol version 9 this and the next are of the node's own disk.
+	DisksFull bool `protobuf:"varint,72,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
+	// About how long it is until then, while nothing can be dropped. 0 if there is no telling, or no end in sight.
+	DisksFullInS  uint64 `protobuf:"varint,73,opt,name=disks_full_in_s,json=disksFullInS,proto3" json:"disks_full_in_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4727,6 +4749,20 @@ func (x *StatusResponse) GetUnanswered() []string {
 		return x.Unanswered
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetDisksFull() bool {
+	if x != nil {
+		return x.DisksFull
+	}
+	return false
+}
+
+func (x *StatusResponse) GetDisksFullInS() uint64 {
+	if x != nil {
+		return x.DisksFullInS
+	}
+	return 0
 }
 
 type ArchiveStatus struct {
@@ -5802,12 +5838,14 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\t_position\"E\n" +
 	"\x13AppendStreamRequest\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x14\n" +
-	"\x05links\x18\x02 \x03(\x06R\x05links\"\xc0\x01\n" +
+	"\x05links\x18\x02 \x03(\x06R\x05links\"\xdf\x01\n" +
 	"\x14AppendStreamResponse\x12G\n" +
 	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.kestrel.v1.AcknowledgementR\x10acknowledgements\x12/\n" +
 	"\brefusals\x18\x02 \x03(\v2\x13.kestrel.v1.RefusalR\brefusals\x12\x18\n" +
 	"\aleaving\x18\x03 \x01(\bR\aleaving\x12\x14\n" +
-	"\x05links\x18\x04 \x03(\x06R\x05links\"\xb2\x01\n" +
+	"\x05links\x18\x04 \x03(\x06R\x05links\x12\x1d\n" +
+	"\n" +
+	"disks_full\x18\f \x01(\bR\tdisksFull\"\xb2\x01\n" +
 	"\x0fAcknowledgement\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1c\n" +
 	"\tplacement\x18\x06 \x01(\fR\tplacement\x12\x18\n" +
@@ -5831,7 +5869,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x05probe\x18\x05 \x01(\x04R\x05probe\x12\x18\n" +
 	"\aforward\x18\x06 \x01(\bR\aforward\x12\x16\n" +
 	"\x06except\x18\a \x03(\fR\x06except\x12\x14\n" +
-	"\x05watch\x18\b \x01(\bR\x05watch\"\x9b\x03\n" +
+	"\x05watch\x18\b \x01(\bR\x05watch\"\xba\x03\n" +
 	"\x12PackStreamResponse\x12*\n" +
 	"\x06listed\x18\x01 \x03(\v2\x12.kestrel.v1.ListedR\x06listed\x12\x18\n" +
 	"\aexpired\x18\x02 \x03(\x04R\aexpired\x12\x12\n" +
@@ -5847,7 +5885,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04late\x18\v \x03(\v2\x10.kestrel.v1.LateR\x04late\x12-\n" +
 	"\afailure\x18\f \x01(\v2\x13.kestrel.v1.FailureR\afailure\x12!\n" +
 	"\ffailure_code\x18\r \x01(\rR\vfailureCode\x12\x17\n" +
-	"\ano_room\x18\x0e \x01(\tR\x06noRoom\"8\n" +
+	"\ano_room\x18\x0e \x01(\tR\x06noRoom\x12\x1d\n" +
+	"\n" +
+	"disks_full\x18\x18 \x01(\bR\tdisksFull\"8\n" +
 	"\x04Late\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aholders\x18\x02 \x01(\fR\aholders\"t\n" +
@@ -6075,7 +6115,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aversion\x18\x11 \x01(\tR\aversion\x12\x1a\n" +
 	"\bprotocol\x18\x12 \x01(\rR\bprotocol\x12\x16\n" +
 	"\x06scoped\x18\x13 \x01(\bR\x06scoped\"\x0f\n" +
-	"\rStatusRequest\"\xb1\a\n" +
+	"\rStatusRequest\"\xf7\a\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -6109,7 +6149,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x10scope_asked_days\x183 \x01(\rR\x0escopeAskedDays\x12\x1e\n" +
 	"\n" +
 	"unanswered\x184 \x03(\tR\n" +
-	"unansweredB\f\n" +
+	"unanswered\x12\x1d\n" +
+	"\n" +
+	"disks_full\x18H \x01(\bR\tdisksFull\x12%\n" +
+	"\x0fdisks_full_in_s\x18I \x01(\x04R\fdisksFullInSB\f\n" +
 	"\n" +
 	"_tolerates\"\xa6\x03\n" +
 	"\rArchiveStatus\x12\x15\n" +

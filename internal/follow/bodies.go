@@ -17,6 +17,7 @@ import (
 	"example.com/kestrel/internal/peer/budget"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/packstore"
+	"example.com/kestrel/internal/store/space"
 	"example.com/kestrel/ledger"
 )
 
@@ -55,6 +56,7 @@ type FetchConfig struct {
 	Lineage  *ledger.Lineage
 	Packs    packStore
 	Link     *budget.Link
+	Room     *space.Gauge // may be nil
 	Health   *Health
 	Logger   *slog.Logger
 
@@ -107,6 +109,20 @@ func (g *BodyFetcher) Commit(b *ledger.Block) {
 	g.writers.commit(b)
 	g.shedder.commit(b)
 	g.walker.commit(b)
+}
+
+// Owe tells of bodies that the next block to be committed lists, and that this node lacks. It never blocks.
+func (g *BodyFetcher) Owe(bytes int) { g.walker.lackedBytes.Add(int64(bytes)) }
+
+// Owed returns about how many bytes the node has yet to fetch of the newly committed blocks, unless a trim passes them first. It is cheap.
+func (g *BodyFetcher) Owed() int64 {
+	w := g.walker
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if n := len(w.marks); n > 0 {
+		return w.marks[n-1].lacked - w.settledLacked
+	}
+	return 0
 }
 
 // Want gets the body of a pack that an uncertified block waits for, from this disk or one of the given

@@ -58,6 +58,7 @@ type walker struct {
 	*BodyFetcher
 	commits        await.Signal
 	committedBytes atomic.Uint64
+	lackedBytes    atomic.Int64  // of those, the ones that were not here when they were committed
 	cursor         atomic.Uint64 // the live walk has asked for all that it needs below this height
 	settled        atomic.Uint64 // it has finished with the blocks up to this height
 
@@ -67,6 +68,8 @@ type walker struct {
 	base     ledger.Height // of the present round
 	baseAt   time.Time
 	progress Progress
+
+	settledLacked int64 // that of the last mark that has been forgotten
 }
 
 // A logMark says how far the log had got at a time.
@@ -74,6 +77,7 @@ type logMark struct {
 	at     time.Time
 	height ledger.Height
 	bytes  uint64
+	lacked int64
 }
 
 // Progress says how a node stands with what it must fetch.
@@ -106,9 +110,9 @@ func (w *walker) commit(b *ledger.Block) {
 	bytes := w.committedBytes.Add(uint64(blockBytes(b))) //nolint:gosec // not negative
 	w.mu.Lock()
 	if n := len(w.marks); n > 0 && now.Sub(w.marks[n-1].at) < BusyRest {
-		w.marks[n-1].height, w.marks[n-1].bytes = b.Height, bytes
+		w.marks[n-1].height, w.marks[n-1].bytes, w.marks[n-1].lacked = b.Height, bytes, w.lackedBytes.Load()
 	} else {
-		w.marks = append(w.marks, logMark{now, b.Height, bytes})
+		w.marks = append(w.marks, logMark{now, b.Height, bytes, w.lackedBytes.Load()})
 	}
 	w.mu.Unlock()
 	w.commits.Raise()
@@ -124,7 +128,9 @@ func (w *walker) due(view FetchView) disk.Range {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	done := max(ledger.Height(w.settled.Load()), view.Membership.KeepFrom-1)
-	w.marks = slices.DeleteFunc(w.marks, func(m logMark) bool { return m.height <= done })
+	for len(w.marks) > 0 && w.marks[0].height <= done {
+		w.settledLacked, w.marks = w.marks[0].lacked, w.marks[1:]
+	}
 	marks := w.marks
 	switch {
 	case !plan.acceptor && !plan.replica():
@@ -204,7 +210,7 @@ func (k *walk) room() int {
 	if len(k.steps) >= aheadBlocks {
 		return 0
 	}
-	return aheadBytes - k.scheduler.missingBytes(k.class)
+	return min(aheadBytes, k.config.Room.ForCommitted()) - k.scheduler.missingBytes(k.class)
 }
 
 // reap records the first blocks as whole, once their bodies are synced.

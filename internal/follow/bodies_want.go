@@ -257,7 +257,7 @@ func (f *scheduler) finish(w *want, body []byte) {
 	f.withdraw(w)
 	delete(f.wants, w.key.ID)
 	f.missing[w.class] -= w.bytes
-	if body != nil && w.keep {
+	if body != nil && w.keep && f.config.Room.TakeCommitted(len(body)) {
 		f.config.Packs.Put(&ledger.Pack{PackHeader: w.pack, Body: body}, nil)
 	}
 	for _, then := range w.waiters {

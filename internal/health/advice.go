@@ -26,7 +26,7 @@ func advise(s *admin.Status, view *api.StatusResponse) (advice []string, working
 	if s.Healthy || s.Leader != s.Node { // only the leader knows who is down
 		return advice, false
 	}
-	advice = slices.Concat(advice, adviseMembers(s), adviseVouch(view))
+	advice = slices.Concat(advice, adviseRoom(s), adviseMembers(s), adviseVouch(view))
 	if len(advice) > 0 {
 		return advice, false
 	} else if !view.GetRoutine() {

@@ -19,6 +19,7 @@ func Describe(s *api.StatusResponse) *admin.Status {
 		Leader: s.GetLeader(), Acceptors: list(s.GetAcceptors()), Matchmakers: list(s.GetMatchmakers()), Spares: list(s.GetSpares()),
 		Fork: s.GetFork(), Convicted: list(s.GetConvicted()),
 		NextPosition: ledger.Position(s.GetNextPosition()), Height: ledger.Height(s.GetHeight()), Round: s.GetRound(),
+		Room:           admin.Room{Full: s.GetDisksFull(), SecondsLeft: s.GetDisksFullInS()},
 		AwaitsVouch:    list(recalledNames(s.GetCampaign())),
 		Notes:          list(s.GetNotes()),
 		SilentReplicas: list(s.GetSilentReplicas()),

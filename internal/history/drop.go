@@ -10,19 +10,23 @@ import (
 // A drop reads nothing and waits for nothing. What the archiver does not let go yet is due again at the next look.
 
 // drop frees the files below a height, as far as the rule allows. Pressed says that the disk is short of room.
-func (h *History) drop(below ledger.Height, pressed bool) {
+// It reports whether the archiver has held some back.
+func (h *History) drop(below ledger.Height, pressed bool) (withheld bool) {
 	h.packs.MarkDue(below)
 	var kept blockstore.Ranges
 	if archiver := h.config.Archiver; archiver != nil {
 		due := h.due(below)
 		archiver.Observe(h.inventory(due))
-		kept = due.Minus(archiver.MayDrop(due, pressed)).Union(h.keptForMending())
+		kept = due.Minus(archiver.MayDrop(due, pressed))
+		withheld = len(kept) > 0
+		kept = kept.Union(h.keptForMending())
 	}
 	if below > 1 {
 		h.notePeersLack(below)
 		_ = h.packs.DropDue(below, kept...) // each reports its own failure
 		_ = h.store.Drop(below, kept...)
 	}
+	return withheld
 }
 
 // due returns the blocks that would leave the disk, whole or in part, with the files that are below a height.

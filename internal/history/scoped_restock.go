@@ -11,7 +11,7 @@ import (
 // Package scope then fetches their entries. Nothing waits for either, since a read gets what is lacking from full nodes.
 func (r *restock) restockOutlines(ctx context.Context) time.Duration {
 	holes := r.store.Inventory().Held.Holes(r.retained(r.config.Status()))
-	if r.self() == nil || len(holes) == 0 || r.busy() {
+	if r.self() == nil || len(holes) == 0 || r.busy() || r.config.Room.Deficit() > 0 {
 		return follow.IdleRest
 	}
 	hole := holes[len(holes)-1].Top(restockBlocks)

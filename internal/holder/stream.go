@@ -3,6 +3,7 @@ package holder
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -45,6 +46,7 @@ type stream struct {
 	share     quota.Share
 	inFlight  *semaphore.Weighted
 	ready     await.Signal // there may be something to tell the packer
+	unheld    atomic.Bool  // a body has not been stored, for lack of room
 
 	// These are guarded by the holder's lock.
 	answers []answer
@@ -77,6 +79,10 @@ func (s *stream) submit(ctx context.Context, p *ledger.Pack, task mempool.Task) 
 		return err
 	}
 	h := s.holder
+	if p.Body != nil && !h.config.Room.TakeNew(len(p.Body)) {
+		task.NoRoom = true
+		s.unheld.Store(true)
+	}
 	id := p.ID()
 	if !task.Tells() && !task.Forward {
 		h.config.Submit(p, task, freeQuota)
@@ -97,7 +103,7 @@ func (s *stream) submit(ctx context.Context, p *ledger.Pack, task mempool.Task) 
 	switch head := h.Head(); {
 	case w == nil: // the packer offers it again when none of its packs is listed
 		s.overLimit("packs that no block lists")
-		h.config.Submit(p, mempool.Task{}, freeQuota)
+		h.config.Submit(p, mempool.Task{NoRoom: task.NoRoom}, freeQuota)
 		return nil
 	case height > 0:
 		freeQuota()

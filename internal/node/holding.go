@@ -9,7 +9,7 @@ import (
 // holding says what this node can be counted on for: the history knows of its outlines, and the body fetcher of its bodies.
 func (n *node) holding() paxos.Holding {
 	progress := n.replicator.BodyFetcher.Progress()
-	h := n.withArchive(n.replicator.History.Holding())
+	h := n.withRoom(n.withArchive(n.replicator.History.Holding()))
 	h.Restocking = n.replicator.History.Restocking()
 	h.Inheriting = n.inheriting() || n.replicator.History.LacksOnlyCopies()
 	outlines := h.Through

@@ -9,6 +9,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/headroom"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/store/disk/vfs"
@@ -22,7 +23,7 @@ func TestLeaversAreHoldersUntilTheNextMatchmakersAreCommitted(t *testing.T) {
 	membership.Member(leaver.Node).Acceptor = false
 	for _, want := range []bool{false, true} {
 		status := &paxos.Status{Seat: leaver, Charter: l.Charter(), Membership: &membership}
-		if got := standingOf(status); got.Leaving != want || got.Group != 7 {
+		if got := standingOf(status, headroom.Ample); got.Leaving != want || got.Group != 7 {
 			t.Errorf("in generation %d the leaver says %+v", membership.Generation, got)
 		}
 		status.Seat = stayer

@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/follow"
+	"example.com/kestrel/internal/headroom"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/internal/peer"
 	"example.com/kestrel/ledger"
@@ -58,6 +59,9 @@ func (n replicated) Admit(nodeInfos []state.NodeInfo) {
 func (n replicated) Take(ctx context.Context, from ledger.Key, blocks *paxos.Blocks) (tip ledger.Tip, err error) {
 	for n.store.Backlog() > maxRelayBacklogBytes && ctx.Err() == nil {
 		time.Sleep(await.PollEvery)
+	}
+	for n.gauge.Room().Level == headroom.Exhausted && !n.trimsFree() && await.Sleep(ctx, measureEvery) {
+		continue // more blocks would fill the disk, and a node that has stopped cannot free it
 	}
 	return n.inLoop(ctx, func() error {
 		err := n.core.Step(from, blocks)

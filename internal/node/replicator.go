@@ -33,12 +33,12 @@ func (n *node) openReplicator() error {
 	}
 	relay := follow.NewRelay(relayConfig, n.Status())
 	bodyFetcher := follow.NewBodyFetcher(follow.FetchConfig{
-		Self: self, Archived: n.config.Archive != "", Lineage: n.lineage, Packs: n.packs, Link: n.link, Health: health, Logger: n.log,
+		Self: self, Archived: n.config.Archive != "", Lineage: n.lineage, Packs: n.packs, Link: n.link, Room: n.gauge, Health: health, Logger: n.log,
 		Outline: n.store.ReadBlock, Send: r.Send, View: n.fetchView, Scoped: n.scoped(),
 		Held: func() disk.Ranges { return n.store.Inventory().Held },
 	})
 	historyConfig := history.Config{
-		Self: self, Store: n.store, Packs: n.packs, Lineage: n.lineage, Link: n.link, Health: health, Logger: n.log,
+		Self: self, Store: n.store, Packs: n.packs, Lineage: n.lineage, Link: n.link, Room: n.gauge, Health: health, Logger: n.log,
 		Status: n.Status, Parents: relay.Parents, Fill: bodyFetcher.Fill, IsScoped: n.network.Scoped, Excerpts: n.excerpts,
 		RetainBytes: n.config.RetainBytes, RetainAge: n.config.RetainAge, Discard: n.config.Discard,
 		Send: func(to ledger.Key, frame []byte) { r.Send(to, peer.History, frame) },

@@ -59,6 +59,9 @@ func (m *Packer) Append(ctx context.Context, system string, entries [][]byte, li
 			return c.answers, nil
 		}
 	}
+	if m.DisksFull() {
+		return nil, ErrDisksFull
+	}
 	c := &call{stream: m.Open(system), answers: make([]Answer, len(entries))}
 	quotaCtx, cancel := context.WithTimeoutCause(ctx, maxQuotaWait, ErrFull)
 	defer cancel()
@@ -98,6 +101,8 @@ func (c *call) wait(ctx context.Context) (err error) {
 			err = s.whyUnanswered(ctx)
 		case <-s.packer.stopped:
 			err = ErrStopped
+		case <-s.packer.whenFilled():
+			err = errDisksFilled
 		}
 		for _, a := range s.Take() {
 			c.answers[a.Index] = a

@@ -94,7 +94,7 @@ func Failure(err error) *api.Failure {
 		f.Message += ": an entry that was sent before may be in the log; go on under a new id that ends in @POSITION"
 	case errors.Is(err, ErrNoLink):
 		f.Reason = api.Reason_REASON_LINK_NEEDED
-	case errors.Is(err, ErrFull):
+	case errors.Is(err, ErrFull), errors.Is(err, ErrDisksFull):
 		f.Reason = api.Reason_REASON_BUSY
 	case isGap:
 		f.Reason = api.Reason_REASON_GAP

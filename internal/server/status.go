@@ -14,6 +14,7 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/headroom"
 	"example.com/kestrel/ledger"
 )
 
@@ -141,6 +142,7 @@ func (s *statusServer) describe(status *paxos.Status) *api.StatusResponse {
 	if s.unanswered != nil && !s.gatewayOnly {
 		res.Unanswered = names(membership, s.unanswered(time.Second))
 	}
+	res.DisksFull, res.DisksFullInS = status.Disks.Level >= headroom.Full, uint64(status.Disks.Left.Seconds())
 	if s.archive != nil {
 		res.Archive = s.archive(status)
 	}

@@ -31,7 +31,7 @@ type env struct {
 
 	// What the caller has said of the node.
 	holding    Holding
-	congested  bool          // the disk lags, so the node takes no blocks for now
+	congested  bool          // the disk lags or has no room, so the node takes no blocks for now
 	hung       bool          // the disk has been at one sync for seconds
 	syncAge    time.Duration // how long it has been at that sync
 	retiring   bool          // the process is stopping

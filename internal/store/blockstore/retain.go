@@ -141,3 +141,6 @@ func (s *Store) forgetSegments(below ledger.Height, kept Ranges) (dropped map[di
 	}
 	return dropped, heights
 }
+
+// FreeSpares deletes the files that hold nothing, and only wait to be used.
+func (s *Store) FreeSpares() error { return s.withFiles(s.pool.FreeSpares) }

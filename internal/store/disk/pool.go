@@ -9,7 +9,9 @@ import (
 )
 
 const (
-	minSegmentBytes      = 256 << 10
+	// MinSegmentBytes is the size of segment on the smallest disks.
+	MinSegmentBytes = 256 << 10
+
 	maxSegmentBytes      = 64 << 20
 	segmentsPerRetention = 16
 
@@ -26,7 +28,7 @@ func SegmentBytesFor(retainBytes int64) int {
 	if retainBytes == 0 {
 		return maxSegmentBytes
 	}
-	return int(min(max(retainBytes/segmentsPerRetention, minSegmentBytes), maxSegmentBytes))
+	return int(min(max(retainBytes/segmentsPerRetention, MinSegmentBytes), maxSegmentBytes))
 }
 
 // A Pool makes a folder's segments, from files that retention has freed or from blanks, if there are any:
@@ -170,7 +172,23 @@ func (p *Pool) Release(id SegmentID, bytes uint64) error {
 
 // MakeUpFor deletes the files that are kept for reuse, if a segment of the given size takes their room.
 func (p *Pool) MakeUpFor(largestBytes uint64) error {
-	for int(largestBytes) > MaxFreeSegments*p.SegmentBytes {
+	if int(largestBytes) > MaxFreeSegments*p.SegmentBytes {
+		return p.removeFree()
+	}
+	return nil
+}
+
+// FreeSpares deletes the files that are kept for reuse, and the blanks.
+func (p *Pool) FreeSpares() error {
+	blanks, err := p.folder.List(blanksDir)
+	for name := range blanks {
+		err = errors.Join(err, p.folder.Remove(blanksDir+"/"+name))
+	}
+	return errors.Join(err, p.removeFree())
+}
+
+func (p *Pool) removeFree() error {
+	for {
 		select {
 		case id := <-p.free:
 			if err := p.folder.Remove(id.File()); err != nil {
@@ -180,5 +198,4 @@ func (p *Pool) MakeUpFor(largestBytes uint64) error {
 			return nil
 		}
 	}
-	return nil
 }

@@ -15,7 +15,9 @@ import (
 //
 // It also puts the bodies that ride in b. Those are small, and from here they can be given to a
 // peer whose copy of the block lacks them.
-func (s *Store) Listed(b *ledger.Block) {
+//
+// It returns about how many bytes the other bodies take, of those that have not lately been put.
+func (s *Store) Listed(b *ledger.Block) (lackingBytes int) {
 	ids := make([]ledger.Hash, len(b.Packs))
 	for i := range b.Packs {
 		ids[i] = b.Packs[i].ID()
@@ -34,9 +36,12 @@ func (s *Store) Listed(b *ledger.Block) {
 			g.index[id] = at
 			g.High = max(g.High, b.Height)
 			g.lowered = true
+		} else if s.pending[id] == nil {
+			lackingBytes += int(b.Packs[i].Bytes) //nolint:gosec // at most MaxPackBytes
 		}
 		s.listings.add(id, b.Height)
 	}
+	return lackingBytes
 }
 
 // listings remembers, for a while, the heights that listed packs. That includes those that are here, since a pack can be dropped and put again.
@@ -284,3 +289,6 @@ func (s *Store) forgetSegments(drop func(*segment) bool) (dropped []*segment) {
 	}
 	return dropped
 }
+
+// FreeSpares deletes the files that hold nothing, and only wait to be used.
+func (s *Store) FreeSpares() error { return s.withFiles(s.pool.FreeSpares) }

@@ -244,3 +244,6 @@ func (h memHandle) Size() (int64, error) {
 }
 
 func (memHandle) Close() error { return nil }
+
+// Space cannot tell, since memory has no set size.
+func (*Mem) Space(string) (free, size int64) { return 0, 0 }

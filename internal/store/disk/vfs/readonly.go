@@ -81,3 +81,6 @@ func (f readOnlyFile) Size() (int64, error) {
 	size, err := f.File.Size()
 	return size, f.fs.note(err)
 }
+
+// Space is that of the file system.
+func (r *ReadOnly) Space(dir string) (free, size int64) { return r.fs.Space(dir) }

@@ -23,6 +23,8 @@ type FS interface {
 	// List returns the size of each file in dir, by name.
 	List(dir string) (map[string]int64, error)
 	SyncDir(dir string) error
+	// Space returns the bytes that are free on the disk of dir, and its size. Both are 0 if it cannot tell.
+	Space(dir string) (free, size int64)
 	// Lock holds dir until the result is closed or the process ends.
 	Lock(dir string) (io.Closer, error)
 }
