@@ -1,6 +1,10 @@
 package space
 
-import "time"
+import (
+	"time"
+
+	"example.com/kestrel/internal/headroom"
+)
 
 const (
 	// A forecast goes by the growth of between leastForecastOver and forecastOver.
@@ -18,8 +22,8 @@ type sample struct {
 	bytes int64
 }
 
-// add takes a sample, and returns how long the headroom lasts at the recent pace, or 0.
-func (f *forecast) add(now time.Time, bytes, headroom int64) time.Duration {
+// add takes a sample, and returns how long the bytes that are left last at the recent pace, or 0.
+func (f *forecast) add(now time.Time, bytes, left int64) time.Duration {
 	// What a trim has freed says nothing of how fast the log grows, so the pace counts from the last fall.
 	for len(*f) > 0 && (now.Sub((*f)[0].at) > forecastOver || (*f)[0].bytes > bytes) {
 		*f = (*f)[1:]
@@ -29,8 +33,8 @@ func (f *forecast) add(now time.Time, bytes, headroom int64) time.Duration {
 	}
 	first := (*f)[0]
 	took, grown := now.Sub(first.at), bytes-first.bytes
-	if took < leastForecastOver || grown <= 0 || headroom <= 0 {
+	if took < leastForecastOver || grown <= 0 || left <= 0 {
 		return 0
 	}
-	return max(time.Second, time.Duration(min(float64(headroom)/float64(grown)*float64(took), float64(headroom.LongestLeft))))
+	return max(time.Second, time.Duration(min(float64(left)/float64(grown)*float64(took), float64(headroom.LongestLeft))))
 }
