@@ -55,7 +55,7 @@ type sight struct {
 	// The rest is of the last look that the place answered.
 	answered  bool
 	marker    ledger.Hash
-	since     time.Duration // every look since then has been answered with that marker
+	since     time.Duration // every look since then has been answered with that marker, or with none before it
 	flaw      error
 	evidenced ranges.Ranges
 	last      ledger.Hash // the last marker that was not zero
@@ -101,7 +101,7 @@ func (s *store) follow(record state.Store) {
 	}
 	s.missing = s.missing.Common(record.Has).Minus(membership.Custody.Lost)
 	s.unlisted = s.unlisted.Common(record.Has)
-	s.unread = s.unread.Common(record.Has)
+	s.unread = s.unread.Common(record.Has).Without(below(membership.KeepFrom))
 	s.withheld = s.withheld.Common(s.missing.Union(record.Damaged))
 }
 
@@ -109,7 +109,7 @@ func (s *store) noteLook(look Looked) {
 	wasPresent, wasExposed := s.present(), s.exposed()
 	v := &s.sight
 	if look.Err == nil {
-		if !s.answers() || look.Marker != v.marker {
+		if !s.answers() || look.Marker != v.marker && v.marker != (ledger.Hash{}) { // a place that was empty has waited already for its new marker
 			v.since = s.now
 		}
 		v.answered, v.marker = true, look.Marker
@@ -152,10 +152,10 @@ func (s *store) noteReading(f Found) {
 	if f.Withheld != nil {
 		s.withheld, s.whyWithheld = s.withheld.Union(f.Missing), f.Withheld
 	}
+	s.chores.noteReading(f)
 	if len(f.Missing) > 0 {
 		s.vouchers.retract(f.Missing)
 		s.worker.retract(f.Missing)
-		s.chores.noteMissing(f.Missing)
 	}
 }
 
@@ -230,19 +230,7 @@ func inAtLeast(copies int, stores []*store, counts func(*store) bool) ranges.Ran
 			sets = append(sets, s.has())
 		}
 	}
-	return atLeast(copies, sets)
-}
-
-// atLeast returns the blocks that are in some number of the sets, which is not zero.
-func atLeast(copies int, sets []ranges.Ranges) ranges.Ranges {
-	in := make([]ranges.Ranges, copies) // in[i] is the blocks that more than i of the sets so far have
-	for _, set := range sets {
-		for i := copies - 1; i > 0; i-- {
-			in[i] = in[i].Union(in[i-1].Common(set))
-		}
-		in[0] = in[0].Union(set)
-	}
-	return in[copies-1]
+	return ranges.InAtLeast(copies, sets)
 }
 
 // sourcesOf returns the names of the present stores that the log says have some of the blocks, those with the most first.

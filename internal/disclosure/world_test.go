@@ -34,7 +34,7 @@ type world struct {
 	calls   atomic.Int64
 	era     uint64 // of ann's last entry
 
-	protocol6 atomic.Bool
+	onlyGateways atomic.Bool
 
 	archives []*testArchive // of the nodes that are started from now on
 	keepsAll bool           // likewise
@@ -113,7 +113,7 @@ func (w *world) start(name string, on *vfs.Mem) {
 	n.Recorder = New(Config{
 		Archives: listing(w.archives, keeps), Copies: func() int { return min(stores, state.DefaultCopies) },
 		KeepsAll:     func() bool { return keepsAll && keeps() },
-		LacksEntries: n.lacksEntries.Load, MustAnnounce: func() bool { return !w.protocol6.Load() },
+		LacksEntries: n.lacksEntries.Load, MustAnnounce: func() bool { return !w.onlyGateways.Load() },
 		Credentials: credentials, Lineage: w.log.Lineage, Folder: disk.Folder{FS: on, Dir: "data", Log: w.log.ID},
 		Keepers: keepers, Group: func() Group { return groupOf(keepers()) },
 		Succession: func() Succession {

@@ -27,7 +27,7 @@ func TestLeaversAreHoldersUntilTheNextMatchmakersAreCommitted(t *testing.T) {
 			t.Errorf("in generation %d the leaver says %+v", membership.Generation, got)
 		}
 		status.Seat = stayer
-		if standingOf(status).Leaving {
+		if standingOf(status, headroom.Ample).Leaving {
 			t.Errorf("in generation %d one that stays says that it leaves", membership.Generation)
 		}
 		membership.Generation++

@@ -79,7 +79,7 @@ func (n *node) trimsFree() bool { return n.drops() && !n.storesAway() }
 func (n *node) limited() bool { return n.config.RetainBytes > 0 || n.config.RetainAge > 0 }
 
 // storesAway reports whether too few stores answer this node for a trim.
-func (n *node) storesAway() bool { return n.keeper != nil && n.keeper.Standing().CutOff }
+func (n *node) storesAway() bool { return n.archiver != nil && n.archiver.Standing().Away }
 
 // roomProblem says what is wrong with the node's room, if anything. A node that only has to cut its cache has no problem.
 func (n *node) roomProblem() string {

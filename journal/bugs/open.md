@@ -5,33 +5,25 @@ An attempt means that code was written or run. A test that shows a bug is no att
 
 | Verdict | Meaning | Losses and wrong answers | All |
 |---|---|--:|--:|
-| tried, and failed | Code was written or run against what the row describes, and was not kept | 12 | 18 |
-| partly fixed | A fix in the product closed part of the bug, and the row is what it left | 17 | 43 |
-| no fix is possible, as shown | The journal argues that no fix exists, under the assumptions that it states. No machine has checked the argument | 5 | 7 |
-| only reasoned about | Cures were weighed, and none was built | 2 | 36 |
-| not tried | The journal records no attempt, and at most names a cure | 0 | 23 |
-| **In all** | | 36 | 127 |
+| tried, and failed | Code was written or run against what the row describes, and was not kept | 9 | 15 |
+| partly fixed | A fix in the product closed part of the bug, and the row is what it left | 11 | 33 |
+| no fix is possible, as shown | The journal argues that no fix exists, under the assumptions that it states. No machine has checked the argument | 4 | 5 |
+| only reasoned about | Cures were weighed, and none was built | 2 | 35 |
+| not tried | The journal records no attempt, and at most names a cure | 0 | 22 |
+| **In all** | | 26 | 110 |
 
-"Partly fixed" does not mean that the rest was attempted. Of those 17 losses and wrong answers, the rest was only reasoned about in 14, and not tried in 3.
-So for 19 of the 36, what is still open has had neither an attempt nor a proof that no fix exists.
+"Partly fixed" does not mean that the rest was attempted. Each such row says whether it was.
 
 ## Data can be lost, or an answer can be wrong
 
 | Bug | Verdict | The journal |
 |---|---|---|
-| Half an HL7 order can be stored | no fix is possible, as shown | [With that flag, a half and a whole have the same bytes](hl7/bug-stall-stored-half-an-order.md) |
-| A new HL7 order can pass its cancellation | partly fixed | [Fixed for a malformed cancellation](hl7/bug-wrong-patients-cancellation-held-nothing.md#what-is-left). The rest was only reasoned about |
-| An `Idempotency-Key` can serve a second patient | tried, and failed | [A second note was built, and a race got past it](fhir/bug-key-with-other-content.md#what-is-left) |
-| A dispense can contain another patient's order | tried, and failed | [Demanding a shared name refused sound dispenses again](fhir/bug-two-servers-ids-were-compared.md#an-attempt-at-the-rest) |
-| Kafka can get an entry twice | tried, and failed | [Reading the topic back cured the plain case, but not once the broker had deleted the records. It was not kept](sink/bug-kafka-forgot-the-place.md#what-is-left) |
-| An old Python consumer can write over another's place | partly fixed | [Fixed in this release's package](client/bug-python-wrote-over-a-bridges-place.md#what-is-left). The rest was only reasoned about |
+| A resend that is older than the whole index is stored again | partly fixed | [Fixed as far as the index goes, and beyond it for a resend that keeps its time](hl7/bug-old-resend-landed-twice.md#what-is-left) |
 | Images of whole disks can fork the log | no fix is possible, as shown | [An image looks like a power cut. Copied files are mostly caught; for a paused leader nothing was tried](consensus/bug-old-disks-of-an-earlier-group.md#what-is-left) |
 | Copies from before the first start can fork the log | tried, and failed | [A mark made by `node init` stopped the fork, and a sound first start too](consensus/bug-old-disks-of-an-earlier-group.md#a-birthmark-from-node-init) |
 | Records of access can be lost | tried, and failed | [Waiting for a keeper broke promise 82](scopes/bug-what-stays-open.md#what-was-tried) |
-| A whole run's records can vanish | partly fixed | [Fixed from protocol 7](scopes/bug-answered-before-the-run-was-known.md). The rest was only reasoned about |
 | A log that discards drops routine records | tried, and failed | [Keeping all grew the store to ten times its bound, and refusing at the bound stopped a node's reads](scopes/bug-what-stays-open.md#what-was-tried) |
 | The plain record loses lines | tried, and failed | [Other lines were kept, and synced. A flood still hid a lookup](scopes/bug-what-stays-open.md#what-was-tried) |
-| At protocol 6 an honest node can be named | partly fixed | [Fixed from protocol 7](consensus/bug-open-among-members.md). The rest was only reasoned about |
 | A replica can drop the last sound copy | partly fixed | [Fixed but for readings of the last 10 s](archive/bug-a-busy-replica-dropped-the-last-copy.md). The rest was only reasoned about |
 | The scrub reads little of a busy log's archive | tried, and failed | [A higher rate broke a fault test's limit, and read 22 blocks of 246](archive/bug-scrub-reads-little.md) |
 | A new node uses a copied index before it has checked it | partly fixed | [The copy is checked afterwards](storage/bug-copied-index-is-unchecked.md). The rest was only reasoned about |
@@ -40,7 +32,6 @@ So for 19 of the 36, what is still open has had neither an attempt nor a proof t
 | Two hospitals can hide an entry from a scoped client | partly fixed | [Fixed if its own node is heard](scopes/bug-client-took-two-words-against-its-own-node.md). The rest was only reasoned about |
 | A liar can make a JSON caller's fresh read stale | no fix is possible, as shown | [The caller checks no signature, and gets the same bytes](client/bug-named-nodes-word.md) |
 | A lost segment can cost the entries after it | partly fixed | [A restore passes one lost object, and saves what it gives up](recovery/bug-lost-outline-stops-a-restore.md#what-is-left). The rest was only reasoned about |
-| A node of `0a5b7b2` can lose the entries before a declared loss | partly fixed | [No such node is given a role. An early checkpoint was undone](recovery/bug-no-rollback-after-a-declared-loss.md). The rest was only reasoned about |
 | `kestrel orphans` can miss a declared loss | partly fixed | [Fixed if a folder shows the loss](recovery/bug-orphans-silent-on-a-declared-loss.md). The rest was only reasoned about |
 | A declared loss can take sound blocks with it | tried, and failed | [With an archive, the blocks that were spared were never uploaded](recovery/bug-declared-loss-wrote-off-sound-entries.md#blocks-under-one-certificate) |
 | The status can call sound entries lost | partly fixed | [Fixed on a node that holds them](recovery/bug-declared-loss-wrote-off-sound-entries.md#an-archive-that-is-added-later). The rest was only reasoned about |
@@ -50,11 +41,9 @@ So for 19 of the 36, what is still open has had neither an attempt nor a proof t
 | A machine that is resumed twice is convicted | tried, and failed | [Convicting only with a fork let liars go free](blame/bug-restored-node-named.md#what-cannot-be-closed) |
 | The status can miss a cut link | partly fixed | [Fixed if both ends report it](status/bug-status-missed-a-cut-between-followers.md). The rest was not tried |
 | The last copy of the sets of patients is believed | only reasoned about | [Another fix caused it. A hash in the log needs a new format](scopes/bug-last-copy-of-the-sets.md#what-is-left) |
-| A revocation can take the last sound copy | partly fixed | [Refused if the damage is known](keys/bug-revocation-took-a-replicas-last-copy.md). The rest was only reasoned about |
+| A revocation can take the last sound copy | fixed | [By a second store](keys/bug-revocation-took-a-replicas-last-copy.md) |
 | The status can blame a sound node | only reasoned about | [A second hospital would repeat the leader](status/bug-status-was-one-nodes-word.md) |
 | The status is healthy for the first 30 s of a replica's fault | tried, and failed | [Telling at once left 1 s. It was not kept, since its cost under load was not measured](storage/bug-healthy-beside-a-replicas-problems.md#telling-at-once) |
-| Old nodes can say that a dead newcomer took over | partly fixed | [Fixed in this release's nodes](status/bug-replace-said-a-dead-newcomer-took-over.md). The rest was not tried |
-| A release can take the last sound copy beside `0a5b7b2` | partly fixed | [Fixed in this release's nodes](archive/bug-dead-leaver-was-released-unread.md). The rest was not tried |
 
 ## One key can do too much
 
@@ -77,10 +66,6 @@ So for 19 of the 36, what is still open has had neither an attempt nor a proof t
 | False objects hold up drops | partly fixed | [Fixed unless they keep coming](archive/bug-dropped-without-reading-back.md) |
 | A leader can backdate a request | partly fixed | [Fixed under an honest leader](keys/bug-request-outlives-certificate.md#what-is-left) |
 | A leader can starve a member that no witness watches | partly fixed | [Fixed for a member that is watched](consensus/bug-leader-starved-a-member.md) |
-| Before protocol 8, a revoked operator's asks count | partly fixed | [Fixed from 8](keys/bug-revoked-operators-asks-still-counted.md) |
-| Before 8, an ask can be erased and not taken back | partly fixed | [Fixed from 8](scopes/bug-ask-could-not-be-taken-back.md) |
-| Before 8, a removal cannot be cancelled | partly fixed | [Fixed from 8](consensus/bug-removal-could-not-be-cancelled.md) |
-| Before 8, a dead newcomer may not lapse | partly fixed | [Fixed from 8](consensus/bug-dead-newcomer-did-not-lapse.md) |
 
 ## The log, a replacement or a client can wait
 
@@ -88,21 +73,18 @@ So for 19 of the 36, what is still open has had neither an attempt nor a proof t
 |---|---|---|
 | Two hospitals can fill the common memory | not tried | [Only shown](../checks/check-stalls.md#left) |
 | A bridge with no digests needs the archive | partly fixed | [Fixed for a hospital with a node](../design/hl7-digests.md) |
-| An old HL7 resend waits for the archive | only reasoned about | [The cost of a fix](hl7/bug-unread-resend-was-acknowledged.md) |
+| An HL7 resend whose first copy is discarded needs a person | only reasoned about | [The cost of a fix](hl7/bug-unread-resend-was-acknowledged.md) |
 | A delivered mark waits for the archive | tried, and failed | [Fetching every body did not help a scoped key](hl7/bug-delivered-mark-waits-for-the-archive.md) |
 | A resend with no index waits for a remote archive | partly fixed | [The search reads ahead](archive/bug-resend-waited-for-each-segment.md#what-is-left) |
 | A FHIR order beyond the index cannot be read | partly fixed | [It can be cancelled](fhir/bug-old-order-could-not-be-cancelled.md) |
 | A FHIR order waits for the archive | only reasoned about | [Row K102](hl7/bug-open-in-the-bridges.md) |
 | A consumer delivers nothing while appends are slow | only reasoned about | [A longer lease would slow a failover](client/bug-sick-instance-kept-its-shards.md) |
-| A standby that lags takes over late | only reasoned about | [Three options](sink/bug-lagging-standby-takes-over-late.md) |
 | Starved nodes can lose their leader | partly fixed | [Timeouts stretch](../design/growing-timeouts.md#starved-cores) |
 | A late client dials every node again | tried, and failed | [Five changes were built, and taken out](../design/idle-clients.md) |
-| A lookup of one's own patient can be refused | no fix is possible, as shown | [Promises 74 and 75 conflict](scopes/bug-one-entry-opened-a-history.md#promise-75-is-broken-by-it) |
 | Two liars can make a replacement lapse | only reasoned about | [Row K107](consensus/bug-open-among-members.md) |
 | A leader can keep a command waiting | only reasoned about | [Row K113](consensus/bug-open-among-members.md) |
 | A log that discarded early refuses scoped reads | only reasoned about | [Row K103](scopes/bug-what-stays-open.md) |
 | Gaining too fast holds up older patients | only reasoned about | [Row K104](scopes/bug-what-stays-open.md) |
-| A lifted shut-out comes back | not tried | [It needs a new format](keys/bug-lifted-shut-out-comes-back.md) |
 | A node cannot free its full disk | not tried | [A fix is outlined](storage/bug-full-disk-stays-full.md) |
 | Inflated round numbers stall a bare majority | only reasoned about | [A cure needs a clock](consensus/bug-open-in-consensus.md) |
 | Wrong clocks and a restart stop the log | partly fixed | [Fixed if enough running nodes saw those clocks](consensus/bug-clocks-of-the-majority.md) |

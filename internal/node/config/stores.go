@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
@@ -12,6 +13,9 @@ import (
 
 // StoreAddresses returns the URL of each store of the archive, by its name in the log.
 func (n *Node) StoreAddresses() map[string]string { return storeAddresses(n.Archive, n.Stores) }
+
+// HasStores reports whether this node has an address for any store.
+func (n *Node) HasStores() bool { return n.Archive != "" || len(n.Stores) > 0 }
 
 // StoreSettings returns the stores and copies that this node would have a log begin with.
 func (n *Node) StoreSettings() state.StoreSettings {
@@ -49,6 +53,10 @@ func (f *File) checkStores(report func(setting string, err error)) {
 	for _, name := range slices.Sorted(maps.Keys(f.History.Stores)) {
 		report("history.stores", checkStore(name, f.History.Stores[name]))
 	}
+	if !slices.ContainsFunc(slices.Collect(maps.Values(f.StoreAddresses())), malformed) {
+		report("history.stores", archive.CheckAddresses(f.StoreAddresses()))
+	}
+	report("history.scrub_period", checkDuration(time.Duration(f.History.ScrubPeriod)))
 	count := len(f.StoreAddresses())
 	if count > state.MaxStores {
 		report("history.stores", fmt.Errorf("a log has at most %d stores, with history.archive", state.MaxStores))
@@ -56,6 +64,11 @@ func (f *File) checkStores(report func(setting string, err error)) {
 	if copies := f.History.Copies; copies < 0 || copies > max(count, state.DefaultCopies) {
 		report("history.copies", errors.New("it must be from 1 to the number of stores"))
 	}
+}
+
+func malformed(address string) bool {
+	_, err := archive.ParseAddress(address)
+	return err != nil
 }
 
 // checkStore checks the name and address of a store other than the main one.

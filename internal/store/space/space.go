@@ -96,7 +96,7 @@ func (g *Gauge) Measure(now time.Time) (spare int64) {
 	g.forCommitted.Store(free - reserve/2)
 	g.deficit.Store(max(0, 2*reserve-available))
 	left := g.forecast.add(now, use.Held+use.Owed-use.Cache, available+use.Cache-reserve)
-	g.room.Store(&headroom.Room{level, left})
+	g.room.Store(&headroom.Room{Level: level, Left: left})
 	return available - 2*reserve
 }
 
