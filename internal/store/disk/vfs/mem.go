@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 )
 
 // sectorBytes is the unit in which a crash keeps or loses unsynced writes.
@@ -19,6 +20,7 @@ type Mem struct {
 	durable map[string]*memFile // the names as of each folder's last sync
 	locked  map[string]bool
 	before  func(name string) error
+	size    int64 // 0 for no limit
 }
 
 // NewMem returns an empty file system, in which every folder exists.
@@ -223,6 +225,9 @@ func (h memHandle) ReadAt(p []byte, offset int64) (int, error) {
 
 func (h memHandle) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = h.fs.change(h.name, func() error {
+		if growth := offset + int64(len(p)-len(h.data)); growth > 0 && h.fs.size > 0 && growth > h.fs.free() {
+			return &fs.PathError{Op: "write", Path: h.name, Err: syscall.ENOSPC}
+		}
 		h.data = overwrite(h.data, p, int(offset))
 		n = len(p)
 		return nil
@@ -245,5 +250,24 @@ func (h memHandle) Size() (int64, error) {
 
 func (memHandle) Close() error { return nil }
 
-// Space cannot tell, since memory has no set size.
-func (*Mem) Space(string) (free, size int64) { return 0, 0 }
+// SetSize makes it a disk that can fill. A write that would grow the files past the size fails.
+func (m *Mem) SetSize(bytes int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.size = bytes
+}
+
+// Space cannot tell until the size is set.
+func (m *Mem) Space(string) (free, size int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.free(), m.size
+}
+
+func (m *Mem) free() int64 {
+	free := m.size
+	for _, f := range m.names {
+		free -= int64(len(f.data))
+	}
+	return max(free, 0)
+}
