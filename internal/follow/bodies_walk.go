@@ -419,7 +419,11 @@ func (c *copier) pass(ctx context.Context) {
 
 // copy asks for a block's bodies, once the link and the disk have room for them.
 func (c *copier) copy(ctx context.Context, b *ledger.Block) {
-	for _, r := range c.add(b) {
+	lacking := c.add(b)
+	for len(lacking) > 0 && c.config.Room.ForCommitted() == 0 && await.Sleep(ctx, BusyRest) { // a block that lacks nothing needs no room
+		c.flush()
+	}
+	for _, r := range lacking {
 		wait := c.config.Link.In.Reserve(weight(&r.pack.PackHeader))
 		if wait > leastWait || len(c.asks) >= askTogether {
 			c.flush()
@@ -439,7 +443,8 @@ func (c *copier) copy(ctx context.Context, b *ledger.Block) {
 
 // blocked reports whether too much is on its way, or waits for the disk.
 func (c *copier) blocked() bool {
-	return c.room() <= 0 || c.scheduler.missingBytes(history) > historyAheadBytes || c.config.Packs.Backlog() > maxBacklogBytes
+	ahead := min(historyAheadBytes, c.config.Room.ForCommitted())
+	return len(c.steps) >= aheadBlocks || c.scheduler.missingBytes(history) > ahead || c.config.Packs.Backlog() > maxBacklogBytes
 }
 
 // report works out how long the copying will take, or why it cannot be done.
