@@ -15,6 +15,9 @@ func advise(s *admin.Status, view *api.StatusResponse) (advice []string, working
 	if s.Fork {
 		return []string{`Erase nothing, and follow "A fork" in docs/operate/runbook.md.`}, false
 	}
+	if !s.Fresh && s.Room.Full { // the reserve is spent, so no block is made for a status
+		return append(adviseRoom(s), "Start every acceptor and matchmaker that is down. Erase nothing."), false
+	}
 	if !s.Fresh {
 		advice = []string{"Start every acceptor and matchmaker that is down, and check the network between them. Erase nothing."}
 		return append(advice, adviseVouch(view)...), false

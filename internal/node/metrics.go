@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 
@@ -93,11 +94,12 @@ func (n *node) collectOwn(s scrape, status *paxos.Status) {
 }
 
 func (n *node) collectDisk(s scrape) {
-	free, size := n.machine.FS.Space(n.config.DataDir)
+	room := n.gauge.Room()
+	free, size := vfs.OS{}.Space(n.config.DataDir)
 	s.gauge("disk_free_bytes", "Room left on the data folder's file system.", float64(free))
 	s.gauge("disk_size_bytes", "Size of the data folder's file system.", float64(size))
-	s.gauge("disk_level", "How short of room the disk is: 0 ample, 1 dropping its cache, 2 full, 3 storing no new entries, 4 exhausted.", float64(n.gauge.Room().Level))
-	s.gauge("disks_full_in_seconds", "About how long until appends are refused, while nothing can be dropped; 0 if there is no telling.", n.Status().Disks.Left.Seconds())
+	s.gauge("disk_level", "How short of room the disk is: 0 ample, 1 dropping its cache, 2 full, 3 storing no new entries, 4 exhausted.", float64(room.Level))
+	s.gauge("disk_full_in_seconds", "About how long the disk lasts if nothing more can be dropped; 0 if what it must keep is not growing.", room.Left.Seconds())
 	s.gauge("disk_backlog_bytes", "Bytes of outlines and bodies that wait to be synced.", float64(n.store.Backlog()+n.packs.Backlog()))
 }
 

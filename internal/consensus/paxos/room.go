@@ -13,12 +13,29 @@ import (
 // The log needs a majority of the acceptors' disks, so its room is that of the worst among the best majority. From protocol version 9
 // each heartbeat gives its sender's room, and the leader's gives the log's. None of this bears on safety. Package space has the levels.
 //
-//	Full       packers hold their entries back, and blocks of barriers keep fullBlockGap apart
-//	Closed     the leader lists no pack
+//	Full       packers hold their entries back, and barriers get a block only every fullBarrierGap
+//	Closed     the leader lists no pack, and barriers get a block only every closedBarrierGap
 //	Exhausted  barriers wait for a block that has a change, so the rest of the reserve goes to trims, findings and commands
 
-// fullBlockGap slows the fresh reads of a log that is full, since each block takes a few sectors that no trim can free yet.
-const fullBlockGap = 100 * time.Millisecond
+// These slow the fresh reads of a log that is full, since each block takes a few sectors that no trim can free yet.
+const (
+	fullBarrierGap   = 100 * time.Millisecond
+	closedBarrierGap = time.Second
+)
+
+// hasRoomForBarriers reports whether barriers alone may have a block now.
+func (l *leader) hasRoomForBarriers() bool {
+	switch level := l.view.room.Level; {
+	case level >= headroom.Exhausted:
+		return false
+	case level == headroom.Closed:
+		return l.ran >= l.proposedAt+closedBarrierGap
+	case level == headroom.Full:
+		return l.ran >= l.proposedAt+fullBarrierGap
+	default:
+		return true
+	}
+}
 
 // groupRoom works out the log's room from the acceptors that answer. While they are no majority, room is not what the log lacks.
 func (v *view) groupRoom() headroom.Room {

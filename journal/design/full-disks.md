@@ -1,0 +1,33 @@
+# No disk fills
+
+**The problem.** With three acceptors on disks of 150 MB, an outage of the archive filled all three together. The log took no append in the 60 s after the archive came back.
+On 75 machines at the peak, four disks were full after 70 s. A node whose write failed stopped, and a stopped node could neither drop a file nor learn of the trim that allowed it.
+
+**The choice.** A node rations the end of its disk, and stops the writes that cannot help first: [storage.md](../../docs/design/storage.md#a-full-disk) has the levels.
+On the same three disks, appends were refused with 5 to 6 MiB free, and went on by themselves when the store was back.
+
+| Option | Why not |
+|---|---|
+| A reserve file alone, freed on a failed write | Every acceptor restarts at once, and appends use the freed room before a trim comes. It stays only as the ballast, for what other programs do |
+| Unlink first, and save the catalog afterwards | A missing file would no longer mean damage. The ballast gives the catalog its room instead |
+| A reserve that is a share of the disk | A shared disk that is 95% full would refuse appends with 50 GB free |
+| The leader alone holds packs back | Bodies go from packers straight to the holders, so the disks would still fill. Clients would hear no cause |
+| Refuse each entry of a stream | The Go client drops its stream at any such answer, and sends everything again. So a stream's entries wait, and only calls are refused |
+| A full acceptor ends its pack streams | Every packer would dial it again each second, and a full leader could sponsor nothing |
+
+The first three were judged on paper, and the last three by reading the code. None was built.
+
+**Bodies that are owed.** An acceptor leaves other holders' bodies to the archive for 30 s, and then fetches them. At the peak that is up to 4 GB after the last append.
+A node that counted only its free bytes would never become whole, and no leaver could be released. So each commit adds the bytes that the node lacks, until it has them or a trim passes them.
+
+**What failed.** Both were found in the simulator of whole clusters, on disks of 32 MB.
+
+- The walk through history waited for room before every block, even an empty one. Full acceptors did not count the blocks of barriers as whole, and a release took 30 s. It now waits only before a block that lacks a body.
+- With a block of barriers allowed every 100 ms, the fresh reads of waiting clients used up a reserve of 2 MB within about a minute, at about 17 KB a second. A closed log now makes one a second.
+
+**What is left.**
+
+- Fresh reads cannot go on for ever, since each block takes a few sectors that no trim can free. They stop with a quarter of the reserve left.
+- The index, the sets of patients, a scoped node's excerpts and the records of access are not rationed. They draw on the reserve.
+- A Go client whose entries wait takes its node for slow, and connects to the acceptors itself.
+- A resend of an entry that is in the log is refused too, since only a block can prove it.
