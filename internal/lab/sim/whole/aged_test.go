@@ -30,7 +30,7 @@ const (
 // An agedCluster has sealed one tile of headers, which no node has.
 type agedCluster struct {
 	*cluster
-	archiveDir string
+	archiveDir string // has a folder for each store
 }
 
 var agedStories = map[string]func(agedCluster){
@@ -61,12 +61,14 @@ func TestAnAgedLog(t *testing.T) {
 // age leaves each node a retention that would take it minutes to restock.
 func (c agedCluster) age() {
 	const restockRate = 32 << 10
+	main := "file://" + c.archiveDir + "/main"
 	var nodes []age.Node
 	for _, m := range c.seats {
-		m.config.Archive, m.config.BackgroundBytes, m.config.IndexEntries = "file://"+c.archiveDir, restockRate, 10
+		m.config.Archive, m.config.BackgroundBytes, m.config.IndexEntries = main, restockRate, 10
+		m.config.Stores = map[string]string{storeNames[1]: "file://" + c.archiveDir + "/second"}
 		nodes = append(nodes, age.Node{Node: m.config, FS: m.FS()})
 	}
-	c.must(age.Nodes(c.authority.PrivateKey, nodes, age.Options{Charters: 2, Blocks: archive.TileBlocks + 10, SegmentBlocks: 32, Archive: "file://" + c.archiveDir}))
+	c.must(age.Nodes(c.authority.PrivateKey, nodes, age.Options{Charters: 2, Blocks: archive.TileBlocks + 10, SegmentBlocks: 32, Archive: main}))
 }
 
 func (c agedCluster) awaitStatus(p promise, what string, holds func(*client.Status) bool) {

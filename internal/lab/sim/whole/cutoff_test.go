@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// Only the leader's findings are recorded, and replicas drop nothing without them.
+// Only the leader's findings are recorded, and no trim passes without them. This leader still reaches the second store.
 func TestALeaderThatAloneCannotReachTheArchiveHandsOver(t *testing.T) {
 	defer takeTurn(t)()
 	store, mounts := t.TempDir(), t.TempDir()

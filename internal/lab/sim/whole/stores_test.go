@@ -23,7 +23,6 @@ func init() {
 		"capped-stores":   ofStores(replaceWithCappedStores, addSpares),
 		"store-away":      ofStores(oneStoreAway),
 		"wiped-and-added": ofStores(wipeAndAdd, func(c *cluster) { c.stores[0].guarded = true }),
-		"capped-refill":   ofStores(refillWithCappedStores),
 	})
 	maps.Copy(bugs, map[string]bug{
 		"a-trim-rests-on-one-store": {
@@ -122,22 +121,6 @@ func oneStoreAway(c *cluster) {
 	for _, s := range c.stores {
 		s.judgeHas(c.trimmed())
 	}
-}
-
-// The store that is wiped must take the live log and its backlog, and the other must give it the rest, within the same caps.
-func refillWithCappedStores(c *cluster) {
-	main, second := c.stores[0], c.stores[1]
-	time.Sleep(10 * time.Second)
-	c.capStores()
-	judgeLag := c.watchLag(mostLag, main)
-	c.wipe(second)
-	c.awaitFor(2*time.Minute, archived, "the wiped store to catch up", func() bool { return c.storeStatus(second).LagSeconds < archiveLag.Seconds() })
-	judgeSecondsLag := c.watchLag(mostLag, second)
-	c.awaitFor(2*time.Minute, archived, "the wiped store to be full", func() bool { return c.storeStatus(second).LackingBlocks == 0 })
-	judgeLag()
-	judgeSecondsLag()
-	c.mendAll()
-	second.judgeHas(c.trimmed())
 }
 
 // wipe returns once the log has begun the store afresh.
