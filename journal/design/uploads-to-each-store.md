@@ -1,0 +1,53 @@
+# Uploads to each store
+
+[Two stores](two-stores.md) each need the whole log, soon, and once. These are the choices in `internal/archive/upload` and `internal/archive/archiver`.
+The figures are from the whole-node stories, on a virtual clock: a log of 3.3 MB/s as archived, so a segment is 2 s of it, where at the peak it is a sixteenth of a second. Each is of one or two runs.
+
+## One uploader for each store
+
+| Option | Why not, or why |
+|---|---|
+| One rota, whose uploader puts a segment in every store | One turn then waits for the slowest store, and a stand-in repeats the work for the others |
+| **A cut, a rota and a lock for each store** | A store that hangs holds up no other. Each would read every outline, so they share the blocks' sizes |
+
+The work begins at the first block from `KeepFrom` that the store lacks. With one copy and two stores, `KeepFrom` goes by the faster, and would cancel the slower one's uploads, which would then be copied.
+So the work follows a block for 10 s after `KeepFrom` has passed it, and only then jumps. The filling leaves such blocks for 15 s.
+
+Only some pairs of hospitals count for a store, so an uploader may have no live checker, or only an idle liar. It is then passed over. A change of members can deal the pairs anew, and a pair that no longer counts is checked again, and not uploaded again.
+
+## What the stores send
+
+| | Bytes sent for each byte of the log, in `full-retentions` |
+|---|--:|
+| the bound while each acceptor read back what it dropped | 8.5 |
+| two stores, as first built | 3.1 |
+| with the scrubs' first readings spread | 2.3 |
+
+A scrub pays for a segment after it has read it. So seven acceptors each began with 6 MB from each store. Each now waits a random part of a turn whenever the log's segments have doubled in size.
+
+Three replacements of two acceptors in a minute raised it to 2.5 to 2.8, before the changes below. A newcomer takes from the stores what its peers have just dropped, in whole segments.
+
+## A store that carries 2.5 times the log
+
+`capped-stores` gives each store that rate, in and out together, and replaces two acceptors three times.
+
+| Step, each with those above | Greatest lag, s |
+|---|--:|
+| a cap of 2.5 times the entries alone, which is 2.25 times the log | 17, 19 |
+| the true cap. While the store is 5 s behind, each node cuts its spare work to a tenth | 14 |
+| filling, the scrub and a newcomer's cache wait instead | 15 |
+| a newcomer dates the lag by the headers, and each stand-in is given twice as long as the last | just under 10, twice |
+| the cache waits between lots, and the scrub slows down and does not wait | 8.8, 6.9 |
+
+The third step did nothing by itself. A newcomer counted the lag from when it first saw a block, so the node that read most was the one that did not know. And two slow checks had an upload done again, on a link that was full.
+Scrubs that waited all went on at the same moment.
+
+**Not met: a refill under that cap.** A story wiped one of two capped stores. Its uploads took 80 s to catch up. One lot of 33 MB had not been filled after 180 s, and the other store's lag once reached 11.6 s.
+About 1 MB/s is spare there, each segment puts the store behind again, and a lot counts only once all of it is copied and read back. The story was not kept, and the case was not tried at the peak's scale.
+
+## Rot comes in runs
+
+`lasting-damage` rots seven segments in a row. The scrub reads a sample, and had not found them all after two minutes. It now reads on from a rotten segment in both directions.
+The sample could also miss the whole run, in about one story of twenty by arithmetic. So the stories that need rot to be found set `scrub_period`.
+
+A wiped store waited 10 s for its new marker to be written, and then 10 s more for that marker to stand. It now waits once.
