@@ -387,9 +387,15 @@ func (o order) judge(history *history, window ledger.Position) (_ answer, decide
 
 // judgeByOldCancellation keeps out an order whose cancellation came first, however long ago. That cannot be AE:
 // a bridge whose index is shorter may have let a copy in. A sender whose mark covers the cancellation has seen it.
+//
+// A history that lacks the log's start may lack the placing that a cancellation was spent on. A later placing shows that it was, or was overruled.
 func (o order) judgeByOldCancellation(history *history, seen ledger.Position) (_ answer, decided bool) {
 	end := history.asOf.Position
-	cancellation := o.digest.overtakenBy(history.entries, end, end, seen)
+	liftedBefore := seen
+	if history.completeFrom > 0 {
+		liftedBefore = end
+	}
+	cancellation := o.digest.overtakenBy(history.entries, end, end, liftedBefore)
 	if cancellation == nil || cancellation.position < seen {
 		return answer{}, false
 	}

@@ -20,11 +20,17 @@ var deliveryIDForm = regexp.MustCompile(`^(\d+)-[A-Z2-7]+$`)
 
 var errEchoUnread = errors.New("this seems to be a delivered message, and its entry could not be read, which may need the archive: see kestrel status")
 
+// hasDeliveryID reports whether a message's control id has the form of a delivered one.
+func (m message) hasDeliveryID() bool {
+	id := m.header(mshControlID)
+	return len(id) == controlIDLetters && deliveryIDForm.MatchString(id)
+}
+
 // deliveredFrom returns the position of the entry that a message may have been delivered as.
 func (m message) deliveredFrom() (_ ledger.Position, ok bool) {
 	digits := ""
-	if id := m.header(mshControlID); len(id) == controlIDLetters && deliveryIDForm.MatchString(id) {
-		digits = piece(id, "-", 0)
+	if m.hasDeliveryID() {
+		digits = piece(m.header(mshControlID), "-", 0)
 	} else if places := m.segments("ZKR"); len(places) > 0 {
 		digits = piece(places[len(places)-1], "|", 1)
 	}
@@ -39,13 +45,18 @@ func (s *server) answerEcho(ctx context.Context, o order, history *history) (*an
 	if !ok || position >= history.asOf.Position || o.firstCopy(history) != nil {
 		return nil, nil
 	}
+	if may, err := s.mayRepeat(ctx, o, history, position); err != nil {
+		return nil, fmt.Errorf("%w: %w", errEchoUnread, err)
+	} else if !may {
+		return nil, nil
+	}
 	e, err := s.entryAt(ctx, position)
 	switch {
 	case errors.Is(err, errNotOwed): // so it was not delivered here
 		return nil, nil
 	case errors.As(err, new(*client.GoneError)):
-		return nil, fmt.Errorf("%w: this seems to have been delivered from position %d, which the log has discarded, so a person must settle it",
-			client.ErrIncomplete, position)
+		return nil, fmt.Errorf("%w: this seems to have been delivered from position %d, which the log has discarded, so a person must settle it: "+
+			"if it is new, give it another control id and no ZKR", client.ErrIncomplete, position)
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", errEchoUnread, err)
 	}
@@ -60,6 +71,21 @@ func (s *server) answerEcho(ctx context.Context, o order, history *history) (*an
 			"if it is new, give it a control id of its own", position)), nil
 	}
 	return nil, nil
+}
+
+// mayRepeat is false if the index shows that an order is no echo of the entry at a position. The order then needs neither that entry nor the archive.
+func (s *server) mayRepeat(ctx context.Context, o order, history *history, position ledger.Position) (bool, error) {
+	if i := slices.IndexFunc(history.entries, func(e earlier) bool { return e.position == position && e.digest != nil }); i >= 0 {
+		own := history.entries[i].digest
+		return own.code == o.digest.code && (own.cancels() == o.digest.cancels() || o.hasDeliveryID()), nil
+	}
+	found, err := s.index.Lookup(ctx, o.key, client.LookupOptions{From: position, Before: position + 1, OwnWord: true, Briefs: client.BriefOrigins})
+	if errors.As(err, new(*client.ScopeError)) { // only a read shows whether it was delivered
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	return found.CompleteFrom > position || len(found.Entries)+len(found.Briefs) > 0, nil
 }
 
 // body returns the segments that delivery and routing leave as they are.

@@ -1,8 +1,12 @@
 package hl7
 
 import (
+	"context"
 	"strings"
 	"testing"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/ledger"
 )
 
 func TestADeliveredMessageThatIsPassedOnIsNotStoredAgain(t *testing.T) {
@@ -45,4 +49,37 @@ func TestAControlIDThatOnlyLooksDeliveredIsTheSenders(t *testing.T) {
 	if len(l.entries) != 3 {
 		t.Errorf("the log has %d entries", len(l.entries))
 	}
+}
+
+// unreadingBridge returns a bridge that has the digests of the log's entries, and fails to read any of them.
+func (l *lateLog) unreadingBridge(failure error) *server {
+	l.archivedTo, l.digestedTo = ledger.Position(len(l.entries)), ledger.Position(len(l.entries))
+	s := l.bridge()
+	s.entryAt = func(context.Context, ledger.Position) (*client.Entry, error) { return nil, failure }
+	return s
+}
+
+func deliveredWithPlace(e *client.Entry) string {
+	text, _ := (&delivery{Outbound: Outbound{Annotate: true}}).choose(e)
+	return text
+}
+
+func TestAMessageThatTheIndexTellsFromAnEchoNeedsNoEntry(t *testing.T) {
+	for _, failure := range []error{client.ErrUnavailable, &client.GoneError{First: 100}} {
+		l := &lateLog{others: 100}
+		e := l.add("north", anOrder+"ORC|NW|7\r")
+		echo, s := deliveredWithPlace(e), l.unreadingBridge(failure)
+		s.wants(t, numbered("50-PHARMACYWARDNORTH")+"ORC|NW|8\r", "AA") // that position is another patient's
+		s.wants(t, echo, "AR")
+		s.wants(t, strings.Replace(echo, "RDE", "RDS", 1), "AA")
+		s.wants(t, strings.NewReplacer(deliveryID(e), "18", "NW", "CA").Replace(echo), "AA")
+	}
+}
+
+// A node has no digest of another hospital's message, so only the entry shows its type.
+func TestKnownBugAReplyThatNamesAnotherHospitalsOrderNeedsThatEntry(t *testing.T) {
+	l := new(lateLog)
+	dispense := strings.Replace(deliveredWithPlace(l.add("south", anOrder+"ORC|NW|7\r")), "RDE", "RDS", 1)
+	got := resend(t, l.unreadingBridge(client.ErrUnavailable), dispense, 1)
+	expectKnown(t, strings.Contains(got, errEchoUnread.Error()), "the dispense gets AR while the archive is away")
 }

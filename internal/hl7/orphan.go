@@ -104,7 +104,7 @@ func (m message) isOlderThan(instructions []instruction, other message, appended
 			case own.cancels: // to refuse it for anything but a new placing would leave its order live
 				return earlier && sameSource && !rival.cancels && !rival.changes && rival.namesAll(own.control) && own.namesAll(rival.control)
 			case rival.cancels:
-				return earlier || !otherSent.before(sent) && appended.Sub(sent.start).Abs() > promptly
+				return earlier || !otherSent.before(sent) && !sent.mayBeWithin(promptly, appended)
 			}
 			return earlier && sameSource && !rival.mayBeChildOf(own.control)
 		})

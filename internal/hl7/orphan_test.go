@@ -73,6 +73,9 @@ func TestAnOrphanDoesNotUndoALaterMessage(t *testing.T) {
 		{cancelled[1:], "0900 ORC|CA|7", "AA"},
 		{[]string{"1100 ORC|NW|7", "120000+0000 ORC|CA|7"}, "120000+0000 ORC|NW|7", "AA"}, // a change, in one second
 		{[]string{"1100 ORC|NW|7", "120030+0000 ORC|CA|7"}, "1200+0000 ORC|NW|7", "AA"},
+		{[]string{"0600 ORC|NW|7", "0659 ORC|CA|7"}, "0659 ORC|NW|7", "AA"}, // a change, from a sender in another zone than the bridge
+		{[]string{"0600+0000 ORC|NW|7", "0659+0000 ORC|CA|7"}, "0659+0000 ORC|NW|7", "AE"},
+		{[]string{"06 ORC|NW|7", "07 ORC|CA|7"}, "07 ORC|NW|7", "AE"},
 		{[]string{"0600-0500 ORC|NW|7", "0630-0500 ORC|CA|7"}, "1000+0000 ORC|NW|7", "AE"},
 		{[]string{"0600-0500 ORC|NW|7", "0630-0500 ORC|CA|7"}, "0700 ORC|NW|7", "AA"},
 		{[]string{"1100 ORC|NW|7", "1130 ORC|CA|7|||||||202701041130"}, "2300+0000 ORC|NW|7|||||||202701040900", "AE"}, // stamped again
@@ -123,4 +126,29 @@ func TestLimitAnOrphanWithOnlyNewTimesIsTakenForANewMessage(t *testing.T) {
 		broken = errors.New("the order is after its cancellation")
 	}
 	knownbug.ExpectLimit(t, broken, "after its cancellation")
+}
+
+// The bridge does not know when the restore was, so each start has it doubt the next hours' messages.
+func TestKnownBugOnARestoredLogAChangeWaitsForTheArchive(t *testing.T) {
+	l := new(restoredLog)
+	l.bridge().wants(t, writtenAt(1, "1100+0000 ORC|NW|7"), "AA")
+	l.archivedTo, l.digestedTo = 1, 1
+	s := l.bridge()
+	s.started = noon.AddDate(1, 0, 0)
+	change := strings.Replace(writtenAt(2, "1230+0000 ORC|XO|7"), "2027", "2028", 1)
+	expectKnown(t, strings.Contains(resend(t, s, change, 1), errLaterUnread.Error()), "a new change gets AR a year after the restore")
+}
+
+// The change has waited in a queue. A bridge that started long before it was written does not judge its time, and its successor does.
+func TestKnownBugOnARestoredLogAMessageCanLandAfterItsAE(t *testing.T) {
+	l := new(restoredLog)
+	first := l.bridge()
+	first.started = noon.AddDate(0, 0, -1)
+	first.wants(t, writtenAt(1, "1100+0000 ORC|NW|7"), "AA")
+	first.wants(t, writtenAt(2, "1130+0000 ORC|CA|7"), "AA")
+	placing := writtenAt(3, "1130+0000 ORC|NW|7")
+	l.stalled = true
+	first.wants(t, placing, "AR")
+	l.stalled = false
+	expectKnown(t, l.bridge().statuses(t, placing) == "AE" && l.copies(placing) == 1, "the order is in the log after its AE")
 }

@@ -63,3 +63,13 @@ func (s stamp) before(other stamp) bool {
 func (s stamp) surelyAfter(t time.Time) bool {
 	return s.known() && s.startIn(time.FixedZone("", int(maxZoneLead.Seconds()))).Add(-maxClockLead).After(t)
 }
+
+// mayBeWithin reports whether the stamp is near a time of the log's clock. If it gives minutes and no zone,
+// its sender may be any whole number of hours from the bridge.
+func (s stamp) mayBeWithin(margin time.Duration, t time.Time) bool {
+	gap := t.Sub(s.start)
+	if hours := gap.Round(time.Hour); !s.zoned && s.span <= time.Minute && hours.Abs() <= maxZoneLead {
+		gap -= hours
+	}
+	return s.known() && gap.Abs() <= margin
+}

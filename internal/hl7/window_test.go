@@ -82,3 +82,19 @@ func TestKnownBugAResendWithNoOldTimeIsStoredAgainBeyondTheIndex(t *testing.T) {
 	s.statuses(t, stampedLater(anOrder))
 	expectKnown(t, l.copies(anOrder) == 2, "the order is in the log twice")
 }
+
+// Some senders change an order by cancelling it and placing its number again.
+// The index then nearly always begins between a placing and its cancellation.
+func TestAnOrderThatHasOutlivedTheIndexCanStillBeChanged(t *testing.T) {
+	l := new(lateLog)
+	s := l.bridge()
+	s.ResendWindow = 10
+	for i := range 41 {
+		l.completeFrom = ledger.Position(max(0, i-21))
+		s.wants(t, fmt.Sprintf("%sORC|%s|7\r", numbered(fmt.Sprint(i)), []string{"NW", "CA"}[i%2]), "AA")
+	}
+
+	l, s = agedBridge(numbered("1")+"ORC|NW|8\r", numbered("2")+"ORC|CA|7\r")
+	l.completeFrom = 1
+	s.wants(t, numbered("3")+"ORC|NW|7\r", "AR") // nothing shows that this cancellation is spent
+}
