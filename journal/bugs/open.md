@@ -6,11 +6,11 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | Verdict | Meaning | Losses and wrong answers | All |
 |---|---|--:|--:|
 | tried, and failed | Code was written or run against what the row describes, and was not kept | 9 | 15 |
-| partly fixed | A fix in the product closed part of the bug, and the row is what it left | 11 | 33 |
+| partly fixed | A fix in the product closed part of the bug, and the row is what it left | 11 | 34 |
 | no fix is possible, as shown | The journal argues that no fix exists, under the assumptions that it states. No machine has checked the argument | 4 | 5 |
-| only reasoned about | Cures were weighed, and none was built | 2 | 35 |
+| only reasoned about | Cures were weighed, and none was built | 3 | 37 |
 | not tried | The journal records no attempt, and at most names a cure | 0 | 22 |
-| **In all** | | 26 | 110 |
+| **In all** | | 27 | 113 |
 
 "Partly fixed" does not mean that the rest was attempted. Each such row says whether it was.
 
@@ -19,6 +19,7 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | Bug | Verdict | The journal |
 |---|---|---|
 | A resend that is older than the whole index is stored again | partly fixed | [Fixed as far as the index goes, and beyond it for a resend that keeps its time](hl7/bug-old-resend-landed-twice.md#what-is-left) |
+| On a restored log, an HL7 message can land after its `AE` | only reasoned about | [Bridges judge by their own start](../checks/check-bridges-and-consumers.md#what-is-left) |
 | Images of whole disks can fork the log | no fix is possible, as shown | [An image looks like a power cut. Copied files are mostly caught; for a paused leader nothing was tried](consensus/bug-old-disks-of-an-earlier-group.md#what-is-left) |
 | Copies from before the first start can fork the log | tried, and failed | [A mark made by `node init` stopped the fork, and a sound first start too](consensus/bug-old-disks-of-an-earlier-group.md#a-birthmark-from-node-init) |
 | Records of access can be lost | tried, and failed | [Waiting for a keeper broke promise 82](scopes/bug-what-stays-open.md#what-was-tried) |
@@ -74,6 +75,8 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | Two hospitals can fill the common memory | not tried | [Only shown](../checks/check-stalls.md#left) |
 | A bridge with no digests needs the archive | partly fixed | [Fixed for a hospital with a node](../design/hl7-digests.md) |
 | An HL7 resend whose first copy is discarded needs a person | only reasoned about | [The cost of a fix](hl7/bug-unread-resend-was-acknowledged.md) |
+| On a restored log, an HL7 change waits for the archive | only reasoned about | [Digests have no times](../checks/check-bridges-and-consumers.md#what-is-left) |
+| An HL7 reply that names another hospital's order needs that entry | partly fixed | [Fixed for the hospital's own orders](../checks/check-bridges-and-consumers.md#what-is-left). The rest was only reasoned about |
 | A delivered mark waits for the archive | tried, and failed | [Fetching every body did not help a scoped key](hl7/bug-delivered-mark-waits-for-the-archive.md) |
 | A resend with no index waits for a remote archive | partly fixed | [The search reads ahead](archive/bug-resend-waited-for-each-segment.md#what-is-left) |
 | A FHIR order beyond the index cannot be read | partly fixed | [It can be cancelled](fhir/bug-old-order-could-not-be-cancelled.md) |
