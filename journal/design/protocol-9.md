@@ -1,0 +1,52 @@
+# Protocol 9
+
+## The problem
+
+Release `55d34d04` had 36 known losses and wrong answers, and most needed a new format. Its peer messages could not grow, so three fixes had hidden new meanings in old fields.
+Clients of that release parse genesis, entries, pack headers, summaries, skip reasons, headers, charters and node info, so none of those may change. They do not parse control records.
+
+## What it has
+
+| Part | Format |
+|---|---|
+| Messages that can grow | any peer message may end in tagged fields, which a reader skips if it does not know them |
+| The stores | `Membership.Stores` and `Copies`, five new facts, and four commands of two hospitals |
+| A pending revocation | an ask, and the deed `Enforce` |
+| Room on the disks | two tagged fields of a heartbeat |
+| The lift | a block of a log below 8 may name 8. See [the floor](the-floor.md) |
+
+A disowned era and a revocation's note needed no field: the first is a later era, and the second an admin request that no block can hold.
+
+## Choices
+
+**One set of blocks for each store.** The first sketch had the trim name its stores, and kept a list of what each store lacks. That leaves no place for the progress of a store that is ahead of `KeepFrom`,
+as a backup always is, and as one store is while the other is away. Release `55d34d04` found that from the store's listing, and uploaded everything again afterwards.
+With a set `Has` that reaches above `KeepFrom`, a backup, an outage, rot and a new store are one case, and the trim, its witnesses and the heartbeat did not change at all.
+It costs two more deeds for each trim: about twelve a second, of four signatures each.
+
+**Names in the log, addresses in each node's settings.** With addresses in the log, a store could be added with no restart. But two operators could then have every node send all patients' orders to a host of their choice,
+or write to a path on another hospital's machine. Endpoints also differ from site to site.
+
+**The first list comes from a majority's settings,** and not from the first block or from the command that switches. The first block is the leader's word, and has no witnesses.
+A command such as `upgrade 9 copies=1` is malformed to a program of version 8, which would record a refusal where the new one records an ask. Their states would differ, and no node could roll back.
+A majority of the acceptors is of two hospitals at least, and the same rule serves a new log, an upgraded one, and one that is given its first archive.
+
+**The switch cannot stop the drops.** The client refuses it with the step. A client of `55d34d04` does not, so the state also refuses a first list that lacks `main` or has too few stores, on a log that has trimmed.
+Such a log goes on reading back until the settings are mended.
+
+**New verbs begin as no old one does.** `add the store x` would have parsed as adding three members, and an old block with that text must be refused for the same reason as before.
+
+**A store that is gone for good** cannot be compared with the others, so its drop would never end. That takes a command of its own, `drop --gone`.
+
+## What is not in it yet
+
+No field is added before its rule, since an unused field would have to be kept for ever. Version 9 is open until it is released, and these have their places:
+
+| For | Where |
+|---|---|
+| The last witnessed round of the groups | a field of each `Store`, and a fact |
+| Lost ranges with positions; `Forget`; the last change by an operator | `Custody`; a recovery's changes; `Controls` |
+| The index's roots, and the hash of the sets of patients | `Controls` at a checkpoint; the trim |
+| Links and linkers | bits 60 to 62 of a mark's era; chunks of the snapshot; the membership |
+| Sites, drains, shared limits, `outlines off`, the removal of a hospital | the membership, by asks of two hospitals |
+| The archive's public key, and log keys | the membership, and a deed |
