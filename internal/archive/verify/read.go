@@ -32,6 +32,9 @@ func (s *Store) List(ctx context.Context, marker ledger.Hash, blocks ranges.Rang
 				if err != nil {
 					return err
 				}
+				if m = s.config.Status().Membership; kind != archive.Evidence { // more may have expired during the listing
+					gaps = gaps.Without(ranges.Range{Low: 1, High: max(m.Custody.ExpiredBelow, 1) - 1})
+				}
 				r.Missing = r.Missing.Union(gaps.Minus(unowed(m)))
 			}
 			blocks.Low = lot.High + 1
@@ -96,6 +99,9 @@ func (s *Store) readOne(ctx context.Context, blocks ranges.Range, r *Result) (ne
 		return run.High + 1, 0, nil
 	}
 	p, bytes, err := s.findOwed(ctx, blocks.Low, m.Custody.ExpiredBelow)
+	if below := s.config.Status().Membership.Custody.ExpiredBelow; archive.Unusable(err) && below > max(blocks.Low, m.Custody.ExpiredBelow) {
+		p, bytes, err = s.findOwed(ctx, blocks.Low, below) // it may have expired during the reading
+	}
 	switch {
 	case err == nil:
 		r.addSound(p.Name.Range)

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/ledger"
@@ -54,6 +55,36 @@ func TestAPlaceThatLosesItsMarkerDuringAReadingShowsNothing(t *testing.T) {
 			w.Errorf("it finds %+v, with %v", r, err)
 		}
 	})
+}
+
+func TestWhatExpiresDuringAReadingOrAListingIsNotMissing(t *testing.T) {
+	for name, work := range map[string]func(*Store, context.Context, ledger.Hash, ranges.Range) (Result, error){"read": (*Store).Read, "list": (*Store).List} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				w.grow(3, first)
+				w.remove(w.objectAt(first, archive.Bodies, 1))
+				before := w.status(0)
+				w.record(func(m *state.Membership) { m.Custody.ExpiredBelow = 4 })
+				for stale := range int32(4) { // how many looks at the log come before the expiry
+					var looks atomic.Int32
+					w.adjust = func(c *Config) {
+						status := c.Status
+						c.Status = func() *paxos.Status {
+							if looks.Add(1) <= 0 {
+								return before
+							}
+							return status()
+						}
+					}
+					store := w.store(first)
+					looks.Store(-stale)
+					r, err := work(store, w.Context(), markers[first], w.all())
+					w.must(err)
+					w.want("missing", r.Missing, nil)
+				}
+			})
+		})
+	}
 }
 
 func TestAStoreOwesOnlyTheEvidenceOfWhatHasWhollyExpired(t *testing.T) {
