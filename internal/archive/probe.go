@@ -38,9 +38,9 @@ func (*folder) probe(context.Context, time.Duration) error { return deletable("i
 // checkConditions has nothing to try: a hard link refuses a name that is taken.
 func (*folder) checkConditions(context.Context) error { return nil }
 
-// checkConditions leaves the probe's object in the store. It puts that a second time unless the first is refused.
+// checkConditions leaves the probe's object in the store. It puts that until a put is refused: another node's probe may delete it between two.
 func (b *s3) checkConditions(ctx context.Context) error {
-	for range 2 {
+	for range 5 {
 		if err := b.put(ctx, probeName, probeText, false); errors.Is(err, fs.ErrExist) {
 			return nil
 		} else if err != nil {
