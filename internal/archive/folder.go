@@ -41,8 +41,20 @@ func newFolder(dir string) *folder {
 	return &folder{dir: dir, calls: make(chan struct{}, maxFolderCalls), sync: (*os.File).Sync, mostNames: maxFolderNames}
 }
 
-// within runs a call on the open folder. It returns when ctx ends, even if the file system never answers.
+// within runs a bounded call on the open folder.
 func within[T any](ctx context.Context, f *folder, create bool, call func(*os.Root) (T, error)) (T, error) {
+	return bounded(ctx, f, func() (value T, _ error) {
+		root, err := f.open(create)
+		if err != nil {
+			return value, err
+		}
+		defer root.Close()
+		return call(root)
+	})
+}
+
+// bounded runs a call on the folder's file system. It returns when ctx ends, even if that never answers.
+func bounded[T any](ctx context.Context, f *folder, call func() (T, error)) (T, error) {
 	var value, none T
 	select {
 	case f.calls <- struct{}{}:
@@ -52,11 +64,8 @@ func within[T any](ctx context.Context, f *folder, create bool, call func(*os.Ro
 	done := make(chan error, 1)
 	go func() {
 		defer func() { <-f.calls }()
-		root, err := f.open(create)
-		if err == nil {
-			value, err = call(root)
-			root.Close()
-		}
+		var err error
+		value, err = call()
 		done <- err
 	}()
 	select {

@@ -57,6 +57,28 @@ func TestAWipedStoreIsBegunAfreshOnlyWhileTheOthersArePresentAndHaveAllThatItHad
 	}
 }
 
+func TestAFolderThatHasLeftItsFileSystemIsNotBegunAfresh(t *testing.T) {
+	r := newRig(t, 1, "main", "second")
+	r.look(Looked{Store: "main", Marker: markers["main"], Volume: 7})
+	r.look(Looked{Store: "main", Volume: 1})
+	if r.wait(3 * replacedAfter); len(r.open(Mark)) > 0 {
+		t.Fatal("an empty mount point is marked")
+	}
+	r.look(Looked{Store: "main", Volume: 7})
+	if r.wait(replacedAfter + time.Second); len(r.open(Mark)) == 0 {
+		t.Error("the volume is back, and empty, and is not marked")
+	}
+}
+
+func TestALogsOnlyStoreIsNotBegunAfresh(t *testing.T) {
+	r := newRig(t, 1, "main")
+	r.change(func(m *state.Membership) { m.KeepFrom, m.Store("main").Has = 1, nil })
+	r.look(Looked{Store: "main"})
+	if r.wait(3 * replacedAfter); len(r.open(Mark)) > 0 {
+		t.Error("an empty place is marked")
+	}
+}
+
 func TestAnAcceptorWitnessesOnlyTheDamageThatItHasSeen(t *testing.T) {
 	r := newRig(t, 1, "main", "second")
 	suspicion := Heard{key(5), Report{Kind: Suspected, Job: job(0, "main", 0, 0, 0), Blocks: blocks(100, 900)}}

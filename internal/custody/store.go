@@ -59,6 +59,8 @@ type sight struct {
 	flaw      error
 	evidenced ranges.Ranges
 	last      ledger.Hash // the last marker that was not zero
+	volume    uint64      // where that marker was
+	unmounted bool        // the address now leads to another file system
 }
 
 func newStore(n *node, name string) *store {
@@ -115,7 +117,10 @@ func (s *store) noteLook(look Looked) {
 		v.answered, v.marker = true, look.Marker
 	}
 	if look.Err == nil && look.Marker != (ledger.Hash{}) {
-		v.last, v.flaw, v.evidenced = look.Marker, look.Flaw, look.Evidenced
+		v.last, v.flaw, v.evidenced, v.volume = look.Marker, look.Flaw, look.Evidenced, look.Volume
+	}
+	if look.Err == nil {
+		v.unmounted = v.last != ledger.Hash{} && look.Volume != v.volume
 	}
 	v.at, v.err = s.now, look.Err
 	if s.archivers == nil {
@@ -217,6 +222,8 @@ func (s *store) mayMark(others []*store) bool {
 		return true
 	case membership.ReadsBack() || !membership.MayMark(&s.record) || s.now < s.sight.since+replacedAfter:
 		return false
+	case s.sight.marker == (ledger.Hash{}) && (s.sight.unmounted || !slices.ContainsFunc(others, (*store).present)):
+		return false // only an operator can tell whether the store will be back
 	}
 	// The log's record is not enough: two folders that are not mounted look like two stores that were wiped.
 	return len(s.record.Has.Common(s.owed()).Minus(inAtLeast(1, others, (*store).present))) == 0

@@ -152,7 +152,7 @@ func (s *store) look(ctx context.Context, recorded ledger.Hash) {
 	if seen.Marker != (ledger.Hash{}) {
 		s.markFailure.Store(nil)
 	}
-	s.archiver.custody.step(custody.Looked{Store: s.name, Marker: seen.Marker, Err: seen.Err, Flaw: seen.Flaw, Evidenced: s.work.Evidenced()})
+	s.archiver.custody.step(custody.Looked{Store: s.name, Marker: seen.Marker, Err: seen.Err, Flaw: seen.Flaw, Volume: seen.Volume, Evidenced: s.work.Evidenced()})
 	if seen.Marker != s.archiver.outcome.Load().stores[s.name].Marker {
 		s.archiver.wake.Raise()
 	}

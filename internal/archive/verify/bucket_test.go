@@ -108,7 +108,7 @@ func TestAMarkerIsWrittenOnlyWhereThereIsNone(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.unmount(second)
 		v := w.verifier(0)
-		if seen := v.Store(second).Look(w.Context(), markers[second]); seen != (Sighting{}) {
+		if seen := v.Store(second).Look(w.Context(), markers[second]); seen != (Sighting{Volume: seen.Volume}) {
 			w.Errorf("in an empty place it sees %+v", seen)
 		}
 		for _, store := range both {

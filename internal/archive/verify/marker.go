@@ -31,6 +31,8 @@ type Sighting struct {
 	Err error
 	// Flaw says why one node's keys could destroy the store. It is nil if the store has passed the probe.
 	Flaw error
+	// Volume is the file system at a folder's address.
+	Volume uint64
 }
 
 // Look reads the marker, and probes the store if that is due. recorded is the marker that the log has for the store, or zero.
@@ -41,18 +43,20 @@ func (s *Store) Look(ctx context.Context, recorded ledger.Hash) Sighting {
 	if ctx.Err() == nil {
 		s.archive.SetAway(err != nil || recorded != ledger.Hash{} && marker != recorded)
 	}
-	if errors.Is(err, archive.ErrNoMarker) {
-		return Sighting{}
-	} else if err != nil {
+	if err != nil && !errors.Is(err, archive.ErrNoMarker) {
 		return Sighting{Err: err}
+	}
+	volume, err := s.archive.Volume(reading)
+	if err != nil || marker == (ledger.Hash{}) {
+		return Sighting{Err: err, Volume: volume}
 	} else if recorded != (ledger.Hash{}) && marker != recorded { // a probe writes, and tries to delete
-		return Sighting{Marker: marker, Flaw: errNotProbed}
+		return Sighting{Marker: marker, Flaw: errNotProbed, Volume: volume}
 	}
 	verdict, err := s.probe(ctx, marker)
 	if err != nil {
 		return Sighting{Err: fmt.Errorf("its probe: %w", err)}
 	}
-	return Sighting{Marker: marker, Flaw: verdict.flaw}
+	return Sighting{Marker: marker, Flaw: verdict.flaw, Volume: volume}
 }
 
 // Mark writes a new marker, unless the place has one. It returns the one that is there afterwards.
