@@ -84,7 +84,7 @@ func TestTwoHospitalsAddAStoreAndDropAnother(t *testing.T) {
 
 	c.operate("north", "archive add Third").exits(cli.ExitUsage, "small letters")
 	c.operate("north", "archive add third").exits(cli.ExitUsage, "no address for the store third: n1, n2, n3")
-	c.operate("north", "archive drop thrid").exits(cli.ExitUsage, "lists no store")
+	c.operate("north", "archive drop fourth").exits(cli.ExitUsage, "lists no store")
 	c.operate("north", "archive drop main").exits(cli.ExitUsage, "too few stores")
 	c.operate("north", "archive copies 3").exits(cli.ExitUsage, "too few stores")
 
