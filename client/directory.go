@@ -78,9 +78,10 @@ func (n *node) inBackoff() bool {
 type directory struct {
 	client    *core
 	cacheFile string
-	seeds     []string                 // addresses at which to look for members, and for nothing else
-	seedsFrom atomic.Int64             // where the next survey begins among them
-	busy      atomic.Pointer[busyNode] // the latest
+	seeds     []string                  // addresses at which to look for members, and for nothing else
+	seedsFrom atomic.Int64              // where the next survey begins among them
+	busy      atomic.Pointer[busyNode]  // the latest
+	fullAt    atomic.Pointer[time.Time] // when a node last said that the disks are full
 
 	mu      sync.Mutex
 	nodes   map[ledger.Key]*node

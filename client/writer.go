@@ -171,7 +171,7 @@ func (w *Writer) append(ctx context.Context, entry ledger.Entry) (*ledger.Receip
 		return r.value, r.err
 	case <-ctx.Done():
 		w.unheard.add(results, int64(len(entry.Payload)+pendingBytes))
-		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, context.Cause(ctx))
+		return nil, w.client.sender.notingDisks(fmt.Errorf("%w: %w", ErrOutcomeUnknown, context.Cause(ctx)))
 	}
 }
 
@@ -196,11 +196,11 @@ func (w *Writer) send(ctx context.Context, entry ledger.Entry, done func(*ledger
 	}
 	p := &pending{writer: w, done: done, entry: entry}
 	if w.inFlight.Acquire(ctx, 1) != nil {
-		return ended(ctx, nil)
+		return w.client.sender.notingDisks(ended(ctx, nil))
 	}
 	if w.client.sender.appender.quota.Acquire(ctx, p.cost()) != nil {
 		w.inFlight.Release(1)
-		return ended(ctx, nil)
+		return w.client.sender.notingDisks(ended(ctx, nil))
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -217,7 +217,7 @@ func (w *Writer) send(ctx context.Context, entry ledger.Entry, done func(*ledger
 // the error that stopped the writer, if one has.
 func (w *Writer) Flush(ctx context.Context) error {
 	if w.inFlight.Acquire(ctx, MaxInFlight) != nil {
-		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, context.Cause(ctx))
+		return w.client.sender.notingDisks(fmt.Errorf("%w: %w", ErrOutcomeUnknown, context.Cause(ctx)))
 	}
 	w.inFlight.Release(MaxInFlight)
 	a := w.client.sender.appender
@@ -296,11 +296,11 @@ func (w *Writer) restart(ctx context.Context, done func(*ledger.Receipt, error))
 		bytes += again[i].cost()
 	}
 	if w.inFlight.Acquire(ctx, int64(len(again))) != nil {
-		return ended(ctx, nil)
+		return w.client.sender.notingDisks(ended(ctx, nil))
 	}
 	if a.quota.Acquire(ctx, bytes) != nil {
 		w.inFlight.Release(int64(len(again)))
-		return ended(ctx, nil)
+		return w.client.sender.notingDisks(ended(ctx, nil))
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -168,7 +168,7 @@ func (s *server) explain(r *http.Request, err error) *problem {
 	if p, ok := errors.AsType[*problem](err); ok {
 		return p
 	}
-	code, why := "timeout", "the log did not answer in time, and may have lost its quorum"
+	code, why := "timeout", bridge.WhyUnanswered(s.Client)
 	switch {
 	case bridge.ClientEnded(err):
 		s.stop(err)

@@ -244,7 +244,7 @@ func (s *server) settle(ctx context.Context, o order) answer {
 
 // answerError asks for the message again, and stops the bridge if that cannot help.
 func (s *server) answerError(err error) answer {
-	why := "the log did not answer in time, and may have lost its quorum"
+	why := bridge.WhyUnanswered(s.Client)
 	switch {
 	case errors.Is(err, client.ErrIncomplete), errors.Is(err, errFalseDigest):
 		why = err.Error()

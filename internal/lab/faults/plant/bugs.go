@@ -123,7 +123,7 @@ var bugs = []Bug{
 		Exposure: "with an archive and a small retention, write several times as much during an outage of the archive",
 		edits: []Edit{{"internal/node/holding.go", "standing := n.archiver.Standing()\n",
 			"standing := n.archiver.Standing(); if standing.Faulty { standing.Below = h.Through }\n"},
-			{"internal/history/drop.go", "kept = due.Minus(archiver.MayDrop(due, pressed)).Union(h.keptForMending())", ""}},
+			{"internal/history/drop.go", "kept = kept.Union(h.keptForMending())", "kept = nil"}},
 	},
 	{
 		Name:     "marks-any-place",

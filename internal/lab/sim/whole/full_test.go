@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/bridge"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/store/disk/vfs"
@@ -120,6 +121,14 @@ func (f *filling) wantRefusal(id enrol.Identity, only string) {
 	f.must(err)
 	if _, err = w.Append(f.ctx, "", []byte("an order")); !client.Retryable(err) || !errors.Is(err, client.ErrBusy) || !strings.Contains(err.Error(), "disks are full") {
 		f.t.Errorf("%s is told: %v", id.Name, err)
+	}
+	if w, err = cl.NewWriter(f.ctx); err == nil { // as a bridge does, with a limit of its own
+		ctx, cancel := context.WithTimeout(f.ctx, 2*time.Second)
+		defer cancel()
+		_, err = w.Append(ctx, "", []byte("an order"))
+	}
+	if !errors.Is(err, client.ErrBusy) || !strings.Contains(bridge.WhyUnanswered(cl), "disks are full") {
+		f.t.Errorf("when its own time is up, %s is told: %v", id.Name, err)
 	}
 	f.must(cl.Close())
 }
