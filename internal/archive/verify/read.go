@@ -32,7 +32,8 @@ func (s *Store) List(ctx context.Context, marker ledger.Hash, blocks ranges.Rang
 				if err != nil {
 					return err
 				}
-				if m = s.config.Status().Membership; kind != archive.Evidence { // more may have expired during the listing
+				m = s.config.Status().Membership // more may have expired during the listing
+				if kind != archive.Evidence {
 					gaps = gaps.Without(ranges.Range{Low: 1, High: max(m.Custody.ExpiredBelow, 1) - 1})
 				}
 				r.Missing = r.Missing.Union(gaps.Minus(unowed(m)))
