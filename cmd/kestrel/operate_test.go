@@ -34,7 +34,7 @@ type operation struct {
 }
 
 func TestAnOperatorsDay(t *testing.T) {
-	o := &operation{cluster: startCluster(t, 3, 2)}
+	o := &operation{cluster: startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Spares: 2, Archive: "file://" + t.TempDir(), DieWithParent: true})}
 	profile, err := client.LoadProfile(o.ProfilePath())
 	check(t, err)
 	o.console, err = console.Start(deadline(t), anyLoopbackPort, profile, client.Options{})
@@ -170,7 +170,9 @@ func (o *operation) replaceAndLook() {
 		o.t.Error("a released node was given what was appended after its release")
 	}
 	actions := o.run("", "actions").exits(cli.ExitDone).stdout
-	if o.said = append(o.said, actions); !regexp.MustCompile(`^20\S+  [a-z]\S*: replace n1=n4\n\S+  \(the cluster\): release n1; witnessed by n\d(, n\d)+\n$`).MatchString(actions) {
+	o.said = append(o.said, actions)
+	actions = regexp.MustCompile(`(?m)^\S+  \(the cluster\): let acceptors drop .*\n`).ReplaceAllString(actions, "") // the latest trim may be anywhere
+	if !regexp.MustCompile(`^20\S+  [a-z]\S*: replace n1=n4\n\S+  \(the cluster\): release n1; witnessed by n\d(, n\d)+\n$`).MatchString(actions) {
 		o.t.Errorf("the actions are %q", actions)
 	}
 

@@ -25,7 +25,7 @@ const (
 
 	defaultScrubRate = 2 << 20
 	// While the log grows the acceptors read at one part in busyShare of that rate, and one part in growthShare of the log's.
-	busyShare   = 4
+	busyShare   = 8
 	growthShare = 64
 	// The log counts as growing for this long after its last entry.
 	busyFor = 3 * time.Second

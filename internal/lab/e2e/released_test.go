@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/released"
+	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/bench"
 	"example.com/kestrel/internal/tools/scratch"
 	"example.com/kestrel/ledger"
@@ -28,6 +29,22 @@ func (s *story) startReleased() (*scratch.Cluster, error) {
 		return nil, err
 	}
 	return scratch.Adopt(s.ctx, dir)
+}
+
+// addSecondStore takes the step that the switch to version 9 asks for, at one node after another.
+func (s *story) addSecondStore() {
+	address := "file://" + s.TempDir()
+	nodes, err := s.cluster.Nodes()
+	s.must(err)
+	for _, n := range nodes {
+		f, err := config.Read(n.Config)
+		s.must(err)
+		f.History.Stores = map[string]string{"second": address}
+		s.must(os.WriteFile(n.Config, f.Encode(), 0o600))
+		s.kill(n.Name)
+		s.start(n.Name)
+		s.wantHealthy()
+	}
 }
 
 func (s *story) switchTo(to ledger.Protocol) {
@@ -50,6 +67,7 @@ func TestWhatTheReleaseStoredIsLiftedAndSwitchedUnderLoad(t *testing.T) {
 	if status := s.awaitStatus(func(status *client.Status) bool { return status.Healthy }); status.Protocol != ledger.LeastLiveProtocol {
 		t.Fatalf("the log is at version %d before anyone has asked", status.Protocol)
 	}
+	s.addSecondStore()
 	s.switchTo(ledger.Protocol9)
 	s.replace(swaps([]string{"n1"}, "n5"))
 	s.wantHealthy()

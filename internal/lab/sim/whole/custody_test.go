@@ -96,6 +96,7 @@ func fillRetentions(c *cluster) {
 func (c *cluster) judgeSent() {
 	all := c.tally()
 	log := min(all.bytes(c.toStores)/float64(len(c.stores)), framing*float64(all.committed))
+	c.t.Logf("of what all stores sent, %.3f for each byte of the log went to other nodes than the checkers", all.bytes(func(f Flow) bool { return c.fromStores(f) && !c.isHospital(f.To) })/log)
 	c.atMost(archived, "the bytes that all stores sent for each byte of the log", all.bytes(c.fromStores)/log, mostSent)
 }
 
