@@ -39,3 +39,19 @@ func TestWhileTheDisksAreFullCallsAreRefusedAndStreamsWait(t *testing.T) {
 	c.sayFull(1)
 	waiting.wantPositions(0, 1)
 }
+
+// A client stays with its own packer while that says that the disks are full, so the word must go with the acceptors that gave it.
+func TestTheWordOfFullDisksEndsWithItsStreams(t *testing.T) {
+	c := newCluster(t, 3)
+	c.sayFull(3)
+	m := c.newPacker()
+	defer m.Open("idle").Close()
+	c.waitFor("word of the disks", m.DisksFull)
+	c.do(func() {
+		for _, h := range c.homes {
+			h.unready = true
+			h.onResponse = func(*api.PackStreamResponse) error { return errors.New("cut off") }
+		}
+	})
+	c.waitFor("the word to end", func() bool { return !m.DisksFull() })
+}

@@ -20,10 +20,12 @@ The first three were judged on paper, and the last three by reading the code. No
 **Bodies that are owed.** An acceptor leaves other holders' bodies to the archive for 30 s, and then fetches them. At the peak that is up to 4 GB after the last append.
 A node that counted only its free bytes would never become whole, and no leaver could be released. So each commit adds the bytes that the node lacks, until it has them or a trim passes them.
 
-**What failed.** Both were found in the simulator of whole clusters, on disks of 32 MB.
+**What failed.** All were found in the simulator of whole clusters, on disks of 32 MB.
 
 - The walk through history waited for room before every block, even an empty one. Full acceptors did not count the blocks of barriers as whole, and a release took 30 s. It now waits only before a block that lacks a body.
 - With a block of barriers allowed every 100 ms, the fresh reads of waiting clients used up a reserve of 2 MB within about a minute, at about 17 KB a second. A closed log now makes one a second.
+- That still spent 8.4 KB a second with one writer that only waited, and in one run of twelve a disk fell to 107 KB. Its packer probed for a stall, or its client looked for a faster packer, and each try took a block.
+  Neither does so now while most acceptors say "full". One node's word is not enough, since a node that lied could then keep its clients for ever.
 
 **What is left.**
 

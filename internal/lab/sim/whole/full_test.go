@@ -142,9 +142,12 @@ func TestAppendsAreRefusedWhileAStoresOutageHasFilledTheDisks(t *testing.T) {
 		if warned.Room.Full || warned.Room.SecondsLeft > 60 {
 			t.Errorf("the first word of the disks is %+v", warned.Room)
 		}
-		f.awaitStatus("full disks", func(s *client.Status) bool { return s.Room.Full })
+		filled := f.awaitStatus("full disks", func(s *client.Status) bool { return s.Room.Full })
 		time.Sleep(time.Minute) // in which the acceptors fetch every body
 		full := f.awaitStatus("full disks", func(s *client.Status) bool { return s.Room.Full })
+		if blocks := full.Height - filled.Height; blocks > 40 {
+			t.Errorf("in a minute in which a writer only waited, the log spent its room on %d blocks", blocks)
+		}
 		helps := func(advice string) bool { return strings.Contains(advice, "kestrel archive copies 1") }
 		if !full.Fresh || full.Healthy || !slices.ContainsFunc(full.Advice, helps) {
 			t.Errorf("the status is %+v", full)
