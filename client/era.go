@@ -86,7 +86,7 @@ func (v *verifier) followEras(ctx context.Context, from link) error {
 	}
 	err := v.proveKept(ctx, from, &head.Proposals[0].Header)
 	if shown, ok := errors.AsType[*kept.ExhibitError](err); ok {
-		theirs, bad := audit.ReadExhibit(v.lineage, shown.Exhibit)
+		theirs, bad := v.readExhibit(ctx, from, shown.Exhibit)
 		err = cmp.Or(bad, v.findAbandoned(ctx, from, []*ledger.Commit{head}, theirs), err)
 	}
 	if err != nil && !v.isOverridden(head) { // the answer may have brought a recovery that settles it

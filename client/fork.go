@@ -62,10 +62,15 @@ func (v *verifier) compare(commit *ledger.Commit) error {
 
 var errStale = errors.New("it is on a branch that a recovery has given up")
 
+// readExhibit verifies an exhibit, with any charters that it leaves out fetched from its sender.
+func (v *verifier) readExhibit(ctx context.Context, from link, exhibit []byte) ([]*ledger.Commit, error) {
+	return kept.ReadExhibit(v.lineage, exhibit, func(c *ledger.Commit) error { return v.fetchCharters(ctx, from, c) })
+}
+
 // judge returns the error for an exhibit that a node sent in place of its head. If the exhibit
 // does not prove a fork, the error only moves the client on to another node.
 func (v *verifier) judge(ctx context.Context, from link, exhibit []byte, ours []*ledger.Commit) error {
-	theirs, err := audit.ReadExhibit(v.lineage, exhibit)
+	theirs, err := v.readExhibit(ctx, from, exhibit)
 	if err != nil {
 		return fmt.Errorf("it sent a bad proof: %w", err)
 	}

@@ -40,6 +40,35 @@ func TestClientRemembersItsBranch(t *testing.T) {
 	}
 }
 
+// The exhibit leaves out the charters that its two sides share, and no list of members names them.
+func TestAClientNamesAForkAtTheEndOfALongLineage(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 2)
+	f.do(func() {
+		first := f.log.ID
+		for range 220 {
+			f.log.Open(f.log.ByYield(f.log.Charter().Round.Leader, f.log.Charter().Acceptors))
+		}
+		left, right := f.log.Fork(), f.log.Fork()
+		height := left.Append("5 mg").Height
+		right.Append("50 mg")
+		for _, n := range f.nodes {
+			n.exhibit = audit.Exhibit(f.log.Lineage, left.Commit(height, height), right.Commit(height, height))
+			n.onMembers = func(list *api.MembersResponse) { list.Charter = first[:] }
+		}
+	})
+	c := f.dial(client.Options{})
+	_, err := c.End(deadline(t), false)
+	fork, ok := errors.AsType[*client.ForkError](err)
+	if !ok {
+		t.Fatalf("the client says %v", err)
+	}
+	auditor := audit.New(ledger.NewLineage(c.Genesis()))
+	if _, err := audit.ReadBundle(bytes.NewReader(fork.Evidence), auditor.AddRecord); err != nil || len(auditor.Report().Verdict) == 0 {
+		t.Errorf("the error's evidence convicts no one: %v", err)
+	}
+}
+
 func (n *fakeNode) Report(_ context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {
 	n.mu.Lock()
 	take := n.onReport

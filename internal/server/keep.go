@@ -315,7 +315,7 @@ func (s *commitKeeper) confirmAt(ctx context.Context, to api.LogClient, q kept.Q
 // judgeExhibit acts on the commits that another node has sent against the kept ones.
 func (s *commitKeeper) judgeExhibit(ctx context.Context, from api.LogClient, exhibit []byte, ours []*ledger.Commit) error {
 	lineage := s.keptLineage()
-	theirs, err := audit.ReadExhibit(lineage, exhibit)
+	theirs, err := kept.ReadExhibit(lineage, exhibit, func(c *ledger.Commit) error { return s.fetchLineage(ctx, from, c) })
 	if err != nil {
 		return err
 	}
