@@ -37,6 +37,8 @@ type Status struct {
 	// SilentReplicas are the replicas and gateway-only nodes that have not lately been heard of. Only a fresh status has them.
 	SilentReplicas []string `json:"silent_replicas"`
 
+	Room Room `json:"room"`
+
 	// Archive is nil if the log has none, or the node that answered takes no part in filling it.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
 
@@ -55,6 +57,13 @@ type Status struct {
 	Round        string          `json:"round"`
 }
 
+// Room says how most acceptors' disks stand.
+type Room struct {
+	Full bool `json:"full"` // appends are refused until there is room; reads and replacements go on
+	// SecondsLeft is about how long it is until then, while nothing can be dropped. It is 0 if there is no telling, or no end in sight.
+	SecondsLeft uint64 `json:"left_s"`
+}
+
 // An ArchiveStatus says how the archive keeps up. What is wrong with it is among the Problems.
 type ArchiveStatus struct {
 	LagSeconds float64       `json:"lag_s"`     // the age of the oldest entry that is not yet archived and checked
@@ -64,6 +73,14 @@ type ArchiveStatus struct {
 	// Only the archive can be counted on for the positions below OnlyCopyBelow, since most acceptors do not hold them.
 	// It is nil if unknown: only the leader knows.
 	OnlyCopyBelow *ledger.Position `json:"only_copy_below,omitempty"`
+
+	// Stores is those that the log lists, from protocol version 9. Copies is how many must have a block before nodes may drop it.
+	Stores []StoreStatus `json:"stores"`
+	Copies int           `json:"copies"`
+	// TrimmedBlocks counts those that the log has left to the stores. ShortBlocks of them are in too few, so nodes keep what they have of those.
+	TrimmedBlocks uint64     `json:"trimmed_blocks"`
+	ShortBlocks   uint64     `json:"short_blocks"`
+	Asks          []StoreAsk `json:"asks"`
 }
 
 // A Member is a node that the log has admitted.

@@ -12,8 +12,18 @@ import (
 // advise says what an operator can do about a status. docs/operate/runbook.md has the whole procedures.
 // It also reports whether all that is unhealthy is work that the cluster is getting on with.
 func advise(s *admin.Status, view *api.StatusResponse) (advice []string, working bool) {
-	if s.Fork {
+	metEra := slices.ContainsFunc(s.Problems, func(problem string) bool { return strings.HasPrefix(problem, api.OtherEraWarning) })
+	if s.Fork && metEra {
+		return []string{
+			"Erase nothing. The nodes that have halted are up: they have met a later era. Ask the holder of the recovery key whether it was meant.",
+			"If it was, start that era's acceptors, and run kestrel node recover on each halted node.",
+			`If a drill or a mistake began it, follow "An era that nobody chose" in docs/operate/runbook.md, which keeps every entry.`,
+		}, false
+	} else if s.Fork {
 		return []string{`Erase nothing, and follow "A fork" in docs/operate/runbook.md.`}, false
+	}
+	if !s.Fresh && s.Room.Full { // the reserve is spent, so no block is made for a status
+		return append(adviseRoom(s), "Start every acceptor and matchmaker that is down. Erase nothing."), false
 	}
 	if !s.Fresh {
 		advice = []string{"Start every acceptor and matchmaker that is down, and check the network between them. Erase nothing."}
@@ -26,7 +36,7 @@ func advise(s *admin.Status, view *api.StatusResponse) (advice []string, working
 	if s.Healthy || s.Leader != s.Node { // only the leader knows who is down
 		return advice, false
 	}
-	advice = slices.Concat(advice, adviseMembers(s), adviseVouch(view))
+	advice = slices.Concat(advice, adviseRoom(s), adviseMembers(s), adviseVouch(view))
 	if len(advice) > 0 {
 		return advice, false
 	} else if !view.GetRoutine() {

@@ -19,6 +19,7 @@ func Describe(s *api.StatusResponse) *admin.Status {
 		Leader: s.GetLeader(), Acceptors: list(s.GetAcceptors()), Matchmakers: list(s.GetMatchmakers()), Spares: list(s.GetSpares()),
 		Fork: s.GetFork(), Convicted: list(s.GetConvicted()),
 		NextPosition: ledger.Position(s.GetNextPosition()), Height: ledger.Height(s.GetHeight()), Round: s.GetRound(),
+		Room:           admin.Room{Full: s.GetDisksFull(), SecondsLeft: s.GetDisksFullInS()},
 		AwaitsVouch:    list(recalledNames(s.GetCampaign())),
 		Notes:          list(s.GetNotes()),
 		SilentReplicas: list(s.GetSilentReplicas()),
@@ -46,12 +47,7 @@ func Describe(s *api.StatusResponse) *admin.Status {
 			Scoped: m.GetScoped(), Version: m.GetVersion(), Protocol: ledger.Protocol(m.GetProtocol()),
 		})
 	}
-	if a := s.GetArchive(); a != nil {
-		status.Archive = &admin.ArchiveStatus{LagSeconds: float64(a.GetLagMs()) / 1000, KeepFrom: ledger.Height(a.GetKeepFromHeight()), Caveats: list(a.GetCaveats())}
-		if a.OnlyCopyBelow != nil {
-			status.Archive.OnlyCopyBelow = new(ledger.Position(a.GetOnlyCopyBelow()))
-		}
-	}
+	status.Archive = describeArchive(s.GetArchive())
 	if s.Tolerates != nil {
 		status.Tolerates = int(s.GetTolerates())
 	}

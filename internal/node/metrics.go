@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"example.com/kestrel/internal/consensus/paxos"
+	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 
@@ -82,8 +83,10 @@ func (n *node) collectOwn(s scrape, status *paxos.Status) {
 	s.gauge("held_from_height", "The lowest block from which this disk holds all entries.", float64(holding.From))
 	s.gauge("held_through_height", "The block up to which this disk holds all entries from held_from_height.", float64(holding.Through))
 	s.gauge("lowest_block_height", "The lowest block whose outline is on this disk. Of those below it, only evidence is left.", float64(n.lowestBlock()))
+	archive := n.archiveStatus(status)
 	s.gauge("archive_lag_seconds", "Age of the oldest entry that is not yet archived and checked. 0 with no archive.",
-		float64(n.archiveStatus(status).GetLagMs())/1000)
+		float64(archive.GetLagMs())/1000)
+	collectStores(s, archive)
 	s.gauge("keep_from_height", "The lowest block whose entries acceptors must hold.", float64(status.Membership.KeepFrom))
 
 	certificate, _ := n.config.Credentials.Current() // a bad new one counts among the problems
@@ -91,9 +94,12 @@ func (n *node) collectOwn(s scrape, status *paxos.Status) {
 }
 
 func (n *node) collectDisk(s scrape) {
-	free, size := n.diskSpace()
-	s.gauge("disk_free_bytes", "Room left on the data folder's file system.", free)
-	s.gauge("disk_size_bytes", "Size of the data folder's file system.", size)
+	room := n.gauge.Room()
+	free, size := vfs.OS{}.Space(n.config.DataDir)
+	s.gauge("disk_free_bytes", "Room left on the data folder's file system.", float64(free))
+	s.gauge("disk_size_bytes", "Size of the data folder's file system.", float64(size))
+	s.gauge("disk_level", "How short of room the disk is: 0 ample, 1 dropping its cache, 2 full, 3 storing no new entries, 4 exhausted.", float64(room.Level))
+	s.gauge("disk_full_in_seconds", "About how long the disk lasts if nothing more can be dropped; 0 if what it must keep is not growing.", room.Left.Seconds())
 	s.gauge("disk_backlog_bytes", "Bytes of outlines and bodies that wait to be synced.", float64(n.store.Backlog()+n.packs.Backlog()))
 }
 

@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/follow"
+	"example.com/kestrel/internal/headroom"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/internal/peer"
 	"example.com/kestrel/ledger"
@@ -58,6 +59,9 @@ func (n replicated) Admit(nodeInfos []state.NodeInfo) {
 func (n replicated) Take(ctx context.Context, from ledger.Key, blocks *paxos.Blocks) (tip ledger.Tip, err error) {
 	for n.store.Backlog() > maxRelayBacklogBytes && ctx.Err() == nil {
 		time.Sleep(await.PollEvery)
+	}
+	for n.gauge.Room().Level == headroom.Exhausted && !n.trimsFree() && await.Sleep(ctx, measureEvery) {
+		continue // more blocks would fill the disk, and a node that has stopped cannot free it
 	}
 	return n.inLoop(ctx, func() error {
 		err := n.core.Step(from, blocks)
@@ -124,38 +128,6 @@ func (n *node) Acceptors() []follow.Contact {
 	}
 	status := n.Status()
 	return follow.VotingContacts(status.Membership, status.Charter)
-}
-
-// holding says what this node can be counted on for: the history knows of its outlines, and the body fetcher of its bodies.
-func (n *node) holding() paxos.Holding {
-	progress := n.replicator.BodyFetcher.Progress()
-	h := n.withArchive(n.replicator.History.Holding())
-	if n.replicator.History.RestocksAtLeisure(h.ArchiveFault) {
-		h.Lacking = n.replicator.History.Rotten()
-	}
-	h.Restocking = n.replicator.History.Restocking()
-	h.Inheriting = h.Inheriting || n.inheriting() || n.replicator.History.LacksOnlyCopies()
-	outlines := h.Through
-	h.Reach = n.replicator.BodyFetcher.Reach()
-	if outlines == 0 {
-		return h
-	}
-	h.From, h.Through = n.replicator.BodyFetcher.Whole()
-	h.Through = min(h.Through, outlines)
-	h.Synced = outlines
-	// A former acceptor keeps its old bodies, and fetches no new ones.
-	membership := n.Status().Membership
-	self := membership.Member(n.seat.Node)
-	if n.config.Archive == "" && h.Through >= membership.KeepFrom && (self == nil || self.Acceptor || !self.Matchmaker) {
-		h.Synced = h.Through
-	}
-	h.Due = min(progress.Due, outlines)
-	h.Behind = progress.Behind
-	h.CopyTime = progress.Left
-	if h.Lacking > 0 {
-		h.CopyTime += n.replicator.History.RestockTime() // they share the background rate
-	}
-	return h
 }
 
 func (n *node) fetchProblems() []string {

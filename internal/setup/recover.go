@@ -15,6 +15,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/disk/vfs"
@@ -28,9 +29,11 @@ const recoveryFile = "recovery-%d"
 type Restoration struct {
 	KeyFile  string            // of the recovery key; empty means where Found left it
 	Folders  []string          // of stopped nodes on the branch to keep
-	Archive  string            // a URL, or empty
+	Stores   []string          // the URLs of the archive's
 	Evidence recovery.Evidence // from receipts, clients' kept folders and the like
 	Search   recovery.Search
+
+	Revocations []*kept.Revocation // from operators' kept folders; none has been verified
 
 	// Nodes names the next acceptors and matchmakers, as [recovery.DrawSeat] does. If it is empty, Choose is asked, given the membership
 	// at the base and the folder that has the history.
@@ -43,6 +46,9 @@ type Restoration struct {
 	DeclareLost bool   // see [recovery.Survivors.Draft]
 	Unused      []uint // eras that were signed, and never given to any node or client
 	BackTo      uint64 // an era of which nothing is left, and beyond whose base the survivors go; or 0
+
+	Disown     []uint   // eras that a drill or a mistake began, while the true log went on without them
+	DisownedIn []string // data folders and archives' URLs with entries of those eras
 
 	Profile       *client.Profile // with which to ask the old log's nodes; nil means that the root key enrols one
 	Despite       []string        // nodes that are not asked
@@ -61,6 +67,7 @@ type Restored struct {
 	Lost      disk.Ranges    // the blocks that are declared lost
 	Unlinked  uint64         // an earlier era that may have kept another branch than the base's, or 0
 	Forgotten []uint64       // the eras after the base that only the evidence shows, and whose revocations are not known
+	Revoked   []Revoked      // after the base
 	Damage    recovery.Damage
 	Answered  []string       // the nodes of the old log that are still running
 	Plan      *recovery.Plan // nil after a dry run
@@ -73,7 +80,12 @@ type Restored struct {
 	GivenUp        string
 	GivenUpEntries uint64
 
+	// DisownedSaved is a folder with the blocks of the disowned eras, or is empty if no source had any.
+	DisownedSaved   string
+	DisownedEntries uint64
+
 	ArchiveLeftOut bool // the log has an archive, which was not looked at
+	StoresLeftOut  int  // if it was, by how many stores the log lists more than were given
 
 	// Saved is the folders in which nodes have set aside or saved what the era gives up. Only a caller that applies the plan can fill it.
 	Saved []string
@@ -85,8 +97,10 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	switch {
 	case err != nil:
 		return nil, err
-	case len(r.Folders) == 0 && r.Archive == "":
+	case len(r.Folders) == 0 && len(r.Stores) == 0:
 		return nil, inputf("there is nothing to go on from: give a data folder, or the archive")
+	case len(r.DisownedIn) > 0 && len(r.Disown) == 0:
+		return nil, inputf("--disowned-in needs --disown")
 	case c.authority.PrivateKey == nil && !r.NewRoot:
 		return nil, inputf("%s cannot be read: restore it, or ask for a new root key", filepath.Join(c.dir, rootKeyFile))
 	}
@@ -104,7 +118,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	if err := c.addOwnEvidence(&r); err != nil {
 		return nil, err
 	}
-	survivors, err := recovery.Open(ctx, genesis, r.Folders, r.Archive, eras.inForce(r.Unused).recoveries()...)
+	survivors, err := r.openSurvivors(ctx, genesis, eras)
 	if err != nil {
 		return nil, inputError{err}
 	}
@@ -115,28 +129,28 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		eras, forgotten, err = eras.with(shown, r.Unused)
 	}
 	if err == nil && r.BackTo > 0 {
-		err = eras.inForce(r.Unused).goBack(survivors, r.BackTo)
+		err = eras.inForce(r.setAside()).goBack(survivors, r.BackTo)
 	}
 	if err != nil {
 		return nil, errors.Join(err, survivors.Close())
 	}
 	draft, err := survivors.Draft(ctx, r.DeclareLost)
-	var members []state.Member
+	var later []*state.Membership
 	var ancestors []ledger.Hash
 	var earliest time.Time
 	if err == nil {
 		earliest = survivors.EarliestBaseTime(ctx, draft, time.Now())
 		ancestors = survivors.Ancestors(draft)
-		members, err = survivors.Members(ctx, draft)
+		later, err = survivors.Later(ctx, draft)
 	}
 	latest := survivors.Latest()
 	if err = errors.Join(err, survivors.Close()); err != nil {
 		return nil, err
 	}
-	if err := c.checkEarlierEras(genesis, eras, draft, r); err != nil {
+	if err := cmp.Or(r.checkDisowned(eras, draft.Base()), c.checkEarlierEras(genesis, eras, draft, r)); err != nil {
 		return nil, err
 	}
-	for _, recorded := range eras.inForce(r.Unused) {
+	for _, recorded := range eras.inForce(r.setAside()) {
 		if latest == nil || recorded.Signed.Era() > latest.Era() {
 			latest = &recorded.Signed
 		}
@@ -146,10 +160,20 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	}
 	r.Verdict = eras.passOnForks(draft, r.Verdict)
 	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost, Damage: draft.Damage}
-	restored.Forgotten = forgotten.after(draft.Base())
+	restored.Forgotten = forgotten.inForce(r.Disown).after(draft.Base())
 	restored.weigh(draft)
+	if restored.Revoked, err = c.findRevoked(eras.lineage(genesis, latest), &r, draft.Membership, later); err != nil {
+		return nil, err
+	}
+	members := slices.Clone(draft.Membership.Members) // a node that has moved may come more than once
+	for _, m := range later {
+		members = append(members, m.Members...)
+	}
 	archives := slices.ContainsFunc(members, func(m state.Member) bool { return m.HasArchive }) // the log records no archive that is only a backup
-	restored.ArchiveLeftOut = r.Archive == "" && (archives || draft.Membership.HasArchive())
+	restored.ArchiveLeftOut = len(r.Stores) == 0 && (archives || draft.Membership.HasArchive())
+	if len(r.Stores) > 0 {
+		restored.StoresLeftOut = max(0, len(draft.Membership.ListedStores())-len(r.Stores))
+	}
 	eras.inForce(r.Unused).addLosses(restored)
 	if restored.Answered, err = c.probe(ctx, r, members, survivors.Top.Height); err != nil {
 		return restored, err
@@ -165,12 +189,16 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 			return nil, err
 		}
 	}
-	if err := c.saveGivenUp(ctx, genesis, eras, restored); err != nil {
+	if err = c.saveGivenUp(ctx, genesis, eras, restored); err == nil {
+		err = c.saveDisowned(ctx, genesis, restored)
+	}
+	if err != nil {
+		restored.removeSaved()
 		return nil, fmt.Errorf("nothing is signed, since the entries that would be given up could not be saved: %w", err)
 	}
-	if restored.Plan, err = c.signEra(genesis, eras, draft, ancestors, r); err != nil {
-		if restored.Plan == nil && restored.GivenUp != "" {
-			_ = os.RemoveAll(restored.GivenUp) // the next attempt saves them again
+	if restored.Plan, err = c.signEra(genesis, eras, draft, ancestors, r, revokedAgain(restored.Revoked)); err != nil {
+		if restored.Plan == nil {
+			restored.removeSaved()
 		}
 		return nil, err
 	}
@@ -179,12 +207,21 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	return restored, err
 }
 
+func (r *Restoration) openSurvivors(ctx context.Context, genesis *ledger.Genesis, eras signedEras) (*recovery.Survivors, error) {
+	return recovery.OpenDisowning(ctx, genesis, r.Folders, r.Stores, r.disowned(), eras.inForce(r.setAside()).recoveries())
+}
+
+// removeSaved removes the copies that were made for an era which is not signed. The next attempt makes them again.
+func (r *Restored) removeSaved() {
+	_ = errors.Join(os.RemoveAll(r.GivenUp), os.RemoveAll(r.DisownedSaved)) // an empty path removes nothing
+}
+
 // saveGivenUp saves what the archive has and the era will not keep. A folder needs no such care, since it is set aside.
 func (c *Consortium) saveGivenUp(ctx context.Context, genesis *ledger.Genesis, eras signedEras, r *Restored) error {
-	if r.Archive == "" || r.Top.End() <= r.Base.End() && r.Rival == nil {
+	if len(r.Stores) == 0 || r.Top.End() <= r.Base.End() && r.Rival == nil {
 		return nil
 	}
-	survivors, err := recovery.Open(ctx, genesis, r.Folders, r.Archive, eras.inForce(r.Unused).recoveries()...)
+	survivors, err := r.openSurvivors(ctx, genesis, eras)
 	if err != nil {
 		return err
 	}
@@ -238,7 +275,7 @@ func (c *Consortium) probe(ctx context.Context, r Restoration, members []state.M
 }
 
 // signEra signs the draft and writes it down, with any new root key.
-func (c *Consortium) signEra(genesis *ledger.Genesis, eras signedEras, draft *recovery.Draft, ancestors []ledger.Hash, r Restoration) (*recovery.Plan, error) {
+func (c *Consortium) signEra(genesis *ledger.Genesis, eras signedEras, draft *recovery.Draft, ancestors []ledger.Hash, r Restoration, revoked []ledger.Key) (*recovery.Plan, error) {
 	key, err := enrol.ReadKey(cmp.Or(r.KeyFile, filepath.Join(c.dir, RecoveryKeyFile)))
 	if err != nil {
 		return nil, inputf("the recovery key: %w", err)
@@ -262,7 +299,7 @@ func (c *Consortium) signEra(genesis *ledger.Genesis, eras signedEras, draft *re
 	if _, era, err := enrol.NamedRoot(c.authority.Root, ledger.NewLineage(genesis)); err == nil {
 		choice.LeastEra = max(choice.LeastEra, era+1)
 	}
-	choice.Revoke = append(choice.Revoke, eras.revokedSince(draft.Base())...) // a stolen key stays stolen, though its era was never used
+	choice.Revoke = slices.Concat(choice.Revoke, revoked, eras.revokedSince(draft.Base())) // a stolen key stays stolen, though its era was never used
 	plan, err := draft.Sign(key, choice)
 	if err != nil {
 		return nil, inputError{err}

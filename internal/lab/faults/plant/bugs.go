@@ -121,16 +121,16 @@ var bugs = []Bug{
 		Name:     "outage-counts-as-archived",
 		Breaks:   "acknowledged appends can never be read again",
 		Exposure: "with an archive and a small retention, write several times as much during an outage of the archive",
-		edits: []Edit{{"internal/node/archive.go", "standing := n.keeper.Standing()\n",
-			"standing := n.keeper.Standing(); if standing.Faulty { standing.Below = h.Through }\n"},
-			{"internal/history/drop.go", "h.config.Archiver != nil && len(held) > 0", "len(held) < 0"}},
+		edits: []Edit{{"internal/node/holding.go", "standing := n.archiver.Standing()\n",
+			"standing := n.archiver.Standing(); if standing.Faulty { standing.Below = h.Through }\n"},
+			{"internal/history/drop.go", "kept = kept.Union(h.keptForMending())", "kept = nil"}},
 	},
 	{
 		Name:     "marks-any-place",
 		Breaks:   "entries go into an empty mount point, and are lost when the archive is mounted again",
 		Exposure: "with a small retention, unmount the archive, write several times as much, and mount it again",
-		edits: []Edit{{"internal/archive/archiver/marker.go", " && mayMark {", " {"},
-			{"internal/archive/archiver/marker.go", "Mark(bounded, ledger.Hash{})", "Mark(bounded, recorded)"}},
+		edits: []Edit{{"internal/archive/verify/marker.go", "\t\treturn Sighting{}\n",
+			"\t\tif recorded != (ledger.Hash{}) { _ = s.archive.Mark(reading, recorded) }\n\t\treturn Sighting{}\n"}},
 	},
 	{
 		Name:     "any-marker-will-do",
@@ -139,10 +139,11 @@ var bugs = []Bug{
 		edits:    []Edit{{"internal/archive/marker.go", "\t\treturn marker, nil", "\t\treturn ledger.Hash{1}, nil"}},
 	},
 	{
-		Name:     "archive-unwatched",
-		Breaks:   "nodes drop entries that the archive has lost",
-		Exposure: "delete, cut and spoil objects whose entries the nodes still hold, and then write more than they retain",
-		edits:    []Edit{{"internal/archive/archiver/declared.go", "case excused || !membership", "case true || excused || !membership"}},
+		Name:     "one-store-will-do",
+		Breaks:   "nodes drop entries that only one store had, and that it has lost",
+		Exposure: "delete, cut and spoil one store's objects whose entries the nodes still hold, and then write more than they retain",
+		edits: []Edit{{"internal/consensus/state/stores_findings.go", "r.Stores, r.Copies = stores, settings.Copies", "r.Stores, r.Copies = stores[:1], 1"},
+			{"internal/custody/store.go", "s.archivers == nil || f.Marker != s.record.Marker", "true"}}, // or a reader may come upon the damage in time
 	},
 	{
 		Name:     "no-election",
