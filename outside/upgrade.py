@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""upgrade.py OLD NEW FOLDER: the runbook's upgrade, on a cluster that the program OLD founds and its clients keep busy.
+"""upgrade.py OLD NEW FOLDER [SECONDS]: the runbook's upgrade, on a busy cluster that the program OLD founds.
 
-It rolls each node to NEW, replaces a member while both run, rolls one node back and forward, switches to each later
-protocol version, and replaces another member. It checks promise 60, and exits with 1 if that is broken.
+After SECONDS of load it rolls each node to NEW, replaces a member while both run, rolls one node back and forward,
+gives the log a second store, switches to each later protocol version, and replaces another member. The clients are
+OLD's. It checks promise 60, that drops go on, and that each store has the whole log. It exits with 1 if any is broken.
 """
 
 import base64
@@ -19,7 +20,9 @@ from pathlib import Path
 from typing import Any
 
 old, new, home = (Path(word).resolve() for word in sys.argv[1:4])
-dev, archive = home / "dev", f"file://{home}/archive"
+# The default is many retentions, and enough blocks for the archive to seal some headers after the switch.
+history_seconds = float(sys.argv[4]) if sys.argv[4:] else 150
+dev, archive, second_store = home / "dev", f"file://{home}/archive", f"file://{home}/second-store"
 genesis = dev / "genesis.json"
 os.environ["KESTREL_PROFILE"] = str(dev / "profile.toml")
 began = time.time()
@@ -66,6 +69,23 @@ def await_health() -> None:
         if time.time() > limit:
             sys.exit(f"not healthy in 90 s: {said.stdout} {said.stderr}")
         time.sleep(0.2)
+
+
+def status() -> dict[str, Any]:
+    return lines(run(new, "status", "--json").stdout)[0]
+
+
+def await_drops(when: str) -> None:
+    """Waits until every acceptor has dropped a block that the log has yet to make."""
+    since, height = time.time(), status()["height"]
+    while True:
+        now = status()
+        beats = [member.get("heartbeat", {}) for member in now["members"] if member["name"] in now["acceptors"]]
+        if all(beat.get("holds_from", 0) > height for beat in beats):
+            return say(f"{when}, the acceptors dropped block {height} after {time.time() - since:.1f} s")
+        if time.time() > since + 90:
+            return require(False, f"{when}, the acceptors keep block {height}: {now}")
+        time.sleep(1)
 
 
 def step(what: str) -> None:
@@ -149,27 +169,42 @@ def second_operator() -> Path:
     return folder / "profile.toml"
 
 
+def add_second_store() -> None:
+    refused = run(new, "upgrade", 9, must=False)
+    require(refused.returncode != 0, "a log with one store was switched")
+    require("history.stores" in refused.stderr, "the refusal does not name the step")
+    say("with one store:", refused.stderr.strip())
+    (home / "second-store").mkdir()
+    for node in ["n1", "n2", "n4", "n5", "n6", "n7", "n8"]:
+        with open(dev / node / "node.toml", "a") as settings:
+            settings.write(f'\n[history.stores]\nsecond = "{second_store}"\n')
+        restart(new, node)
+
+
 def upgrade() -> None:
-    """n1 to n5 are the acceptors, n6 and n7 the spares, and n8 the replica."""
-    time.sleep(150)  # many retentions, and enough blocks for the archive to seal some headers after the switch
+    """n1 to n5 are the acceptors, n6 and n7 the spares, n8 the replica, and n9 the scoped node."""
+    time.sleep(history_seconds)
+    await_drops("under the old program")
     step("the old program has a history")
     for node in ["n1", "n2", "n6"]:
         restart(new, node)
     replace("n3", "n6")
-    for node in ["n4", "n8", "n5", "n7"]:
+    await_drops("under both programs")
+    for node in ["n4", "n8", "n9", "n5", "n7"]:
         restart(new, node)
     restart(old, "n2")
-    present = lines(run(new, "status", "--json").stdout)[0]["protocol"]
+    present = status()["protocol"]
     refused = run(new, "upgrade", present + 1, must=False)
     require(refused.returncode != 0, "the log was switched while an acceptor ran the old program")
     say("too early:", refused.stderr.strip())
     restart(new, "n2")
+    add_second_store()
     profiles = dev / "profile.toml", second_operator()
     for version in range(present + 1, lines(run(new, "version", "--json").stdout)[0]["protocol"] + 1):
         for profile in profiles:
             say(run(new, "upgrade", version, "--profile", profile, "--timeout", "45s").stdout.strip())
         step(f"switched to {version}")
-        require(lines(run(new, "status", "--json").stdout)[0]["protocol"] == version, f"the log is not at {version}")
+        require(status()["protocol"] == version, f"the log is not at {version}")
     run(new, "dev", "stop", "n2", "--dir", dev)
     refused = run(old, "node", "run", "--config", dev / "n2" / "node.toml", must=False)
     require(refused.returncode == 2, f"after the switch, the old program exited with {refused.returncode}")
@@ -177,6 +212,9 @@ def upgrade() -> None:
     step("n2 could not go back")
     replace("n1", "n7")
     time.sleep(15)
+    await_drops("after the switch")
+    stores = status()["archive"]["stores"]
+    require([(s["name"], s["stocked"]) for s in stores] == [("main", True), ("second", True)], f"stores: {stores}")
 
 
 def read_back(acknowledged: list[tuple[int, bytes]]) -> None:
@@ -196,11 +234,12 @@ def read_back(acknowledged: list[tuple[int, bytes]]) -> None:
     say(run(new, "status").stdout)
     run(new, "dev", "down", "--dir", dev)
     for program in (old, new):
-        stored = payloads(run(program, "archive", "read", "--json", "--genesis", genesis, archive).stdout)
-        require(stored == log, f"{program} reads {len(stored)} entries from the archive, which are not the log")
+        for store in (archive, second_store):
+            stored = payloads(run(program, "archive", "read", "--json", "--genesis", genesis, store).stdout)
+            require(stored == log, f"{program} reads {len(stored)} entries from {store}, which are not the log")
         for path in receipts:
             run(program, "verify", "--genesis", genesis, path)
-    sources = [*dev.glob("*/data"), *dev.glob("*.kept"), home / "archive", *receipts]
+    sources = [*dev.glob("*/data"), *dev.glob("*.kept"), home / "archive", home / "second-store", *receipts]
     say(run(new, "audit", "--genesis", genesis, *sources).stdout.strip())
     say(f"{len(log)} entries were read back, and {len(receipts)} receipts verified")
 
@@ -208,7 +247,7 @@ def read_back(acknowledged: list[tuple[int, bytes]]) -> None:
 threading.excepthook = lambda failure: require(False, f"a client failed: {failure.exc_value!r}")
 (home / "archive").mkdir(parents=True)
 try:
-    shape = ["--acceptors", 5, "--spares", 2, "--replicas", 1, "--archive", archive, "--retain", "2MB"]
+    shape = ["--acceptors", 5, "--spares", 2, "--replicas", 1, "--scoped", 1, "--archive", archive, "--retain", "2MB"]
     run(old, "dev", "up", "--dir", dev, *shape)
     start("follower", "read", "--follow", "--json", "--timeout", "45s")
     answers: list[tuple[int, bytes]] = []
