@@ -42,11 +42,11 @@ type filler struct {
 func (f *filler) tick(others []*store, settled ledger.Height, awaited ranges.Ranges) {
 	membership := f.log.Membership
 	runs := f.leads() || membership.ReadsBack() && f.witnesses()
-	if !runs || f.record.Marker == (ledger.Hash{}) || f.record.Leaving() {
+	if !runs || f.record.Marker == (ledger.Hash{}) {
 		f.lots = nil
 		return
 	}
-	wanted := f.wanted(settled)
+	wanted := f.wanted(settled, others)
 	stockAt, stocks := f.stockingDue(others)
 	f.lots = slices.DeleteFunc(f.lots, func(l *lot) bool {
 		if l.stocks {
@@ -68,9 +68,13 @@ func (f *filler) tick(others []*store, settled ledger.Height, awaited ranges.Ran
 }
 
 // wanted returns the blocks that the store lacks and that no uploader will give it.
-func (f *filler) wanted(settled ledger.Height) ranges.Ranges {
-	settled = max(settled, f.markedBelow)
+// A leaving store wants only its damaged blocks that no other has, since it is a source of those again once they are read back.
+func (f *filler) wanted(settled ledger.Height, others []*store) ranges.Ranges {
 	membership := f.log.Membership
+	if f.record.Leaving() {
+		return membership.Lacks(&f.record).Common(f.record.Damaged).Minus(inAtLeast(1, others, func(*store) bool { return true }))
+	}
+	settled = max(settled, f.markedBelow)
 	return membership.Lacks(&f.record).Within(below(settled)).Union(f.record.Damaged.Minus(f.record.Has).Minus(membership.Custody.Lost))
 }
 

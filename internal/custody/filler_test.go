@@ -153,6 +153,20 @@ func TestWhatNodesWaitToDropIsFilledFirstAndThenTheNewest(t *testing.T) {
 	}
 }
 
+func TestALeavingStoreIsMendedOnlyWhereNoOtherHasTheBlocks(t *testing.T) {
+	r := newRig(t, 0, "main", "second")
+	r.change(func(m *state.Membership) { m.Copies, m.Store("main").LeavingSince, m.Store("second").StockedAt = 1, 40, 40 })
+	r.setHas("second", blocks(151, trimmed))
+	r.damage("main", blocks(100, 200))
+	r.answer(time.Second, func(_ ledger.Key, job Job) ReportKind {
+		if job.Store == "main" {
+			return Finished
+		}
+		return Working
+	})
+	r.want("read back", r.witnessed(state.Stored), blocks(100, 150))
+}
+
 func TestTheUploadersAreLeftWhatKeepFromHasJustPassed(t *testing.T) {
 	r := newRig(t, 0, "main", "second", "third")
 	r.change(func(m *state.Membership) {

@@ -102,6 +102,7 @@ func (r *Membership) forgetDamage(lost ranges.Range) {
 }
 
 // dropLeavingStores takes off the list each leaving store of which enough others have everything.
+// A store may only be withholding the blocks that it is found to lack, so it also stays until some heir has each of those.
 func (r *Membership) dropLeavingStores() {
 	if !slices.ContainsFunc(r.Stores, func(s Store) bool { return s.Leaving() }) {
 		return
@@ -111,7 +112,10 @@ func (r *Membership) dropLeavingStores() {
 		return
 	}
 	wanted := r.Trimmed().Minus(heldBy(heirs, r.CopiesNeeded()))
-	r.Stores = slices.DeleteFunc(slices.Clone(r.Stores), func(s Store) bool { return s.Leaving() && len(wanted.Common(s.Has)) == 0 })
+	inNoHeir := r.Trimmed().Minus(heldBy(heirs, 1))
+	r.Stores = slices.DeleteFunc(slices.Clone(r.Stores), func(s Store) bool {
+		return s.Leaving() && len(wanted.Common(s.Has)) == 0 && len(inNoHeir.Common(s.Damaged)) == 0
+	})
 }
 
 // boundHeld forgets the shortest runs. A block that is forgotten is only stored, or read back, once more.

@@ -160,6 +160,31 @@ func TestAStoreIsDroppedOnlyOnceTheOthersHaveEverything(t *testing.T) {
 	c.wantBlocks("short", c.membership().ShortOfCopies())
 }
 
+// A store that withholds an object, as cold storage does, is found wanting like one that has lost it.
+func TestALeavingStoreStaysWhileItWithholdsABlockThatNoOtherHas(t *testing.T) {
+	for name, end := range map[string]func(clerk){
+		"given at last": func(c clerk) {
+			c.store("main", 4, 4)
+			c.wantStores("main", "second")
+			c.store("second", 4, 4)
+		},
+		"written off": func(c clerk) { check(c.t, c.attest(state.Lost, 4, 4, 0)) },
+		"gone":        func(c clerk) { c.agree(ledger.WritingOffStore("main")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := twoStores(t)
+			check(t, c.find(c.finding(state.Wanting, "second", 4, 4)))
+			c.agree(ledger.Copying(1))
+			c.agree(ledger.DroppingStore("main"))
+			c.stock("second")
+			check(t, c.find(c.finding(state.Wanting, "main", 4, 5)))
+			c.wantStores("main", "second")
+			end(c)
+			c.wantStores("second")
+		})
+	}
+}
+
 func TestAStoreThatIsGoneIsWrittenOffUnlessItHadAnOnlyCopy(t *testing.T) {
 	c := twoStores(t)
 	c.agree(ledger.AddingStore("third"))
