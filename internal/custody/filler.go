@@ -84,7 +84,7 @@ func (f *filler) stockingDue(others []*store) (ledger.Height, bool) {
 	for _, other := range others {
 		at = max(at, other.record.LeavingSince)
 	}
-	return at, f.log.Membership.AwaitsStocking(&f.record)
+	return at, f.log.Membership.AwaitsStocking(&f.record) && !f.unfitHeir()
 }
 
 func (f *filler) window() int {

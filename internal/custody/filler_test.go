@@ -155,7 +155,9 @@ func TestWhatNodesWaitToDropIsFilledFirstAndThenTheNewest(t *testing.T) {
 
 func TestALeavingStoreIsMendedOnlyWhereNoOtherHasTheBlocks(t *testing.T) {
 	r := newRig(t, 0, "main", "second")
-	r.change(func(m *state.Membership) { m.Copies, m.Store("main").LeavingSince, m.Store("second").StockedAt = 1, 40, 40 })
+	r.change(func(m *state.Membership) {
+		m.Copies, m.Store("main").LeavingSince, m.Store("second").StockedAt = 1, 40, 40
+	})
 	r.setHas("second", blocks(151, trimmed))
 	r.damage("main", blocks(100, 200))
 	r.answer(time.Second, func(_ ledger.Key, job Job) ReportKind {
@@ -260,5 +262,28 @@ func TestSignaturesThatOnlyTheLeaderHasOfTrimmedBlocksHoldUpNoTrim(t *testing.T)
 	want := state.Finding{Fact: state.Stored, Blocks: ranges.Range{Low: trimmed + 1, High: trimmed + 20}, Store: "main", Marker: markers["main"]}
 	if proposed := r.verdict().Findings; !slices.Contains(proposed, want) {
 		t.Errorf("the leader proposes only %v", proposed)
+	}
+}
+
+// The log knows nothing of probes, so only the witnesses can keep a store from leaving all that it has to a backup.
+func TestAStoreThatAllowsDeletesIsNotFoundStockedWhileAnotherLeaves(t *testing.T) {
+	for name, c := range map[string]struct {
+		leavingSince ledger.Height
+		flaw         error
+		want         bool
+	}{"a protected heir": {40, nil, true}, "a backup": {0, errDeletable, true}, "a backup as the heir": {40, errDeletable, false}} {
+		r := newRig(t, 0, "main", "second")
+		r.look(Looked{Store: "second", Marker: markers["second"], Flaw: c.flaw})
+		r.change(func(m *state.Membership) {
+			m.Copies, m.Store("main").LeavingSince, m.Store("second").StockedAt = 1, c.leavingSince, 0
+		})
+		if asked := len(r.take(Asked))+len(r.open(Stock)) > 0; asked != c.want {
+			t.Errorf("%s: the leader asks for its stocking: %v", name, asked)
+		}
+		r.vouch(2, job(Stock, "second", 0, 0, 40), false)
+		r.vouch(4, job(CheckStock, "second", 0, 0, 40), false)
+		if found := slices.ContainsFunc(r.verdict().Findings, func(f state.Finding) bool { return f.Fact == state.Stocked }); found != c.want {
+			t.Errorf("%s: it is found stocked: %v", name, found)
+		}
 	}
 }

@@ -92,7 +92,9 @@ func (v *vouchers) together(a, b *voucher) (found state.Findings) {
 		return nil
 	}
 	f := state.Finding{Fact: state.Stored, At: min(a.job.At, b.job.At), Store: v.name, Marker: v.record.Marker}
-	if a.job.stocks() {
+	if a.job.stocks() && v.unfitHeir() {
+		return nil
+	} else if a.job.stocks() {
 		f.Fact = state.Stocked
 		return state.Findings{f}
 	} else if readsBack {
