@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/kestrel/client"
@@ -10,22 +11,24 @@ import (
 	"example.com/kestrel/internal/tools/cli"
 )
 
-// The leavers go as soon as they may, and the only store is lost just after. The newcomers' copies take seconds.
-// With no limit on retention they could take weeks, so no release waits for them. The store is then lost as soon as the status is healthy.
+// The leavers go as soon as they may, while the newcomers' copies take seconds. One of two stores is lost just after.
+// An only store is lost as soon as the status is healthy and notes no restocking, since no release waits for the newcomers' copies.
 func TestQuickSwapsLeaveEveryRetainedEntryOnAnAcceptor(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
 	inTurn, together := [][]string{{"n1=n4"}, {"n2=n5"}, {"n3=n6"}}, [][]string{{"n1=n4", "n2=n5", "n3=n6"}}
 	for name, story := range map[string]struct {
-		retain int64
-		swaps  [][]string
+		retain   int64
+		swaps    [][]string
+		oneStore bool
 	}{
-		"in turn, with a limit":   {1 << 30, inTurn},
-		"together, with no limit": {0, together},
+		"in turn, with two stores": {1 << 30, inTurn, false},
+		"in turn, with a limit":    {1 << 30, inTurn, true},
+		"together, with no limit":  {0, together, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startFaulty(t, faults.Options{Spares: 3, Archive: true, OneStore: true, Retain: story.retain})
+			f := startFaulty(t, faults.Options{Spares: 3, Archive: true, OneStore: story.oneStore, Retain: story.retain})
 			orders := f.archiveOrders(400)
 			check(t, f.SetLink([]string{"n1", "n2", "n3"}, []string{"n4", "n5", "n6"}, faults.Link{BytesPerSecond: 500 << 10}))
 			for _, swaps := range story.swaps {
@@ -34,8 +37,10 @@ func TestQuickSwapsLeaveEveryRetainedEntryOnAnAcceptor(t *testing.T) {
 					check(t, f.Scrap(swap[:len("n1")]))
 				}
 			}
-			if story.retain == 0 {
-				check(t, f.WaitHealthy(deadline(t)))
+			if story.oneStore {
+				f.awaitStatus("the newcomers have their copies", func(s *client.Status) bool {
+					return s.Healthy && (story.retain == 0 || !strings.Contains(strings.Join(s.Archive.Caveats, "\n"), "is restocking"))
+				})
 			}
 			check(t, f.SetArchiveDown(true))
 			f.mustRead(orders)

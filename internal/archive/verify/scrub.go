@@ -198,7 +198,7 @@ func (c *readingChore) pay(w *watch) time.Duration {
 	return pace.TimeFor(c.debt, rate)
 }
 
-// spread puts the next reading off by a random part of a turn, whenever the log's segments have doubled in size.
+// spread puts the next reading off until this acceptor's part of a turn, whenever the log's segments have doubled in size.
 // A reading is paid for afterwards, so acceptors that all began with a large segment would far exceed the rate.
 func (c *readingChore) spread(w *watch, now time.Time) {
 	if c.spreadFor > segmentBytes/2 || now.Sub(c.measuredAt) < choreEvery {
@@ -207,7 +207,7 @@ func (c *readingChore) spread(w *watch, now time.Time) {
 	c.measuredAt = now
 	if bytes := c.store.newestSegmentBytes(&w.status.Committed); bytes > 2*c.spreadFor {
 		c.spreadFor = bytes
-		c.debt = rand.Float64() * float64(bytes*w.acceptors) //nolint:gosec // any spread will do
+		c.debt = (float64(w.place) + rand.Float64()) * float64(bytes) //nolint:gosec // any spread will do
 	}
 }
 

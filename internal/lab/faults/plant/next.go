@@ -12,13 +12,13 @@ var next = []Edit{
 
 	// A message: heartbeats end in the sender's uptime. The status shows that the leader has heard it.
 	{"internal/consensus/paxos/message.go", "type Heartbeat struct {", "type Heartbeat struct {\nUptime uint64"},
-	{"internal/consensus/paxos/wire.go", "ledger.Pointer(c, &p.Facts)", `ledger.Pointer(c, &p.Facts)
-		if p.Uptime > 0 || c.Decoding() && c.Left() > 0 {
+	{"internal/consensus/paxos/wire.go", "Code: logRoom.Code},", `Code: logRoom.Code},
+		ledger.Field{Tag: 200, Sent: p.Uptime > 0, Code: func(c *ledger.Codec) {
 			ledger.Uint64(c, &p.Uptime)
 			if c.Decoding() {
 				p.Problems = append(p.Problems, "gives its uptime")
 			}
-		}`},
+		}},`},
 	{"internal/consensus/paxos/heartbeat.go", "func (v *view) ownHeartbeat() *Heartbeat {", `func (v *view) ownHeartbeat() *Heartbeat {
 		p := v.firstHeartbeat()
 		if v.membership().Protocol >= 10 {
