@@ -26,6 +26,7 @@ A node that counted only its free bytes would never become whole, and no leaver 
 - With a block of barriers allowed every 100 ms, the fresh reads of waiting clients used up a reserve of 2 MB within about a minute, at about 17 KB a second. A closed log now makes one a second.
 - That still spent 8.4 KB a second with one writer that only waited, and in one run of twelve a disk fell to 107 KB. Its packer probed for a stall, or its client looked for a faster packer, and each try took a block.
   Neither does so now while most acceptors say "full". One node's word is not enough, since a node that lied could then keep its clients for ever.
+- A log then stayed full and never closed, and took an append in one run of 22. A packer that has just connected can sign before most acceptors have answered. So the leader lists no pack from "full" on.
 
 **What is left.**
 

@@ -13,8 +13,8 @@ import (
 // The log needs a majority of the acceptors' disks, so its room is that of the worst among the best majority. From protocol version 9
 // each heartbeat gives its sender's room, and the leader's gives the log's. None of this bears on safety. Package space has the levels.
 //
-//	Full       packers hold their entries back, and barriers get a block only every fullBarrierGap
-//	Closed     the leader lists no pack, and barriers get a block only every closedBarrierGap
+//	Full       packers hold their entries back, the leader lists no pack, and barriers get a block only every fullBarrierGap
+//	Closed     barriers get a block only every closedBarrierGap
 //	Exhausted  barriers wait for a block that has a change, so the rest of the reserve goes to trims, findings and commands
 
 // These slow the fresh reads of a log that is full, since each block takes a few sectors that no trim can free yet.
