@@ -559,7 +559,7 @@ func FuzzDecodeBodyFrame(f *testing.F) {
 	f.Add(encodeBodyFrame(&ping{true, 7}))
 	f.Add(encodeBodyFrame(&loadReport{900, 7, true}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		if m, err := decodeBodyFrame(frame); err == nil && !bytes.Equal(encodeBodyFrame(m), frame) {
+		if m, err := decodeBodyFrame(frame); err == nil && !ledgertest.SameMessage(encodeBodyFrame(m), frame) {
 			t.Error("a frame has two encodings")
 		}
 	})

@@ -300,7 +300,7 @@ func FuzzDecodeSpanFrame(f *testing.F) {
 	f.Add((&spanAsk{ID: 1, From: 2, NodeInfo: &state.NodeInfo{}, Heard: bitmap{7}}).frame())
 	f.Add((&spanReply{Charters: log.Charters, Certificate: log.Certificate(2), Blocks: []*state.Block{b}, Acceptors: Contacts(log.State.Membership)}).frame())
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		if m, err := decodeSpanFrame(frame); err == nil && !slices.Equal(m.(interface{ frame() []byte }).frame(), frame) {
+		if m, err := decodeSpanFrame(frame); err == nil && !ledgertest.SameMessage(m.(interface{ frame() []byte }).frame(), frame) {
 			t.Error("a frame has two encodings")
 		}
 	})

@@ -1,7 +1,6 @@
 package paxos
 
 import (
-	"bytes"
 	"math"
 	"testing"
 	"time"
@@ -50,7 +49,7 @@ func FuzzStep(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if !bytes.Equal(Encode(m), frame) {
+		if !ledgertest.SameMessage(Encode(m), frame) {
 			t.Fatalf("%T has two encodings", m)
 		}
 		founder := log.Genesis.Founders[1]

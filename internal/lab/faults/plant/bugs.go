@@ -129,8 +129,8 @@ var bugs = []Bug{
 		Name:     "marks-any-place",
 		Breaks:   "entries go into an empty mount point, and are lost when the archive is mounted again",
 		Exposure: "with a small retention, unmount the archive, write several times as much, and mount it again",
-		edits: []Edit{{"internal/archive/verify/marker.go", "\t\treturn Sighting{}\n",
-			"\t\tif recorded != (ledger.Hash{}) { _ = s.archive.Mark(reading, recorded) }\n\t\treturn Sighting{}\n"}},
+		edits: []Edit{{"internal/archive/verify/marker.go", "\t\treturn Sighting{Err: err, Volume: volume}\n",
+			"\t\tif recorded != (ledger.Hash{}) { _ = s.archive.Mark(reading, recorded) }\n\t\treturn Sighting{Err: err, Volume: volume}\n"}},
 	},
 	{
 		Name:     "any-marker-will-do",
