@@ -73,6 +73,11 @@ func (f *filling) awaitAppends(megabytes int64) {
 
 func (f *filling) awaitStatus(what string, holds func(*client.Status) bool) (status *client.Status) {
 	f.t.Helper()
+	defer func() {
+		if f.t.Failed() && status != nil {
+			f.t.Logf("the last problems were %q", status.Problems)
+		}
+	}()
 	f.awaitFor(2*time.Minute, progress, what, func() bool {
 		time.Sleep(500 * time.Millisecond)
 		var err error
@@ -196,7 +201,9 @@ func TestANodeFreesADiskThatSomethingElseHasFilled(t *testing.T) {
 		f.awaitAppends(smallDisk / mb)
 		f.settle()
 		_, followers := f.roles()
+		slices.SortFunc(followers, func(a, b *member) int { return b.kept() - a.kept() }) // an acceptor that is sent no bodies has no cache
 		running, stopped := followers[0], followers[1]
+		t.Logf("the followers with the most and the least hold %d and %d bytes", running.kept(), followers[len(followers)-1].kept())
 		stopped.stop()
 		for _, m := range []*member{running, stopped} {
 			other, err := m.files.Open("/another-program", vfs.Write)

@@ -16,6 +16,8 @@ const (
 	storeRate = logRate * 11 / 4
 	// mostLag is the bound on each store's lag at that rate.
 	mostLag = 10 * time.Second
+	// unhealthyLag is the bound while another store is filled, and every uploader restarts in turn.
+	unhealthyLag = 30 * time.Second
 )
 
 func init() {
@@ -135,7 +137,7 @@ func (c *cluster) wipe(s *store) {
 func wipeAndAdd(c *cluster) {
 	main, second := c.stores[0], c.stores[1]
 	time.Sleep(15 * time.Second)
-	judgeLag := c.watchLag(mostLag, main)
+	judgeLag := c.watchLag(unhealthyLag, main)
 	c.wipe(second)
 	c.awaitWhole(second)
 	c.awaitTrimmed(c.height())
