@@ -10,4 +10,7 @@
 
 **Cost.** None. An acceptor that starts while the backup is unmounted still marks the empty place, and the log is copied there anew.
 
-**Tests.** `TestABackupThatIsUnmountedIsMissed`.
+**With two stores it came back,** since a place with no marker was then taken for wiped after 10 s. A log's only store is no longer begun afresh, and nor is a folder whose address has left the file system in which its marker was.
+The folder's inode would tell more, but a store that is wiped by making its folder anew must still be filled. A node forgets the file system when it restarts, since the number does not outlast a reboot.
+
+**Tests.** `TestABackupThatIsUnmountedIsMissed`, `TestALogsOnlyStoreIsNotBegunAfresh` and `TestAFolderThatHasLeftItsFileSystemIsNotBegunAfresh`.
