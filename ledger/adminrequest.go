@@ -38,11 +38,12 @@ const (
 	VerbDropStore     Verb = "stop archiving to the store" // NAME
 	VerbWriteOffStore Verb = "write off the store"         // NAME
 	VerbCopies        Verb = "set the number of copies to" // NUMBER
+	VerbLinker        Verb = "set the daily links of"      // HOSPITAL/SYSTEM NUMBER
 )
 
 var verbs = []Verb{
 	VerbReplace, VerbCancel, VerbAdd, VerbRemove, VerbRevoke, VerbWaive, VerbUpgrade, VerbScope,
-	VerbAddStore, VerbDropStore, VerbWriteOffStore, VerbCopies,
+	VerbAddStore, VerbDropStore, VerbWriteOffStore, VerbCopies, VerbLinker,
 }
 
 func (v Verb) command(args ...string) Command {
@@ -84,6 +85,11 @@ func WritingOffStore(name string) Command { return VerbWriteOffStore.command(nam
 
 // Copying is the command of setting how many stores must have a block before nodes may drop it.
 func Copying(copies int) Command { return VerbCopies.command(fmt.Sprint(copies)) }
+
+// AllowingLinks is the command of letting a system, named HOSPITAL/SYSTEM, make so many links a day. With none it is barred, from undos too.
+func AllowingLinks(system string, perDay uint64) Command {
+	return VerbLinker.command(system, fmt.Sprint(perDay))
+}
 
 // Split returns the verb and at least one argument, or nothing if the command has no known verb.
 func (c Command) Split() (Verb, []string) {

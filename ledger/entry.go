@@ -76,37 +76,51 @@ func (e *Entry) codeCondition(c *Codec) {
 }
 
 // A Mark is the log's length at some moment. It names its era, because a
-// recovery may give the same positions to other entries.
+// recovery may give the same positions to other entries. Era also holds the [MarkFlags].
 type Mark struct {
 	Era      uint64
 	Position Position
 }
 
-// String returns "POSITION" in the first era, and "ERA:POSITION" after it.
+// String returns "POSITION" in the first era, and "ERA:POSITION" after it. An "L" before either stands for [WholeChart].
 func (m Mark) String() string {
+	if m.Flags() == WholeChart {
+		return "L" + m.Plain().numbers()
+	}
+	return m.numbers()
+}
+
+// numbers leaves the flags in the era, where programs that know of none can read them.
+func (m Mark) numbers() string {
 	if m.Era == 0 {
 		return strconv.FormatUint(uint64(m.Position), 10)
 	}
 	return fmt.Sprintf("%d:%d", m.Era, m.Position)
 }
 
-// ParseMark reads exactly what String writes.
+// ParseMark reads exactly what String or MarshalText writes.
 func ParseMark(text string) (Mark, error) {
-	era, position, found := strings.Cut(text, ":")
+	numbers, linked := strings.CutPrefix(text, "L")
+	era, position, found := strings.Cut(numbers, ":")
 	if !found {
 		era = "0"
-		position = text
+		position = numbers
 	}
 	// A number that does not parse fails the comparison below.
 	e, _ := strconv.ParseUint(era, 10, 64)
 	p, _ := strconv.ParseUint(position, 10, 64)
-	if m := (Mark{e, Position(p)}); m.String() == text {
+	m := Mark{e, Position(p)}
+	if linked {
+		m = m.With(WholeChart)
+	}
+	if m.String() == text || m.numbers() == text {
 		return m, nil
 	}
 	return Mark{}, fmt.Errorf("%w: %.48q is not a mark: want POSITION or ERA:POSITION, as a lookup gives it", ErrMalformed, text)
 }
 
-func (m Mark) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
+// MarshalText writes the form that every release parses.
+func (m Mark) MarshalText() ([]byte, error) { return []byte(m.numbers()), nil }
 
 func (m *Mark) UnmarshalText(text []byte) (err error) {
 	*m, err = ParseMark(string(text))

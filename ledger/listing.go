@@ -34,7 +34,7 @@ const (
 	Postdated Reason = 4 // the writer's id is dated beyond the end of the log; 0
 	Conflict  Reason = 5 // the condition failed; the position of the entry that won
 	TooOld    Reason = 6 // the condition's mark is older than the acceptors can judge; the oldest that they can
-	BadMark   Reason = 7 // the mark is beyond the end of the log, or of another era; 0
+	BadMark   Reason = 7 // the log cannot go by the mark; a [MarkFault]
 	Unlinked  Reason = 8 // the entry names other entries before it than the log has (see [WriterLink]); 0
 )
 

@@ -155,6 +155,7 @@ const (
 	tooFewStores
 	tooManyStores
 	onlyCopy
+	tooManyLinkers
 )
 
 var sentences = map[reason]string{
@@ -191,6 +192,8 @@ var sentences = map[reason]string{
 	tooFewStores:  "too few stores would be left for @ copies, and nodes could free no disk: first run kestrel archive add, or kestrel archive copies",
 	tooManyStores: "a log has at most @ stores: drop one first",
 	onlyCopy:      "some blocks are in no store but @: bring it back until they are copied, or write those blocks off first",
+
+	tooManyLinkers: "at most @ systems may link: bar one first",
 }
 
 func refuse(why reason, subject string) Refusal { return Refusal{why, clip(subject)} }

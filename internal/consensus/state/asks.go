@@ -6,15 +6,15 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A scope's period, a waiver, a switch of protocol and a change of the stores each take operators of two hospitals. From protocol version 8 the log
+// A scope's period, a waiver, a switch of protocol, a linker and a change of the stores each take operators of two hospitals. From protocol version 8 the log
 // keeps each operator's ask by itself. So no ask displaces another hospital's, and an ask ends when its operator is deposed.
 
 // A matter is what an ask is for.
 type matter struct {
 	verb   ledger.Verb
 	leaver ledger.Key // or the node whose revocation is pending: see enforce.go
-	store  string
-	number uint64 // the days, the version, the copies, a place in storeVerbs, or the block in which the leaver lost its roles or the revocation was asked for
+	store  string     // or the linker
+	number uint64     // the days, the version, the copies, the links in a day, a place in storeVerbs, or the block in which the leaver lost its roles or the revocation was asked for
 }
 
 // An ask awaits another hospital's. An operator has at most one for each verb and leaver.
@@ -29,6 +29,9 @@ func (r *Membership) askOf(order Order, operator *ledger.Enrolment) ask {
 	if i := slices.Index(storeVerbs, order.Verb); i >= 0 {
 		a.matter = matter{verb: storeVerbs[0], store: order.Store, number: uint64(i)}
 	}
+	if order.Verb == ledger.VerbLinker {
+		a.store, a.number = order.Linker.Name, order.Linker.PerDay
+	}
 	if m := r.Named(order.Leaver); order.Verb == ledger.VerbWaive && m != nil {
 		a.matter = waiverOf(m)
 	}
@@ -39,9 +42,11 @@ func waiverOf(m *Member) matter {
 	return matter{verb: ledger.VerbWaive, leaver: m.Key(), number: uint64(m.Changed)}
 }
 
+func cameWith9(verb ledger.Verb) bool { return isOfStores(verb) || verb == ledger.VerbLinker }
+
 // keepsAsks reports whether the order is decided by the rules of this file.
 func (r *Membership) keepsAsks(order Order) bool {
-	if isOfStores(order.Verb) {
+	if cameWith9(order.Verb) {
 		return r.Protocol >= ledger.Protocol9
 	}
 	return r.Protocol >= ledger.Protocol8 && slices.Contains([]ledger.Verb{ledger.VerbScope, ledger.VerbUpgrade, ledger.VerbWaive}, order.Verb)
@@ -57,6 +62,8 @@ func (r *Membership) holds(order Order) bool {
 	case ledger.VerbWaive:
 		m := r.Named(order.Leaver)
 		return m != nil && (m.Standing == Released || r.Waived(m))
+	case ledger.VerbLinker:
+		return r.LinkerIsAs(order.Linker)
 	default:
 		return r.StoresAreAs(order)
 	}
@@ -96,6 +103,8 @@ func (r *Membership) ask(order Order, request *ledger.AdminRequest, at ledger.He
 		r.Protocol = order.Protocol
 	case isOfStores(order.Verb):
 		r.obeyStoreOrder(order, at)
+	case order.Verb == ledger.VerbLinker:
+		r.setLinker(order.Linker)
 	default:
 		r.Named(order.Leaver).WaivedBy = [2]string{first, a.hospital}
 	}
@@ -115,6 +124,8 @@ func (r *Membership) checkAsk(order Order, request *ledger.AdminRequest) Refusal
 		return r.checkUpgrade(order.Protocol)
 	case isOfStores(order.Verb):
 		return r.checkStoreOrder(order)
+	case order.Verb == ledger.VerbLinker:
+		return r.checkLinker(order.Linker)
 	default:
 		return r.Scopes.checkRoom()
 	}
@@ -182,7 +193,7 @@ func (a *ask) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &a.number)
 	c.String(&a.hospital)
 	a.operator.Code(c)
-	if a.verb == storeVerbs[0] {
+	if a.verb == storeVerbs[0] || a.verb == ledger.VerbLinker {
 		c.String(&a.store)
 	}
 }

@@ -22,3 +22,5 @@ func (r *Membership) WithRetired(keys []ledger.Key) *Membership {
 }
 
 func (cs Checks) With(add Check, now ledger.Height) Checks { return cs.with(add, now) }
+
+const BlockTimeOfADay = blockTimeOfADay

@@ -32,7 +32,8 @@ type Membership struct {
 	Protocol       ledger.Protocol
 	UpgradeAskedBy string
 
-	Scopes Scopes
+	Scopes  Scopes
+	Linkers []Linker // from protocol version 9
 
 	asks []ask // oldest first
 	dip  dip
@@ -208,6 +209,7 @@ func (r *Membership) Code(c *ledger.Codec) {
 	if r.Protocol >= ledger.Protocol9 {
 		ledger.List(c, &r.Stores)
 		ledger.Byte(c, &r.Copies)
+		ledger.List(c, &r.Linkers)
 		if len(r.Stores) > MaxStores || len(r.Stores) > 0 && r.Copies == 0 {
 			c.Reject("its stores are too many, or need no copies")
 		}

@@ -65,6 +65,14 @@ func (r *rebuild) afterHead() bool {
 	if ledger.Unmarshal(head, &s) != nil || len(s.Frontier) == 0 || s.Frontier[len(s.Frontier)-1] != r.checkpoint.Parent {
 		return false
 	}
+	for _, page := range s.Links.full {
+		r.room -= len(r.loose)
+		at := slices.IndexFunc(r.loose, func(c Chunk) bool { return c.Hash == page.Hash })
+		if at < 0 {
+			return false
+		}
+		r.Chunks = append(r.Chunks, r.loose[at])
+	}
 	sizes := s.Membership.retired.appendSizes(nil, retiredHashBytes)
 	for _, h := range s.Sessions.hospitals {
 		for i := range h.rows.settled {

@@ -74,6 +74,7 @@ type Order struct {
 	Days     uint64 // of a scope
 	Store    string
 	Copies   uint8
+	Linker   Linker
 }
 
 // Parse takes a command apart.
@@ -81,6 +82,8 @@ func Parse(command ledger.Command) Order {
 	verb, args := command.Split()
 	if isOfStores(verb) {
 		return parseStoreOrder(verb, args)
+	} else if verb == ledger.VerbLinker {
+		return parseLinkerOrder(args)
 	}
 	order := Order{Verb: verb}
 	switch verb {
@@ -152,7 +155,7 @@ func (r *Membership) Satisfies(request *ledger.AdminRequest) bool {
 		asked := order.Days == r.Scopes.AskedDays && r.Scopes.AskedBy == request.Operator.Hospital
 		return r.Protocol >= ledger.Protocol7 && (order.Days == r.Scopes.Days() || asked)
 	default:
-		return order.Verb != "" && !isOfStores(order.Verb)
+		return order.Verb != "" && !cameWith9(order.Verb)
 	}
 }
 

@@ -22,6 +22,9 @@ func (s *State) Follow(b *Block, after *Tables) error {
 	for i := range b.Packs {
 		s.Packers.note(&b.Packs[i].PackHeader)
 	}
+	for link, linker := range b.Links() {
+		s.Links = s.Links.with(link, linker, dayOf(b.Time))
+	}
 	s.unsettled = append(s.unsettled, b)
 	if after != nil {
 		s.Sessions = after.sessions
@@ -36,9 +39,9 @@ func (s *State) Follow(b *Block, after *Tables) error {
 // Settle brings Sessions and Keys up to date.
 func (s *State) Settle() {
 	for _, b := range s.unsettled {
-		l := lister{State: s, height: b.Height, first: b.First, next: b.First}
+		l := lister{State: s, height: b.Height, first: b.First, next: b.First, settling: true}
 		for i := range b.Packs {
-			l.judge = judgeAsListed(b.Packs[i].Skips)
+			l.asListed = judgeAsListed(b.Packs[i].Skips)
 			l.listEntries(&b.Packs[i].PackHeader, b.Summaries[i])
 		}
 	}

@@ -95,7 +95,7 @@ var bugs = []Bug{
 		Name:     "mark-ignored",
 		Breaks:   "a condition is refused for an entry before its mark",
 		Exposure: "append twice on one key, each time from a fresh mark",
-		edits:    []Edit{{"internal/consensus/state/listing.go", "l.Keys.find(k.Hash, k.Mark.Position)", "l.Keys.find(k.Hash, 0)"}},
+		edits:    []Edit{{"internal/consensus/state/listing.go", "l.Keys.find(key, k.Mark.Position)", "l.Keys.find(key, 0)"}},
 	},
 	{
 		Name:     "mark-moved-blindly",
