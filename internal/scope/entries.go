@@ -25,9 +25,11 @@ type Entries struct {
 	patients *Patients
 	own      *packstore.Store
 	excerpts *packstore.Store
-	outlines func() disk.Ranges // the heights that this disk has
+	outlines func() disk.Ranges // the heights that this disk has, and is to keep
 	fetcher  fetcher
 	prover   pack.Prover
+
+	gone disk.Ranges // the declared gaps that the sweep has met; only it uses this
 
 	walkedFrom atomic.Uint64                 // the live walk has yet to finish with the blocks from this height
 	stored     atomic.Pointer[chan struct{}] // closed and replaced when that moves, or a batch of excerpts is stored

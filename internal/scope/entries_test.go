@@ -91,6 +91,26 @@ func TestAScopedNodeFetchesFromOriginsAndThenNeedsNoOtherNode(t *testing.T) {
 	})
 }
 
+func TestAScopedNodeAsksOnlyOnceForEntriesThatAreGone(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		acceptor, n := w.add("a", "east", false), w.add("north", "north", true)
+		w.discards, w.keepsOutlines = true, true
+		acceptor.bendEntries = func(context.Context, []pack.Proved) []pack.Proved { return nil }
+		e := n.startEntries()
+		w.commit(0, w.listing("north", "ann"))
+		w.commit(0, w.listing("south", "ann"))
+		w.commit(0)
+		time.Sleep(time.Minute)
+		w.discard()
+		time.Sleep(time.Minute)
+		calls := acceptor.calls.Load()
+		time.Sleep(time.Minute)
+		if more := acceptor.calls.Load() - calls; more > 0 || e.Problem() != nil {
+			t.Errorf("it asked %d times more, and its problem is %v", more, e.Problem())
+		}
+	})
+}
+
 func TestASourceThatOmitsOrForgesAnEntryIsPassedOver(t *testing.T) {
 	for name, lie := range map[string]func(context.Context, []pack.Proved) []pack.Proved{
 		"omits the first":  func(_ context.Context, p []pack.Proved) []pack.Proved { return p[1:] },

@@ -153,7 +153,7 @@ func (e *Entries) sweep(ctx context.Context, settled *atomic.Uint64) {
 		failure := e.patients.Whole()
 		for _, held := range slices.Backward(e.outlines()) {
 			held.High = min(held.High, ledger.Height(settled.Load()))
-			for _, hole := range slices.Backward(e.excerpts.Whole().Holes(held)) {
+			for _, hole := range slices.Backward(e.excerpts.Whole().Union(e.gone).Holes(held)) {
 				if err := e.fillHole(ctx, hole); err != nil {
 					failure = err
 				}
@@ -185,7 +185,8 @@ func (e *Entries) fillHole(ctx context.Context, hole disk.Range) error {
 					e.mark(b)
 				})
 			}
-			if gone, ok := errors.AsType[*history.GoneError](err); ok { // nobody owes those
+			if gone, ok := errors.AsType[*history.GoneError](err); ok { // nobody owes those, and each asking has full nodes search the stores
+				e.gone = e.gone.With(gone.Blocks)
 				step.Low, hole.High = max(step.Low, gone.Blocks.High)+1, min(hole.High, gone.Blocks.Low-1)
 				continue
 			} else if err != nil {

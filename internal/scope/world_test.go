@@ -34,9 +34,10 @@ type world struct {
 	t   testing.TB
 	rng *rand.Rand
 
-	recoveries []*ledger.Recovery // changed only while all nodes are stopped
-	discards   bool               // the acceptors are set to
-	writesOff  bool               // discarded blocks lose their headers too
+	recoveries    []*ledger.Recovery // changed only while all nodes are stopped
+	discards      bool               // the acceptors are set to
+	keepsOutlines bool               // only the entries of discarded blocks are gone
+	writesOff     bool               // discarded blocks lose their headers too
 
 	mu         sync.Mutex
 	blocks     []*ledger.Block // whole; block 0 stands for genesis
@@ -141,9 +142,13 @@ func (w *world) all() []*ledger.Block {
 }
 
 func (w *world) Outlines(_ context.Context, from ledger.Height, _ int) (*ledger.Span, error) {
+	return w.read(from, w.keepsOutlines)
+}
+
+func (w *world) read(from ledger.Height, evenDiscarded bool) (*ledger.Span, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if from < w.goneBelow {
+	if from < w.goneBelow && !evenDiscarded {
 		return nil, &history.GoneError{First: w.blocks[w.goneBelow].First, Blocks: disk.Range{Low: 1, High: w.goneBelow - 1}}
 	}
 	if w.lost.Has(from) && from > 0 {
@@ -161,8 +166,8 @@ func (w *world) Outlines(_ context.Context, from ledger.Height, _ int) (*ledger.
 	return span, nil
 }
 
-func (w *world) GapAt(ctx context.Context, height ledger.Height) error {
-	_, err := w.Outlines(ctx, height, 1)
+func (w *world) GapAt(_ context.Context, height ledger.Height) error {
+	_, err := w.read(height, false)
 	return err
 }
 

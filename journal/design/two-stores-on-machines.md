@@ -32,8 +32,8 @@ The peak lasts. In the ten minutes, with thirty replacements, the cluster ended 
 - The worst seconds were 360, 156, 395, 118, 148, 285, 157, 436, 1,278, 232, 169, 143, 147, 224, 130, 121, 135, 113, 137, 199, 297, 202, 127, 293, 101, 119, 144, 136, 1,565 and 157 ms. Eight miss the target of 250.
   Two of the smaller hospitals had seconds of 1.5 and 1.8 s, while the busiest had none over 305 ms. The cause was not traced.
 - Three seats' disks were sampled, and stayed between 1.6 and 1.7 GB. A seat gets a new node every 90 s or so. Replicas and hospitals, which stay, grew by 0.1 GB a minute once their retention was full, to 2.7 GB.
-  That is about the size of the index of keys, which is bounded only at 46 hours. Their folders were not measured part by part.
-- **The stores sent 2.9 bytes for each byte of the log, where the target is 2.5.** Checks took 292 MB/s, later readings 22, and listings 88. In the short runs listings took 4 to 6, so they grow with the log's age.
+  That is about the size of the index of keys, which is bounded only at 46 hours. On one machine the index took 16 bytes an entry, which is 0.115 GB a minute of the peak.
+- **The stores sent 2.9 bytes for each byte of the log, where the target is 2.5.** Checks took 292 MB/s, later readings 22, and listings 88. In the short runs listings took 4 to 6, so they grow with the log's age. [The cause](../bugs/scopes/bug-sweep-fetched-what-retention-dropped.md) was in the scoped nodes.
 
 The first run also showed two faults, which are fixed: an object that expired during a listing was called lost, and the first acceptors' probes could make a store seem to ignore conditions.
 

@@ -16,6 +16,7 @@ Scoped keys, and records of access. These causes recur:
 - [A lookup that was refused was listed as if it had been answered](bug-refused-lookup-listed-as-answered.md)
 - [A newcomer waited for ever for the sets of blocks that were written off](bug-written-off-headers-held-every-release.md)
 - [A node read all its records of access at each start](bug-start-read-every-record.md)
+- [A scoped node fetched again what its retention had dropped](bug-sweep-fetched-what-retention-dropped.md)
 - [A nurse's lookup of owed entries was marked out of scope](bug-owed-lookup-marked-out-of-scope.md)
 - [A paged lookup joined two eras, and ended in a good mark](bug-lookup-joined-two-eras.md)
 - [A recovery left a scoped node's entries behind, and after a kill its records too](bug-recovery-left-entries-and-records-behind.md)
