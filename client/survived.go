@@ -61,3 +61,11 @@ func (c *Client) MostSurvived(era uint64) ledger.Position {
 	}
 	return survived
 }
+
+// EraBegins returns the position of the first entry of the latest era that this client has met.
+func (c *Client) EraBegins() ledger.Position {
+	if recovery := c.verifier.lineage.Recovery(c.verifier.lineage.Latest()); recovery != nil {
+		return recovery.End
+	}
+	return 0
+}

@@ -150,7 +150,7 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 		group.Go(func() error { return metrics.Serve(ctx, listener) })
 	}
 	if f.listen != "" {
-		listener, err := bridgeListener(ctx, f.listen, secure)
+		listener, err := f.listenForCallers(ctx, f.listen, secure, logger)
 		if err != nil {
 			return err
 		}

@@ -94,7 +94,7 @@ func (f *fhirFlags) run(cmd *cobra.Command, c *client.Client) error {
 		_ = cli.Print(cmd, map[string]string{"metrics": listener.Addr().String()}, "Serving /metrics at %s.", listener.Addr())
 		group.Go(func() error { return bridges.ServeMetrics(ctx, listener, metrics) })
 	}
-	listener, err := bridgeListener(ctx, f.listen, secure)
+	listener, err := f.listenForCallers(ctx, f.listen, secure, b.Logger)
 	if err != nil {
 		return err
 	}

@@ -5,10 +5,16 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
+	"log/slog"
 	"net"
+	"os"
+	"os/user"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
+	bridges "example.com/kestrel/internal/bridge"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/internal/tools/cli"
@@ -18,6 +24,7 @@ import (
 type bridgeSecurity struct {
 	certificate, key, ca string
 	insecure             bool
+	localUsers           []string
 }
 
 func (f *bridgeSecurity) addFlags(cmd *cobra.Command) {
@@ -27,7 +34,8 @@ func (f *bridgeSecurity) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.ca, "tls-ca", "", "the PEM `FILE` of the authority that must have signed the other side's certificate")
 	// Serves systems that have no TLS. Off, since orders would cross the network in the clear, from anyone; turn it on only on a network that is protected
 	// otherwise. No gain was measured. No journal entry names it.
-	flags.BoolVar(&f.insecure, "insecure", false, "allow addresses beyond loopback without TLS")
+	flags.BoolVar(&f.insecure, "insecure", false, "serve any caller without TLS, and allow addresses beyond loopback")
+	flags.StringSliceVar(&f.localUsers, "local-user", nil, "without TLS, serve the processes of these `USERS` too, by name or number (default: only the bridge's own user and root)")
 }
 
 // secure returns the TLS settings, if there are any. It checks and completes each address by them.
@@ -42,6 +50,48 @@ func (f *bridgeSecurity) secure(addresses ...*string) (*tls.Config, error) {
 		}
 	}
 	return secure, nil
+}
+
+// listenForCallers listens for those who may act as the hospital: by TLS, or else by their user on this machine.
+func (f *bridgeSecurity) listenForCallers(ctx context.Context, address string, secure *tls.Config, logger *slog.Logger) (net.Listener, error) {
+	if secure != nil || f.insecure {
+		if len(f.localUsers) > 0 {
+			return nil, cli.Usagef("--local-user goes with neither TLS nor --insecure")
+		}
+		return bridgeListener(ctx, address, secure)
+	}
+	uids, err := userIDs(f.localUsers)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := bridgeListener(ctx, address, nil)
+	if err != nil {
+		return nil, err
+	}
+	private, err := bridges.OnlyForUsers(listener, append(uids, os.Geteuid(), 0), logger) // both can read the bridge's key anyway
+	switch {
+	case errors.Is(err, errors.ErrUnsupported) && len(uids) == 0:
+		logger.Warn("on this system, any local process can act as the hospital: beyond a trial, use TLS")
+		return listener, nil
+	case err != nil:
+		_ = listener.Close()
+		return nil, cli.Usagef("%v: allow the bridge AF_NETLINK, or give --tls-cert, --tls-key and --tls-ca, or --insecure", err)
+	}
+	return private, nil
+}
+
+func userIDs(names []string) (uids []int, _ error) {
+	for _, name := range names {
+		if known, err := user.Lookup(name); err == nil {
+			name = known.Uid
+		}
+		uid, err := strconv.Atoi(name)
+		if err != nil || uid < 0 {
+			return nil, cli.Usagef("--local-user: this machine has no user %q: give its number", name)
+		}
+		uids = append(uids, uid)
+	}
+	return uids, nil
 }
 
 // bridgeListener listens with TLS, unless secure is nil.

@@ -165,7 +165,7 @@ func readEntry(e *client.Entry) *entry {
 	return &entry{
 		position: e.Position, hospital: strings.Clone(e.Origin), time: e.Time, hasCondition: e.Condition != nil,
 		isOfItsEra: v != nil && e.Condition != nil && e.Condition.Era == v.versionID.era,
-		isHL7:      hl7.Digest(e.Payload, false) != nil, version: v,
+		isHL7:      hl7.IsMessage(e.Payload), version: v,
 	}
 }
 

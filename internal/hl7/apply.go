@@ -41,7 +41,9 @@ type slot struct {
 type chart struct {
 	key          string
 	ids          []uint64
-	cancelled    bool // one of the messages is a cancellation, so only a lookup can judge a new order
+	numbers      []tag // on a restored log: of the orders that the messages have a word on
+	undated      bool  // on a restored log: a message's word is unknown
+	cancelled    bool  // one of the messages is a cancellation, so only a lookup can judge a new order
 	mark         ledger.Mark
 	completeFrom ledger.Position // it lacks any earlier message
 }
@@ -49,6 +51,22 @@ type chart struct {
 func (c *chart) add(id uint64, d *digest) {
 	c.ids = append(c.ids, id)
 	c.cancelled = c.cancelled || d.cancels()
+	switch {
+	case c.mark.Era == 0 || d.code == administration:
+	case d.word == nil:
+		c.undated = true
+	default:
+		for _, i := range d.word.instructions {
+			c.numbers = append(c.numbers, i.placer.id, i.filler.id)
+		}
+	}
+}
+
+// mayOvertake reports whether only a lookup can tell an order from an orphan.
+func (c *chart) mayOvertake(o order) bool {
+	has := func(n orderNumber) bool { return n.id != 0 && slices.Contains(c.numbers, n.id) }
+	return o.mayBeOrphan(c.mark.Era) &&
+		(c.undated || slices.ContainsFunc(o.digest.word.instructions, func(i instruction) bool { return has(i.placer) || has(i.filler) }))
 }
 
 // check returns the order in a message, or why it is not fit for the log.
@@ -166,7 +184,7 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	slot.last = nil
 	_, mayBeEcho := o.deliveredFrom()
 	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id) && (!known.cancelled || !o.digest.places()) &&
-		!mayBeEcho && !s.mayBeOrphan(o, known.mark.Era)
+		!mayBeEcho && !known.mayOvertake(o)
 	var history *history
 	if !usable || o.since != nil && *o.since != (condition{Mark: known.mark}) {
 		var err error
@@ -201,7 +219,7 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	}
 	known.add(id, o.digest)
 	known.mark.Position = position + 1
-	if len(known.ids) <= maxChartIDs {
+	if len(known.ids)+len(known.numbers) <= maxChartIDs {
 		slot.last = known
 	}
 	return accept("appended", known.mark.Era, position, s.index.Hospital()), nil

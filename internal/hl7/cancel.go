@@ -56,6 +56,9 @@ var respelling = regexp.MustCompile(`\\(X([[:xdigit:]]{2})+|[FSTREHN])\\`)
 
 // plain returns a value without those, and without padding. A cancellation cannot be refused for its spelling, as a patient's identifier is.
 func plain(value string) string {
+	if !strings.Contains(value, `\`) { // which spares most values the pattern
+		return strings.TrimSpace(strings.TrimRight(value, "& "))
+	}
 	value = respelling.ReplaceAllStringFunc(strings.TrimRight(value, "& "), func(escape string) string {
 		if i := strings.IndexByte("FSRET", escape[1]); i >= 0 {
 			return delimiters[i : i+1]
@@ -75,7 +78,7 @@ func (n orderNumber) contradicts(other orderNumber) bool {
 type control struct {
 	cancels        bool // or else it places
 	placer, filler orderNumber
-	child          bool   // known only of the message in hand, since no stored digest has it
+	child          bool   // known only of the message in hand, and in a stored [word]
 	parent         [2]tag // likewise: the placer's and the filler's number in ORC-8
 }
 
@@ -120,21 +123,18 @@ func (c control) sameOrder(other control) bool {
 	return shared && !c.placer.contradicts(other.placer) && !c.filler.contradicts(other.filler)
 }
 
-// An instruction is a control, or the change of an order, which no digest lists.
+// An instruction is a control, or the change of an order, which only a digest's [word] lists.
 type instruction struct {
 	control
 	changes bool
 	entered stamp // ORC-9
 }
 
-// controls returns one for each ORC segment that places or cancels an order.
-func (m message) controls() (controls []control) {
-	for _, i := range m.instructions() {
-		if !i.changes {
-			controls = append(controls, i.control)
-		}
-	}
-	return controls
+// cancels reports whether a message cancels an order. Nodes ask that of every hospital's messages, so it reads no number.
+func (m message) cancels() bool {
+	return slices.ContainsFunc(m, func(segment string) bool {
+		return strings.HasPrefix(segment, "ORC|") && slices.Contains(cancellingCodes, component(piece(segment, "|", 1), 0))
+	})
 }
 
 // instructions returns one for each ORC segment that places, changes or cancels an order. The standard lets the OBR that follows give the numbers.

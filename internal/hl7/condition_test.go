@@ -14,13 +14,14 @@ import (
 
 // A fakeIndex has one patient's entries, at every position, and gives them in pages of one.
 type fakeIndex struct {
-	entries      []client.Entry
-	completeFrom ledger.Position
-	archivedTo   ledger.Position // the entries before it are only in an archive that is away
-	digestedTo   ledger.Position // the node has the digests of the entries before it
-	alone        bool            // no other hospital has an index that is built
-	given        atomic.Int64    // a batch makes its lookups at once
-	afterLookup  func()
+	entries        []client.Entry
+	completeFrom   ledger.Position
+	archivedTo     ledger.Position // the entries before it are only in an archive that is away
+	digestedTo     ledger.Position // the node has the digests of the entries before it
+	earlierDigests bool            // they are as a node of 55d34d04 makes them
+	alone          bool            // no other hospital has an index that is built
+	given          atomic.Int64    // a batch makes its lookups at once
+	afterLookup    func()
 }
 
 func (*fakeIndex) Hospital() string { return "north" }
@@ -42,6 +43,9 @@ func (x *fakeIndex) Lookup(_ context.Context, _ string, options client.LookupOpt
 	for _, e := range x.entries[h.CompleteFrom:] {
 		if e.Position < x.digestedTo && options.Briefs != 0 {
 			b := briefOf(e, options.Briefs)
+			if x.earlierDigests {
+				b.Digest = EarlierDigest(b.Digest)
+			}
 			if options.Origin == "" || options.Origin == e.Origin {
 				h.Briefs = append(h.Briefs, b)
 			}

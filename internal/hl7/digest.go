@@ -13,18 +13,19 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A digest is all that the bridge needs of one of its hospital's messages, to judge a later one. It holds only hashes.
-// Nodes store digests, so a change to what goes into one needs a new kind.
+// A digest is all that the bridge needs of one of its hospital's messages, to judge a later one. It holds only hashes and times.
+// Nodes store digests across upgrades, and give them to bridges of earlier releases. So the form of one may only be added to.
 type digest struct {
 	id       fingerprint // of the sender and the control id
 	text     fingerprint // of all but the message's time
 	code     tag         // of its type
 	controls []control
+	word     *word // nil in an administration, and if a node of 55d34d04 made the digest
 }
 
 // The first byte of an encoded digest is its kind.
 const (
-	foreignDigest = 1 // of another hospital's message, and nothing follows
+	foreignDigest = 1 // of another hospital's message, and its class follows, unless a node of 55d34d04 made it
 	ownDigest     = 2
 )
 
@@ -49,34 +50,117 @@ func tagOf(value string) tag {
 
 func digestOf(m message) *digest {
 	id := m.id()
-	return &digest{id: fingerprintOf(id[:]...), text: fingerprintOf(m.unstamped()...), code: tagOf(m.code()), controls: m.controls()}
+	d := &digest{id: fingerprintOf(id[:]...), text: fingerprintOf(m.unstamped()...), code: tagOf(m.code())}
+	said := m.word()
+	for _, i := range said.instructions {
+		if !i.changes {
+			d.controls = append(d.controls, i.control)
+		}
+	}
+	if d.code != administration {
+		d.word = said
+	}
+	return d
 }
 
+// Code leaves out the word.
 func (d *digest) Code(c *ledger.Codec) {
 	c.Fixed(d.id[:])
 	c.Fixed(d.text[:])
 	ledger.Uint64(c, &d.code)
 	ledger.Each(c, &d.controls, func(v *control) {
 		c.Bool(&v.cancels)
-		for _, t := range []*tag{&v.placer.id, &v.placer.namespace, &v.filler.id, &v.filler.namespace} {
-			ledger.Varint(c, t)
-		}
+		v.codeNumbers(c)
 	})
 }
 
-// Digest returns what a node's index keeps of a payload for its hospital's bridges. That is nothing unless it is an HL7 message.
-func Digest(payload []byte, own bool) []byte {
+func (c *control) tags() []*tag {
+	return []*tag{&c.placer.id, &c.placer.namespace, &c.filler.id, &c.filler.namespace}
+}
+
+func (c *control) codeNumbers(codec *ledger.Codec) {
+	for _, t := range c.tags() {
+		ledger.Varint(codec, t)
+	}
+}
+
+// stored returns the digest as a node keeps it.
+func (d digest) stored() []byte {
+	if d.word != nil {
+		d.controls = slices.Concat(d.controls, carriersOf(ledger.Marshal(storedWord{d.word, d.controls})))
+	}
+	return ledger.Append([]byte{ownDigest}, &d)
+}
+
+// readDigest undoes stored. It returns nil for any other bytes.
+func readDigest(stored []byte) *digest {
+	d := new(digest)
+	if len(stored) == 0 || stored[0] != ownDigest || ledger.Unmarshal(stored[1:], d) != nil {
+		return nil
+	}
+	first := slices.IndexFunc(d.controls, control.isCarrier)
+	if first < 0 {
+		return d
+	}
+	carried := bytesIn(d.controls[first:])
+	d.controls, d.word = slices.Clone(d.controls[:first]), new(word)
+	if ledger.Unmarshal(carried, storedWord{d.word, d.controls}) != nil {
+		return nil
+	}
+	return d
+}
+
+// A class is all that a node keeps of another hospital's message: its type, if a bridge takes that type, and whether it cancels an order.
+type class byte
+
+const cancelling class = 1
+
+func classOf(code tag, cancels bool) class {
+	c := class(1+slices.Index(inboundTags, code)) << 1
+	if cancels {
+		c |= cancelling
+	}
+	return c
+}
+
+// inboundTags are numbered by stored classes, so the list may only be added to.
+var inboundTags = []tag{tagOf("RDE"), tagOf("RDS"), tagOf("ORM"), tagOf("OMP"), administration, give}
+
+func (d *digest) class() class { return classOf(d.code, d.cancels()) }
+
+// IsMessage reports whether a payload is an HL7 message.
+func IsMessage(payload []byte) bool { return messageIn(payload) != nil }
+
+func messageIn(payload []byte) message {
 	if !bytes.HasPrefix(payload, []byte("MSH")) { // which spares parse a copy
 		return nil
 	}
 	m, err := parse(payload)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil
-	case !own:
-		return []byte{foreignDigest}
 	}
-	return ledger.Append([]byte{ownDigest}, digestOf(m))
+	return m
+}
+
+// Digest returns what a node's index keeps of a payload for its hospital's bridges. That is nothing unless it is an HL7 message.
+func Digest(payload []byte, own bool) []byte {
+	switch m := messageIn(payload); {
+	case m == nil:
+		return nil
+	case own:
+		return digestOf(m).stored()
+	default:
+		return []byte{foreignDigest, byte(classOf(tagOf(m.code()), m.cancels()))}
+	}
+}
+
+// EarlierDigest returns what a node of 55d34d04 keeps in place of a digest.
+func EarlierDigest(stored []byte) []byte {
+	if d := readDigest(stored); d != nil {
+		d.word = nil
+		return d.stored()
+	}
+	return stored[:min(len(stored), 1)]
 }
 
 // A history is some of a patient's entries, as in a [client.History].
@@ -105,8 +189,7 @@ func summarize(found *client.History, hospital string) (history, error) {
 	for i, b := range briefs {
 		e := earlier{position: b.Position, origin: strings.Clone(b.Origin), isHL7: len(b.Digest) > 0, proved: i >= len(found.Briefs)}
 		if e.isHL7 && b.Origin == hospital { // another hospital must not be able to use up this one's control ids, even with a true copy
-			e.digest = new(digest)
-			if b.Digest[0] != ownDigest || ledger.Unmarshal(b.Digest[1:], e.digest) != nil {
+			if e.digest = readDigest(b.Digest); e.digest == nil {
 				return history{}, fmt.Errorf("the node's digest of position %d cannot be read", b.Position)
 			}
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/hex"
 	"log/slog"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -17,12 +19,44 @@ import (
 func TestDigestsAreAsNodesHaveStoredThem(t *testing.T) {
 	message := []byte("MSH|^~\\&|CPOE|NORTH|||20270104||RDE^O11|17|P|2.5\rPID|||ann\rORC|CA|7^WARD\rORC|RE|8\rORC|NW\rOBR|1||9\r")
 	const want = "02154b9b978ae15f07deeacb834f9cc66f74815568496302c35409a5a0026768d80585d6146941eb5300000002018f95b2a1beb39a8179a99485c9b7cc8c804f000000000081daf3f3fdc487ac1900"
-	if got := hex.EncodeToString(Digest(message, true)); got != want {
-		t.Errorf("the digest is %s", got)
+	const wantWord = "WORD"
+	stored := Digest(message, true)
+	if got := hex.EncodeToString(EarlierDigest(stored)); got != want {
+		t.Errorf("without its word, the digest is %s", got)
 	}
-	if foreign, other := Digest(message, false), Digest([]byte("MSH is low"), true); string(foreign) != "\x01" || other != nil {
+	if got := hex.EncodeToString(stored[len(want)/2:]); got != wantWord {
+		t.Errorf("the digest's word is %s", got)
+	}
+	if foreign, other := Digest(message, false), Digest([]byte("MSH is low"), true); string(foreign) != "\x01\x03" || string(EarlierDigest(foreign)) != "\x01" || other != nil {
 		t.Errorf("another hospital's is %x, and that of other text %x", foreign, other)
 	}
+}
+
+func FuzzAStoredDigestKeepsItsWord(f *testing.F) {
+	f.Add("202701041130-0500", "ORC|NW|7^WARD|8|||||6&X^5|20270104\rORC|XO|9\rORC|CA||3")
+	f.Add("", "NTE|1")
+	f.Add("00010101+0000", "ORC|XO")
+	f.Fuzz(func(t *testing.T, sent, segments string) {
+		m := messageIn([]byte("MSH|^~\\&|CPOE|NORTH|||" + sent + "||RDE|17|P|2.5\r" + segments))
+		if m == nil || m.code() != "RDE" {
+			return
+		}
+		made := digestOf(m)
+		read := readDigest(made.stored())
+		if read == nil || len(read.controls) != len(made.controls) || !reflect.DeepEqual(read.word.instructions, made.word.instructions) && len(made.word.instructions) > 0 {
+			t.Fatalf("%+v is read as %+v", made.word, read)
+		}
+		if len(made.word.instructions) > 0 && !reflect.DeepEqual(read.word, made.word) {
+			t.Errorf("%+v is read as %+v", made.word, read.word)
+		}
+		var old digest // as a bridge of 55d34d04 reads it
+		check(t, ledger.Unmarshal(made.stored()[1:], &old))
+		for _, carrier := range old.controls[len(made.controls):] {
+			if carrier.cancels || slices.ContainsFunc(made.controls, carrier.sameOrder) {
+				t.Errorf("the carrier %+v names an order", carrier)
+			}
+		}
+	})
 }
 
 // digestedStay is longStay, with all of the history only in an archive that is away, and a node that has its digests.

@@ -75,17 +75,23 @@ func (s *server) answerEcho(ctx context.Context, o order, history *history) (*an
 
 // mayRepeat is false if the index shows that an order is no echo of the entry at a position. The order then needs neither that entry nor the archive.
 func (s *server) mayRepeat(ctx context.Context, o order, history *history, position ledger.Position) (bool, error) {
-	if i := slices.IndexFunc(history.entries, func(e earlier) bool { return e.position == position && e.digest != nil }); i >= 0 {
-		own := history.entries[i].digest
-		return own.code == o.digest.code && (own.cancels() == o.digest.cancels() || o.hasDeliveryID()), nil
+	mayBe := func(original class) bool {
+		difference := original ^ o.digest.class()
+		return difference == 0 || difference == cancelling && o.hasDeliveryID()
 	}
-	found, err := s.index.Lookup(ctx, o.key, client.LookupOptions{From: position, Before: position + 1, OwnWord: true, Briefs: client.BriefOrigins})
+	if i := slices.IndexFunc(history.entries, func(e earlier) bool { return e.position == position && e.digest != nil }); i >= 0 {
+		return mayBe(history.entries[i].digest.class()), nil
+	}
+	found, err := s.index.Lookup(ctx, o.key, client.LookupOptions{From: position, Before: position + 1, OwnWord: true, Briefs: client.BriefDigests})
 	if errors.As(err, new(*client.ScopeError)) { // only a read shows whether it was delivered
 		return true, nil
 	} else if err != nil {
 		return false, err
 	}
-	return found.CompleteFrom > position || len(found.Entries)+len(found.Briefs) > 0, nil
+	return found.CompleteFrom > position || len(found.Entries) > 0 || slices.ContainsFunc(found.Briefs, func(b client.Brief) bool {
+		hasClass := len(b.Digest) > 1 && b.Digest[0] == foreignDigest
+		return len(b.Digest) > 0 && (!hasClass || mayBe(class(b.Digest[1])))
+	}), nil
 }
 
 // body returns the segments that delivery and routing leave as they are.

@@ -76,10 +76,15 @@ func TestAMessageThatTheIndexTellsFromAnEchoNeedsNoEntry(t *testing.T) {
 	}
 }
 
-// A node has no digest of another hospital's message, so only the entry shows its type.
-func TestKnownBugAReplyThatNamesAnotherHospitalsOrderNeedsThatEntry(t *testing.T) {
-	l := new(lateLog)
-	dispense := strings.Replace(deliveredWithPlace(l.add("south", anOrder+"ORC|NW|7\r")), "RDE", "RDS", 1)
-	got := resend(t, l.unreadingBridge(client.ErrUnavailable), dispense, 1)
-	expectKnown(t, strings.Contains(got, errEchoUnread.Error()), "the dispense gets AR while the archive is away")
+func TestAReplyThatNamesAnotherHospitalsOrderNeedsNoEntry(t *testing.T) {
+	for _, failure := range []error{client.ErrUnavailable, &client.GoneError{First: 100}} {
+		l := new(lateLog)
+		e := l.add("south", anOrder+"ORC|NW|7\r")
+		echo, s := deliveredWithPlace(e), l.unreadingBridge(failure)
+		s.wants(t, echo, "AR")
+		s.wants(t, strings.Replace(echo, "RDE", "RDS", 1), "AA")
+		s.wants(t, strings.NewReplacer(deliveryID(e), "18", "NW", "CA").Replace(echo), "AA")
+		l.earlierDigests = true // which have no class, so any message may be an echo
+		s.wants(t, strings.Replace(echo, "RDE", "RAS", 1), "AR")
+	}
 }

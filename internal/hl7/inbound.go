@@ -53,8 +53,7 @@ type server struct {
 	scoped   bool // the client's key is
 	appendIf func(context.Context, order, ledger.Mark) (ledger.Position, error)
 	entryAt  func(context.Context, ledger.Position) (*client.Entry, error) // verified
-	survived func() ledger.Position                                        // no restore has lost an entry before it
-	started  time.Time
+	restore  restore
 
 	stop     context.CancelCauseFunc
 	end      atomic.Uint64 // a length that the log has had
@@ -74,8 +73,9 @@ func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 	s.reach.PositionAt = in.Client.PositionAt
 	s.appendIf = s.appendByWriter
 	s.entryAt = s.readEntry
-	s.survived = func() ledger.Position { return in.Client.MostSurvived(0) }
-	s.started = time.Now()
+	s.restore.survived = func() ledger.Position { return in.Client.MostSurvived(0) }
+	s.restore.eraBegins = in.Client.EraBegins
+	s.restore.positionAt = in.Client.PositionAt
 	for i := range s.slots {
 		s.slots[i].lock = make(chan struct{}, 1)
 	}

@@ -28,8 +28,18 @@ func (l *restoredLog) Lookup(ctx context.Context, key string, options client.Loo
 
 func (l *restoredLog) bridge() *server {
 	s := l.readingBridge()
-	s.index, s.started = l, noon
-	s.survived = func() ledger.Position { return 0 }
+	s.index = l
+	s.restore.survived = func() ledger.Position { return 0 }
+	s.restore.eraBegins = s.restore.survived
+	s.restore.positionAt = func(_ context.Context, at time.Time) (ledger.Position, error) {
+		switch {
+		case l.archivedTo > 0:
+			return 0, client.ErrUnavailable
+		case at.After(noon):
+			return ledger.Position(len(l.entries)), nil
+		}
+		return 0, nil
+	}
 	return s
 }
 
@@ -89,13 +99,18 @@ func TestAnOrphanDoesNotUndoALaterMessage(t *testing.T) {
 		{[]string{"0800 ORC|NW|7", "0830 ORC|XO|7"}, "0900 ORC|XO|7", "AA"}, // orphans, in their order
 		{[]string{"1100 ORC|CA|7 RGV"}, "0900 ORC|XO|7", "AA"},
 	} {
-		l := new(restoredLog)
-		s := l.bridge()
-		for i, spec := range c.log {
-			s.wants(t, writtenAt(i, spec), "AA")
-		}
-		if got := s.statuses(t, writtenAt(9, c.sent)); got != c.want {
-			t.Errorf("after %q, %q gets %s", c.log, c.sent, got)
+		for _, from := range []string{"entries", "digests", "digests of 55d34d04"} {
+			l := new(restoredLog)
+			s := l.bridge()
+			for i, spec := range c.log {
+				s.wants(t, writtenAt(i, spec), "AA")
+			}
+			if from != "entries" {
+				l.digestedTo, l.earlierDigests = ledger.Position(len(c.log)), from != "digests"
+			}
+			if got := s.statuses(t, writtenAt(9, c.sent)); got != c.want {
+				t.Errorf("by the %s of %q, %q gets %s", from, c.log, c.sent, got)
+			}
 		}
 	}
 }
@@ -128,27 +143,40 @@ func TestLimitAnOrphanWithOnlyNewTimesIsTakenForANewMessage(t *testing.T) {
 	knownbug.ExpectLimit(t, broken, "after its cancellation")
 }
 
-// The bridge does not know when the restore was, so each start has it doubt the next hours' messages.
-func TestKnownBugOnARestoredLogAChangeWaitsForTheArchive(t *testing.T) {
-	l := new(restoredLog)
-	l.bridge().wants(t, writtenAt(1, "1100+0000 ORC|NW|7"), "AA")
-	l.archivedTo, l.digestedTo = 1, 1
-	s := l.bridge()
-	s.started = noon.AddDate(1, 0, 0)
-	change := strings.Replace(writtenAt(2, "1230+0000 ORC|XO|7"), "2027", "2028", 1)
-	expectKnown(t, strings.Contains(resend(t, s, change, 1), errLaterUnread.Error()), "a new change gets AR a year after the restore")
+func TestOnARestoredLogAChangeDoesNotWaitForTheArchive(t *testing.T) {
+	for _, change := range []string{"1101+0000 ORC|XO|7", "1101 ORC|XO|7", "1230+0000 ORC|XO|7|||||||202701041100"} {
+		for _, year := range []string{"2027", "2028"} {
+			l := new(restoredLog)
+			l.bridge().wants(t, writtenAt(1, "1100+0000 ORC|NW|7|||||||202701041100"), "AA")
+			l.archivedTo, l.digestedTo = 1, 1
+			l.bridge().wants(t, strings.Replace(writtenAt(2, change), "2027", year, 1), "AA")
+		}
+	}
 }
 
-// The change has waited in a queue. A bridge that started long before it was written does not judge its time, and its successor does.
-func TestKnownBugOnARestoredLogAMessageCanLandAfterItsAE(t *testing.T) {
-	l := new(restoredLog)
-	first := l.bridge()
-	first.started = noon.AddDate(0, 0, -1)
-	first.wants(t, writtenAt(1, "1100+0000 ORC|NW|7"), "AA")
-	first.wants(t, writtenAt(2, "1130+0000 ORC|CA|7"), "AA")
-	placing := writtenAt(3, "1130+0000 ORC|NW|7")
-	l.stalled = true
-	first.wants(t, placing, "AR")
-	l.stalled = false
-	expectKnown(t, l.bridge().statuses(t, placing) == "AE" && l.copies(placing) == 1, "the order is in the log after its AE")
+// The pair has waited in a queue, so its cancellation was not prompt. A bridge that takes it leaves its append on the way.
+func TestOnARestoredLogEveryBridgeJudgesAMessageAlike(t *testing.T) {
+	for day, want := range map[string]string{"20270104": "AE", "20270110": "AE", "20270112": "AA", "20280104": "AA"} {
+		on := func(id int, spec string) string { return strings.Replace(writtenAt(id, spec), "20270104", day, 1) }
+		l := new(restoredLog)
+		first := l.bridge()
+		first.wants(t, on(1, "1100+0000 ORC|NW|7"), "AA")
+		first.wants(t, on(2, "1130+0000 ORC|CA|7"), "AA")
+		placing := on(3, "1130+0000 ORC|NW|7")
+		l.stalled = true
+		first.statuses(t, placing)
+		l.stalled = false
+		if got, copies := l.bridge().statuses(t, placing), l.copies(placing); got != want || (copies == 1) != (got == "AA") {
+			t.Errorf("on %s the order gets %s, and has %d copies", day, got, copies)
+		}
+	}
+}
+
+func TestAnOrphanGetsNoAEOnceTheErasStartIsDiscarded(t *testing.T) {
+	for first, want := range map[ledger.Position]string{0: "AE", 1: "AR"} {
+		s := new(restoredLog).bridge()
+		s.wants(t, writtenAt(1, "1100 ORC|XO|7"), "AA")
+		s.restore.positionAt = func(context.Context, time.Time) (ledger.Position, error) { return 0, &client.GoneError{First: first} }
+		s.wants(t, writtenAt(2, "0900 ORC|XO|7"), want)
+	}
 }

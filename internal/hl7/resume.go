@@ -23,6 +23,7 @@ const (
 	maxKeptBytes     = 128 << 20
 	keptEntryBytes   = 256 // beside its controls
 	keptControlBytes = 40
+	keptWordBytes    = 128 // for a word, and again for each of its instructions
 
 	// slowShare is the part of a message's time, one in this many, from which a lookup that succeeds is kept too.
 	// The message's other lookup, its append or the rest of its batch may yet run out of time.
@@ -133,6 +134,9 @@ func (k *keptLookups) keep(read keptLookup) {
 		l.bytes += keptEntryBytes
 		if e.digest != nil {
 			l.bytes += keptControlBytes * len(e.digest.controls)
+		}
+		if e.digest != nil && e.digest.word != nil {
+			l.bytes += keptWordBytes * (1 + len(e.digest.word.instructions))
 		}
 	}
 	if l.bytes > maxKeptBytes {

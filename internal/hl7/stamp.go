@@ -2,8 +2,11 @@ package hl7
 
 import (
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
+
+	"example.com/kestrel/ledger"
 )
 
 // A stamp is a time as a sender wrote it. It stands for the whole of its last unit, such as a minute. The zero stamp is unknown.
@@ -11,6 +14,21 @@ type stamp struct {
 	start time.Time // in the bridge's own zone, unless zoned
 	span  time.Duration
 	zoned bool
+	// digits and zone are the text, each as a number behind a leading digit. So a stored stamp does not depend on the node's zone.
+	digits, zone uint64
+}
+
+// zoneSigns are indexed by the leading digit of a stamp's zone.
+const zoneSigns = " +-"
+
+func (s *stamp) Code(c *ledger.Codec) {
+	ledger.Varint(c, &s.digits)
+	ledger.Varint(c, &s.zone)
+	if c.Decoding() {
+		digits, zone := strconv.FormatUint(s.digits, 10), strconv.FormatUint(s.zone, 10)
+		sign := min(int(zone[0]-'0'), len(zoneSigns)-1)
+		*s = parseStamp(digits[1:] + zoneSigns[sign:sign+1] + zone[1:])
+	}
 }
 
 const (
@@ -40,7 +58,12 @@ func parseStamp(field string) stamp {
 	if err != nil {
 		return stamp{}
 	}
-	return stamp{start, stampSpans[len(digits)], zone != ""}
+	s := stamp{start: start, span: stampSpans[len(digits)], zoned: zone != ""}
+	s.digits, _ = strconv.ParseUint("1"+digits, 10, 64) // the pattern has checked the digits
+	if s.zoned {
+		s.zone, _ = strconv.ParseUint(strconv.Itoa(strings.IndexByte(zoneSigns, zone[0]))+zone[1:], 10, 64)
+	}
+	return s
 }
 
 func (s stamp) known() bool { return s.span > 0 }
@@ -59,9 +82,12 @@ func (s stamp) before(other stamp) bool {
 	return s.known() && other.known() && !s.startIn(other.start.Location()).Add(s.span).After(other.startIn(s.start.Location()))
 }
 
-// surelyAfter compares the stamp with a time of the log's or the bridge's clock. It holds in whatever zone the sender is.
-func (s stamp) surelyAfter(t time.Time) bool {
-	return s.known() && s.startIn(time.FixedZone("", int(maxZoneLead.Seconds()))).Add(-maxClockLead).After(t)
+// earliest returns a time of the log's clock that is before the stamp, in whatever zone the sender is. It is zero if the stamp is unknown.
+func (s stamp) earliest() time.Time {
+	if !s.known() {
+		return time.Time{}
+	}
+	return s.startIn(time.FixedZone("", int(maxZoneLead.Seconds()))).Add(-maxClockLead)
 }
 
 // mayBeWithin reports whether the stamp is near a time of the log's clock. If it gives minutes and no zone,

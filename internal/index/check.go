@@ -127,12 +127,17 @@ func (f *feeder) settleDigests(c *claim, own []digestRecord) error {
 			rest = rest[1:]
 		}
 		want := rest[0].brief(copied.Position)
-		if copied.Origin != want.Origin || copied.Digested && want.Digested && !bytes.Equal(copied.Digest, want.Digest) {
+		if copied.Origin != want.Origin || copied.Digested && want.Digested && !f.isTrueDigest(copied.Digest, want.Digest) {
 			f.config.Logger.Error("a digest that this node copied is false, so another node of this hospital may be corrupt", "position", copied.Position)
 			return f.table.dropClaim(c, own)
 		}
 	}
 	return f.table.dropClaim(c, nil)
+}
+
+// isTrueDigest takes the form of an earlier release too.
+func (f *feeder) isTrueDigest(copied, own []byte) bool {
+	return bytes.Equal(copied, own) || f.config.EarlierDigest != nil && bytes.Equal(copied, f.config.EarlierDigest(own))
 }
 
 // claimBelow returns the last claim that ends before a position, or nil.

@@ -22,7 +22,8 @@ type Machine struct {
 	// RecentPositions is index.Config.Recent. Fault runs leave it at 0, so that their short logs use the index for every mark.
 	RecentPositions ledger.Position
 	// Digest is index.Config.Digest. The command supplies it, since a node knows nothing of HL7.
-	Digest index.Digest
+	Digest        index.Digest
+	EarlierDigest func([]byte) []byte // likewise
 
 	// The simulator runs many nodes in one process, and sets these too.
 	ListenPeers func(address string) (net.Listener, error) // nil means TCP

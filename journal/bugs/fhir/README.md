@@ -37,7 +37,7 @@ The FHIR bridge. These causes recur:
 - [An update landed after it had got 412](bug-write-landed-after-412.md)
 - [An update landed after its 404](bug-update-landed-after-404.md)
 - [An upgrade hid a cancellation that followed a jump in version numbers](bug-upgrade-hid-a-cancellation.md)
-- [Any local caller can cancel any hospital's order](bug-any-caller-cancels-any-order.md)
+- [Any local caller could cancel any hospital's order](bug-any-caller-cancels-any-order.md)
 - [Identical racing writes of one hospital all got 2xx](bug-identical-racers-both-won.md)
 - [`If-None-Exist` in Latin-1 missed its order, and made a second](bug-criteria-in-latin1.md)
 - [One entry with the highest version number hid every later update](bug-version-wrapped.md)
