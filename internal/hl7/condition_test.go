@@ -41,6 +41,9 @@ func (x *fakeIndex) Lookup(_ context.Context, _ string, options client.LookupOpt
 	end := ledger.Position(len(x.entries))
 	h := &client.History{AsOf: ledger.Mark{Position: end}, CompleteFrom: min(max(options.From, x.completeFrom), end)}
 	for _, e := range x.entries[h.CompleteFrom:] {
+		if options.Before > 0 && e.Position >= options.Before {
+			break
+		}
 		if e.Position < x.digestedTo && options.Briefs != 0 {
 			b := briefOf(e, options.Briefs)
 			if x.earlierDigests {

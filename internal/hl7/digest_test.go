@@ -19,7 +19,7 @@ import (
 func TestDigestsAreAsNodesHaveStoredThem(t *testing.T) {
 	message := []byte("MSH|^~\\&|CPOE|NORTH|||20270104||RDE^O11|17|P|2.5\rPID|||ann\rORC|CA|7^WARD\rORC|RE|8\rORC|NW\rOBR|1||9\r")
 	const want = "02154b9b978ae15f07deeacb834f9cc66f74815568496302c35409a5a0026768d80585d6146941eb5300000002018f95b2a1beb39a8179a99485c9b7cc8c804f000000000081daf3f3fdc487ac1900"
-	const wantWord = "WORD"
+	const wantWord = "00808080a08080808002808080808080808002e4febe9cfdad808002d8eac6f986bfe7aa030080e409000000"
 	stored := Digest(message, true)
 	if got := hex.EncodeToString(EarlierDigest(stored)); got != want {
 		t.Errorf("without its word, the digest is %s", got)

@@ -143,6 +143,19 @@ func TestLimitAnOrphanWithOnlyNewTimesIsTakenForANewMessage(t *testing.T) {
 	knownbug.ExpectLimit(t, broken, "after its cancellation")
 }
 
+// Without some bound, a restored log would refuse for ever each change by CA and NW that has waited in a queue.
+func TestLimitAnOrphanFromAWeekIntoTheNewEraIsTakenForANewMessage(t *testing.T) {
+	s := new(restoredLog).bridge()
+	late := func(id int, spec string) string { return strings.Replace(writtenAt(id, spec), "20270104", "20270113", 1) }
+	s.wants(t, late(1, "1100 ORC|NW|7"), "AA")
+	s.wants(t, late(2, "1130 ORC|CA|7"), "AA")
+	var broken error
+	if s.statuses(t, late(3, "0900 ORC|NW|7")) == "AA" {
+		broken = errors.New("the order is after its cancellation")
+	}
+	knownbug.ExpectLimit(t, broken, "after its cancellation")
+}
+
 func TestOnARestoredLogAChangeDoesNotWaitForTheArchive(t *testing.T) {
 	for _, change := range []string{"1101+0000 ORC|XO|7", "1101 ORC|XO|7", "1230+0000 ORC|XO|7|||||||202701041100"} {
 		for _, year := range []string{"2027", "2028"} {

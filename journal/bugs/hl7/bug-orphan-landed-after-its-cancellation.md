@@ -23,6 +23,8 @@ Equal times are the hard case: a `CA` and an `NW` of one second are a change, an
 **Cost.** On a restored log, for up to 15 hours after a bridge starts, an order costs a lookup, and a change reads the patient's last day of messages. Those reads wait for the archive. The rate was not measured.
 In the hour after the clocks go back, such a bridge can refuse a change whose time has no zone.
 
+[A later change](bug-bridges-differed-on-orphans.md) put the times in the digests after all.
+
 **Left.** An orphan whose times are all new has the bytes of a new message (`TestLimitAnOrphanWithOnlyNewTimesIsTakenForANewMessage`).
 
 **Test.** `TestAnOrphanDoesNotUndoALaterMessage`, `TestOnARestoredLogOnlyAPossibleOrphanWaitsForTheArchive`, `TestALostUpdateDoesNotUndoALaterOne`.
