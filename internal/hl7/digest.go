@@ -144,7 +144,8 @@ func messageIn(payload []byte) message {
 
 // Digest returns what a node's index keeps of a payload for its hospital's bridges. That is nothing unless it is an HL7 message.
 func Digest(payload []byte, own bool) []byte {
-	switch m := messageIn(payload); {
+	m := messageIn(payload)
+	switch {
 	case m == nil:
 		return nil
 	case own:
