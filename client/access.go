@@ -50,15 +50,20 @@ func (c *operator) askDisclosures(ctx context.Context, key string, progress func
 				return false
 			}
 		}
-		return c.governs(n) && answers[hospital] == nil && refused.lacks(n) && !n.inBackoff()
+		return (c.named(n) || hasSeat(n)) && answers[hospital] == nil && refused.lacks(n) && !n.inBackoff()
 	}
 	for began := time.Now(); ; {
-		needed := c.nodes.enoughHospitals()
-		if len(answers) >= needed || len(answers) > 0 && c.options.Node != "" {
+		needed, list := c.nodes.enoughHospitals(), c.nodes.best
+		if len(list(c.namedOwn)) > 0 {
+			needed = 1
+		} else if len(answers) > 0 {
+			list = c.nodes.bestOfAll
+		}
+		if len(answers) >= needed {
 			return answers, nil
 		}
 		hedges := int(time.Since(began) / attemptTimeout)
-		if idle := c.nodes.best(unasked); len(idle) > 0 && len(answers)+attempts.Open() < needed+hedges {
+		if idle := list(unasked); len(idle) > 0 && len(answers)+attempts.Open() < needed+hedges {
 			attempts.Try(ctx, idle[0], func(ctx context.Context) (*api.DisclosuresResponse, error) {
 				res, err := allDisclosures(ctx, idle[0].link().access(), key, progress)
 				if code := connect.CodeOf(err); code == connect.CodeUnimplemented || code == connect.CodeNotFound {

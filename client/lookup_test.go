@@ -166,8 +166,8 @@ func TestAnotherHospitalLooksUpInAClusterOfOne(t *testing.T) {
 	check(t, err)
 }
 
-// Only an index that is authenticated could show that one node's answer is whole.
-func TestKnownBugTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup(t *testing.T) {
+// A caller that takes its own node's word has nothing to check that word against.
+func TestLimitTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup(t *testing.T) {
 	t.Parallel()
 	f := withOrders(t)
 	f.do(func() { f.nodes[0].onLookup = func(r *api.LookupResponse) { r.Selections = nil } })
@@ -176,7 +176,7 @@ func TestKnownBugTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup(t *testing.T) {
 	if err == nil && len(h.Entries) == 0 {
 		broken = errors.New("the lookup left an order out")
 	}
-	knownbug.Expect(t, broken, "left an order out")
+	knownbug.ExpectLimit(t, broken, "left an order out")
 }
 
 // A consumer that found no record would take itself for new, and a pharmacy would find no orders.

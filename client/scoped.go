@@ -24,7 +24,7 @@ const (
 // others' on a key from the hospital's first entry on it, until the log's period after its last. [Client.Lookup] can give the rest.
 //
 // A scoped read proves by the outlines that it has all of the hospital's own entries, and all that follow within a day on their keys.
-// That it has the rest is the word of the hospital's own node, which has proved it, or else of two other hospitals' nodes.
+// That it has the rest is the word of the hospital's own node, which has proved it, or else of most of the acceptors.
 func (c *core) Scoped() bool { return c.credentials.Scoped }
 
 // A ScopeError is [ErrOutOfScope] with the position of an entry that is not owed.
@@ -52,20 +52,24 @@ func (c *core) servesReads(n *node) bool {
 	if !c.Scoped() {
 		return !n.info.Scoped
 	}
-	return c.hasOwnWord(n) && (!n.info.Scoped || n.info.Enrolment.Hospital == c.credentials.Hospital)
+	return (c.named(n) || c.hasOwnWord(n)) && (!n.info.Scoped || n.info.Enrolment.Hospital == c.credentials.Hospital)
 }
 
 // A scopeCheck is what a scoped read knows of the entries that it is owed.
 type scopeCheck struct {
 	patients map[pack.KeyHash]uint64 // the time of the hospital's latest entry on each key, in the pages so far
 
-	// A second hospital's word on the positions up to secondTo.
-	second   []Entry
-	secondBy string
-	secondTo ledger.Position
+	seconds []*secondPage // from different nodes
 }
 
-// checkScope requires that a page has all that the hospital is owed. It adds any entry that only a second node gives, and reports that.
+// A secondPage is another node's word on the entries that are owed, between two positions. It often covers several of the feed's pages.
+type secondPage struct {
+	node     *node
+	entries  []Entry
+	from, to ledger.Position
+}
+
+// checkScope requires that a page has all that the hospital is owed. It adds any entry that only another node gives, and reports that.
 func (r *reader) checkScope(ctx context.Context, f *feed, p *page) (leftOut bool, err error) {
 	c := r.client
 	if !c.Scoped() {
@@ -73,9 +77,8 @@ func (r *reader) checkScope(ctx context.Context, f *feed, p *page) (leftOut bool
 	}
 	p.withheld = slices.DeleteFunc(p.withheld, func(w pack.Outlined) bool { return w.Position < r.next })
 	gained, err := r.scope.judge(c.credentials.Hospital, p)
-	believed := c.trusts(f.node) || c.nodes.enoughHospitals() == 1 && f.node.view.Load().GetVoting()
-	if err == nil && !believed {
-		leftOut, err = r.addSeconded(ctx, f.node.info.Enrolment.Hospital, p)
+	if err == nil && !c.suffices(panel{f.node}, true) {
+		leftOut, err = r.addSeconded(ctx, f.node, p)
 	}
 	if err := cmp.Or(err, c.checkLackedInPage(p), r.checkWhole(p)); err != nil {
 		return false, err
@@ -128,26 +131,24 @@ func (s *scopeCheck) judge(hospital string, p *page) (map[pack.KeyHash]uint64, e
 	return gained, nil
 }
 
-// addSeconded adds the withheld entries that a node of another hospital than the page's gives. It reports whether there are any.
-func (r *reader) addSeconded(ctx context.Context, hospital string, p *page) (added bool, _ error) {
+// addSeconded adds the withheld entries that any other node of a panel gives. It reports whether there are any.
+func (r *reader) addSeconded(ctx context.Context, source *node, p *page) (added bool, _ error) {
 	s := &r.scope
+	covered := ledger.Position(0)
 	for _, w := range p.withheld {
-		if w.Position >= s.secondTo || s.secondBy == hospital {
-			if err := r.askSecond(ctx, hospital, w.Position); err != nil {
-				s.secondTo = 0 // the page will come again
+		if w.Position >= covered {
+			var err error
+			if covered, err = r.askSeconds(ctx, source, w.Position); err != nil {
+				s.seconds = nil // the page will come again
 				return false, err
 			}
 		}
-		for len(s.second) > 0 && s.second[0].Position < w.Position {
-			s.second = s.second[1:]
-		}
-		if len(s.second) == 0 || s.second[0].Position > w.Position {
+		e, by := s.secondedAt(w.Position)
+		if by == nil {
 			continue
-		}
-		e := s.second[0]
-		if !slices.ContainsFunc(p.commit.Proposals, func(b ledger.Proposal) bool { return b.Hash() == e.Block }) {
-			s.secondTo = 0
-			return false, fmt.Errorf("a node of %s has another block at position %d", s.secondBy, e.Position)
+		} else if !slices.ContainsFunc(p.commit.Proposals, func(b ledger.Proposal) bool { return b.Hash() == e.Block }) {
+			s.seconds = nil
+			return false, fmt.Errorf("%s has another block at position %d", by.name(), e.Position)
 		}
 		p.entries = append(p.entries, e)
 		added = true
@@ -156,14 +157,47 @@ func (r *reader) addSeconded(ctx context.Context, hospital string, p *page) (add
 	return added, nil
 }
 
-// askSecond reads one page from a position on, at a node of any other hospital than the given one. It often covers several of the feed's.
-func (r *reader) askSecond(ctx context.Context, besides string, from ledger.Position) error {
+// secondedAt returns the entry at a position and a node that gave it, or no node.
+func (s *scopeCheck) secondedAt(position ledger.Position) (Entry, *node) {
+	for _, second := range s.seconds {
+		if i, found := slices.BinarySearchFunc(second.entries, position, func(e Entry, p ledger.Position) int { return cmp.Compare(e.Position, p) }); found {
+			return second.entries[i], second.node
+		}
+	}
+	return Entry{}, nil
+}
+
+// askSeconds gets pages that cover a position, until their nodes and the source suffice. It returns where the first of those pages ends.
+func (r *reader) askSeconds(ctx context.Context, source *node, position ledger.Position) (covered ledger.Position, _ error) {
+	s := &r.scope
+	s.seconds = slices.DeleteFunc(s.seconds, func(second *secondPage) bool {
+		return position < second.from || position >= second.to || panel{source}.has(second.node)
+	})
+	for {
+		asked := panel{source}
+		covered = noStop
+		for _, second := range s.seconds {
+			asked = append(asked, second.node)
+			covered = min(covered, second.to)
+		}
+		if r.client.suffices(asked, true) {
+			return covered, nil
+		}
+		second, err := r.askSecond(ctx, asked, position)
+		if err != nil {
+			return 0, fmt.Errorf("too few acceptors have borne out which entries are owed: %w", err)
+		}
+		s.seconds = append(s.seconds, second)
+	}
+}
+
+// askSecond reads one page from a position on, at one more node for a panel.
+func (r *reader) askSecond(ctx context.Context, besides panel, from ledger.Position) (*secondPage, error) {
 	c := r.client
 	ctx, cancel := context.WithTimeout(ctx, maxAttemptTimeout) // the own node may be back by then
 	defer cancel()
 	asked := pageRequest{from: from, stop: r.stop, origin: r.query.Origin, key: r.query.Key, scoped: true}
-	another := func(n *node) bool { return c.servesReads(n) && n.info.Enrolment.Hospital != besides }
-	a := pick(ctx, c.nodes, another, func(ctx context.Context, n *node) (*page, error) {
+	a := pickAmong(ctx, c.nodes, c.nodes.bestOfAll, hedgeDelay, c.strengthens(besides), func(ctx context.Context, n *node) (*page, error) {
 		response, err := n.link().ReadPage(ctx, asked.wire())
 		if err != nil {
 			return nil, callError(err)
@@ -175,8 +209,7 @@ func (r *reader) askSecond(ctx context.Context, besides string, from ledger.Posi
 		return p, err
 	})
 	if a.err != nil {
-		return fmt.Errorf("no second hospital has borne out which entries are owed: %w", a.err)
+		return nil, a.err
 	}
-	r.scope.second, r.scope.secondBy, r.scope.secondTo = a.value.entries, a.node.info.Enrolment.Hospital, a.value.next()
-	return nil
+	return &secondPage{a.node, a.value.entries, from, a.value.next()}, nil
 }

@@ -18,8 +18,9 @@ import (
 )
 
 // withPatients has one entry in each block: the letters a to f. The client's hospital is owed b, d and f.
-func withPatients(t *testing.T) *fakeCluster {
-	f := newFakeCluster(t, 3)
+func withPatients(t *testing.T) *fakeCluster { return newFakeCluster(t, 3).addPatients() }
+
+func (f *fakeCluster) addPatients() *fakeCluster {
 	f.do(func() {
 		for i, key := range []string{"ann", "ann", "bob", "ann", "bob", "ann"} {
 			e := ledgertest.Entry(1, string(rune('a'+i)))

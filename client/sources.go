@@ -314,7 +314,9 @@ func (r *reader) failOver(ctx context.Context, failure error) error {
 	} else {
 		r.lastFailure = r.client.nodes.blame(f.node, failure)
 	}
-	source := r.client.ends.pickByEnd(ctx, func(n *node) bool { return r.refused.lacks(n) && r.client.servesReads(n) }, false)
+	c := r.client
+	suits := func(n *node) bool { return r.refused.lacks(n) && c.servesReads(n) }
+	source := c.ends.pickByEndAmong(ctx, r.refused.candidates(c.nodes, c.nodes.best), suits, false)
 	if source.err != nil {
 		return noting(source.err, r.lastFailure)
 	}

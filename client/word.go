@@ -15,13 +15,27 @@ import (
 // Only a member has a word, for old keys are thrown out with their machines. A node is known to be a member
 // if the latest verified charter seats it, or if acceptors list it (members.go). Its own list never counts.
 
-// hasWord reports whether a node is known to be a member. The node that the caller names is taken for one.
-func (c *core) hasWord(n *node) bool { return c.options.Node != "" || n.member.Load() }
+// named reports whether the caller has named the node. That chooses the route, and gives another hospital's node no more of a word.
+func (c *core) named(n *node) bool { return c.options.Node != "" && n.name() == c.options.Node }
+
+// namedOwn reports whether the caller has named the node, and it is of the client's hospital. Its word is then enough for anything.
+func (c *core) namedOwn(n *node) bool {
+	return c.named(n) && n.info.Enrolment.Hospital == c.credentials.Hospital
+}
+
+// hasWord reports whether a node is known to be a member. The hospital's own node is taken for one if the caller names it.
+func (c *core) hasWord(n *node) bool { return c.namedOwn(n) || n.member.Load() }
+
+// hasOwnWord is hasWord, but rules out a gateway-only node unless it is namedOwn. It only repeats acceptors, and the client cannot tell which.
+func (c *core) hasOwnWord(n *node) bool { return c.namedOwn(n) || c.hasWord(n) && !n.info.GatewayOnly }
 
 // believesAlone reports whether a node's refusal needs no second opinion.
 func (c *core) believesAlone(n *node) bool {
-	return c.options.Node != "" || c.hasWord(n) && n.info.Enrolment.Hospital == c.credentials.Hospital
+	return c.hasWord(n) && n.info.Enrolment.Hospital == c.credentials.Hospital
 }
+
+// trusts reports whether the node's word that no entry is left out is enough where no other node can check it.
+func (c *core) trusts(n *node) bool { return c.believesAlone(n) && c.hasOwnWord(n) }
 
 // speaker says what a node's word is worth to this client.
 func (c *core) speaker(n *node) ask.Speaker {
@@ -33,6 +47,10 @@ func pickBelieved[T comparable](ctx context.Context, c *core, try func(context.C
 	var said []answer[T]
 	tally := ask.NewTally(ask.Equal[T])
 	mayAnswer := func(n *node) bool { return c.believesAlone(n) || c.hasOwnWord(n) }
+	list := c.nodes.best
+	if c.options.Node != "" && len(list(c.namedOwn)) == 0 {
+		list = c.nodes.bestOfAll
+	}
 	unasked := func(n *node) bool {
 		return mayAnswer(n) && !slices.ContainsFunc(said, func(a answer[T]) bool { return a.node == n })
 	}
@@ -42,7 +60,7 @@ func pickBelieved[T comparable](ctx context.Context, c *core, try func(context.C
 		if len(said) > 1 {
 			asking, cancel = context.WithTimeout(ctx, attemptTimeout)
 		}
-		a := pick(asking, c.nodes, unasked, try)
+		a := pickAmong(asking, c.nodes, list, hedgeDelay, unasked, try)
 		noThird := a.err != nil && asking.Err() != nil && ctx.Err() == nil
 		cancel()
 		if noThird { // the truth may have moved on between the answers, so the earlier nodes are asked again
@@ -91,14 +109,23 @@ func (r refusals) agreed(c *core) error {
 	return nil
 }
 
-// believed returns a refusal that is enough to end the call, or nil.
+// believed returns a refusal that is enough to end the call, or nil. A named node may decline to serve,
+// and the call has no other route. But that entries are gone is a claim about the log, on which a caller would skip them.
 func (r refusals) believed(c *core) error {
 	for _, a := range r {
-		if c.believesAlone(a.node) {
+		if c.believesAlone(a.node) || c.named(a.node) && !errors.As(a.err, new(*GoneError)) {
 			return a.err
 		}
 	}
 	return r.agreed(c)
+}
+
+// candidates returns the nodes that may still be asked. Once the named node has refused and is not believed, those are all the others.
+func (r refusals) candidates(d *directory, usual nodeLister) nodeLister {
+	if len(r) > 0 && r.believed(d.client) == nil {
+		return d.bestOfAll
+	}
+	return usual
 }
 
 // doubt explains the last refusal, if there is one, in an error that is not final.

@@ -28,7 +28,7 @@ func (f *clientFlags) add(cmd *cobra.Command) {
 	f.cmd = cmd
 	flags := cmd.Flags()
 	flags.StringVar(&f.path, "profile", "", "the `FILE` with the trust root, credentials and addresses (default $KESTREL_PROFILE)")
-	flags.StringVar(&f.options.Node, "node", "", "use only the node with this `NAME`")
+	flags.StringVar(&f.options.Node, "node", "", "use the node with this `NAME`; another hospital's gains no trust by it")
 	flags.DurationVar(&f.options.Timeout, "timeout", 10*time.Second, "give up after this long without progress; 0 is never")
 }
 

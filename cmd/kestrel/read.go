@@ -25,7 +25,7 @@ func readCommand() *cobra.Command {
 		Short: "Print verified entries, in order and with no gaps",
 		Long: "Print verified entries, in order and with no gaps.\n\n" +
 			"With --hospital or --key, the command checks the entries against the range's outlines, so none is left out.\n" +
-			"With --node too, it fetches no outlines, which is quicker and rests on that node's word.\n" +
+			"With your own hospital's --node, it fetches no outlines, which is quicker and rests on that node's word.\n" +
 			"A scoped key is given only its hospital's entries, and others' on its patients. --last counts every entry of the log.",
 		Example: "  kestrel read --fresh --last 10\n  kestrel read --key patient-17 --receipts proofs\n  kestrel read --from 5000 --follow --raw",
 		Args:    cobra.NoArgs,

@@ -5,7 +5,7 @@ package ask
 // A Speaker is a node that has answered, as the asker sees it.
 type Speaker struct {
 	Hospital string // empty if unknown
-	Own      bool   // it is of the asker's hospital, or the asker chose it
+	Own      bool   // it is of the asker's hospital
 	Sole     bool   // all the acceptors are one hospital's, so there is no second to ask
 }
 

@@ -148,6 +148,8 @@ func (m *Packer) lookUp(t lookupTarget, entries []*entry) {
 			m.answer(e, Answer{Err: ErrStopped})
 		case !answered:
 			unsettled = append(unsettled, e)
+		case denied && !from.Suffices() && m.config.Tied:
+			m.answer(e, Answer{Err: ErrUntraceable})
 		case denied && !from.Suffices() && !from.Seconds(e.deniedBy):
 			e.deniedBy, e.toldConflict = hospital, toldConflict
 			unsettled = append(unsettled, e)

@@ -29,8 +29,8 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | The scrub reads little of a busy log's archive | tried, and failed | [A higher rate broke a fault test's limit, and read 22 blocks of 246](archive/bug-scrub-reads-little.md) |
 | A new node uses a copied index before it has checked it | partly fixed | [The copy is checked afterwards](storage/bug-copied-index-is-unchecked.md). The rest was only reasoned about |
 | A reader can skip entries that are left | tried, and failed | [Naming an earlier start broke promise 50](storage/bug-gone-skips-what-is-left.md) |
-| One node can leave an entry out of a lookup | partly fixed | [The Go and Python clients ask a second hospital](client/bug-lookup-taken-on-trust.md#the-clients-own-node). The rest was only reasoned about |
-| Two hospitals can hide an entry from a scoped client | partly fixed | [Fixed if its own node is heard](scopes/bug-client-took-two-words-against-its-own-node.md). The rest was only reasoned about |
+| One node can leave an entry out of a lookup | fixed, but for a limit | [Naming another hospital's node gives it no trust](client/bug-named-node-was-trusted.md) |
+| Two hospitals can hide an entry from a scoped client | fixed | [It joins most acceptors' answers](scopes/bug-client-took-two-words-against-its-own-node.md#with-no-word-from-its-own-node) |
 | A liar can make a JSON caller's fresh read stale | no fix is possible, as shown | [The caller checks no signature, and gets the same bytes](client/bug-named-nodes-word.md) |
 | A lost segment can cost the entries after it | partly fixed | [A restore passes one lost object, and saves what it gives up](recovery/bug-lost-outline-stops-a-restore.md#what-is-left). The rest was only reasoned about |
 | `kestrel orphans` can miss a declared loss | partly fixed | [Fixed if a folder shows the loss](recovery/bug-orphans-silent-on-a-declared-loss.md). The rest was only reasoned about |

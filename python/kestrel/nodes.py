@@ -85,7 +85,7 @@ class Nodes:
         self._thread = threading.local()
         self._prove_acceptors = prove_acceptors
         self._acceptors, self._proved_at = {}, -math.inf
-        self._trusted = trusted  # the name of a node that is taken for a member
+        self._trusted = trusted  # the name of the node to try first, which is taken for a member if it is of the client's hospital
         self._witnesses = []  # the latest lists of acceptors
         self._known = {a: Node(a) for a in profile.remembered()[:MAX_LISTED] + profile.addresses}
         self._barred = set()  # names
@@ -143,13 +143,13 @@ class Nodes:
     def require_word(self, node, seconds):
         """Raises TryAnother unless a node that has answered is known to be a member."""
         if not self._has_word(node, seconds):
-            raise TryAnother("too few acceptors have confirmed that it is a member; if they are out of reach, give it as trust_node")
+            raise TryAnother("too few acceptors have confirmed that it is a member; if they are out of reach, give your own hospital's node as trust_node")
 
     def is_barred(self, name: str) -> bool:
         return name in self._barred
 
     def is_trusted(self, node):
-        return node.name == self._trusted
+        return node.name == self._trusted and node.hospital == self._profile.hospital
 
     def has_own_word(self, node: Node, seconds: float) -> bool:
         """Reports whether a node is trusted, or is a member of the client's hospital that does not just repeat an acceptor."""
@@ -169,8 +169,8 @@ class Nodes:
 
     def _has_word(self, node, seconds):
         """Reports whether a node is a member. If two hospitals do not list it, it must show who the acceptors are."""
-        if self._standing(node.name) is not Standing.UNKNOWN:
-            return self._standing(node.name) is Standing.MEMBER
+        if self._standing(node) is not Standing.UNKNOWN:
+            return self._standing(node) is Standing.MEMBER
         try:
             acceptors = self.acceptors(node, seconds)
         except (Refused, *NODE_FAULTS):
@@ -178,8 +178,8 @@ class Nodes:
         listing = {w.hospital for w in self._witnesses if w.sender in acceptors and node.name in w.names}
         return node.name in acceptors or self._profile.hospital in listing or listing == set(acceptors.values())
 
-    def _standing(self, name):
-        return Standing.MEMBER if name == self._trusted else standing_of(name, self._witnesses)
+    def _standing(self, node):
+        return Standing.MEMBER if self.is_trusted(node) else standing_of(node.name, self._witnesses)
 
     def back_off(self, node, fault):
         node.failed_at = time.monotonic()
@@ -222,7 +222,7 @@ class Nodes:
                 raise TryAnother("it is not one of the nodes that were wanted")
             if node.name in self._barred or (own and not self._is_own(node)):
                 raise TryAnother("it is barred, or is another hospital's")
-            if method != "Members" and self._is_own(node) and self._standing(node.name) is Standing.GONE:
+            if method != "Members" and self._is_own(node) and self._standing(node) is Standing.GONE:
                 raise TryAnother("the acceptors do not list it as a member")
             connection.sock.settimeout(seconds)
             connection.request("POST", f"/kestrel.v1.Log/{method}", json.dumps(request).encode(),
@@ -255,7 +255,7 @@ class Nodes:
     def _ranked(self):
         """Returns the nodes in the order to try them."""
         def rank(node):
-            return in_backoff(node), not node.listed, node.spare, not self._is_own(node), node.failed_at
+            return in_backoff(node), node.name != self._trusted, not node.listed, node.spare, not self._is_own(node), node.failed_at
 
         with self._lock:
             nodes = [node for node in self._known.values() if node.name not in self._barred]

@@ -7,6 +7,7 @@ import json
 import math
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 from unittest import mock
 
 import kestrel
@@ -123,3 +124,37 @@ class ScopedTest(unittest.TestCase):
         self.assert_reads()
         for liar in ("n1", "n2", "n3"):
             self.assert_cannot_hide(liar)
+
+
+@needs_cluster
+class NoOwnNodeTest(unittest.TestCase):
+    def test_no_two_acceptors_can_hide_an_entry_though_one_is_named(self) -> None:
+        cluster = Cluster(self.addCleanup, "--scoped", "1", "--spares", "0", "--acceptors", "5")
+        scoped = json.loads(cluster.dev("status", "--json"))["scoped"][0]
+        for profile in scoped["profile"], cluster.profile:
+            with kestrel.Client(profile) as writing:
+                writing.writer(timeout=HANG_SECONDS).append(b"order", "ann", timeout=HANG_SECONDS)
+        cluster.dev("stop", scoped["node"])
+        for named in None, "n1":
+            with self.subTest(named), kestrel.Client(scoped["profile"], trust_node=named) as client:
+                self.assert_finds_both(client)
+
+    def assert_finds_both(self, client: kestrel.Client) -> None:
+        liars: set[str] = set()
+        call = client._nodes.call
+
+        def hiding(node: kestrel.nodes.Node, method: str, *args: Any, **options: Any) -> Any:
+            answer = call(node, method, *args, **options)
+            if method in ("Lookup", "ReadPage") and len(liars) < 2:  # the first two that answer
+                liars.add(node.name)
+            if node.name in liars and answer.get("selection"):
+                answer["selection"]["packs"] = []
+            return answer | {"selections": []} if node.name in liars else answer
+
+        with mock.patch.object(client._nodes, "call", hiding):
+            self.assertEqual([r.position for r in client.lookup("ann", timeout=HANG_SECONDS).receipts], [0, 1])
+            liars.clear()
+            page = kestrel.client.Page([], 1, None)
+            while page.next == 1:
+                page = client._await_page(page, HANG_SECONDS)
+            self.assertEqual([r.position for r in page.receipts], [1])

@@ -36,7 +36,7 @@ An independent check saw those tests fail without the fix, and found no way to l
 That half is now enforced on the socket, and any answer must come at 8 KB a second once it has had twice its timeout (`test_another_hospital_cannot_hold_a_lookup_beyond_its_timeout`,
 `test_a_node_that_sends_a_byte_at_a_time_is_left`). So a slower link serves no large answer. By reading, a node that keeps up that rate can still hold other calls beyond their timeouts, for up to 64 MB an answer.
 
-**Still open.** A caller that asks one node has that node's word: `TestKnownBugTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup`. That is `--node`, `trust_node`, `OwnWord` and plain JSON.
+**What was left**, and is [now narrower](bug-named-node-was-trusted.md). A caller that asks one node has that node's word: `TestLimitTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup`. That is `--node`, `trust_node`, `OwnWord` and plain JSON.
 Two liars together can do the same to any client. No signed block commits to an index, so a short answer is the true one of a log
 in which that entry has another key, and only the outlines of the whole range tell the two apart. An authenticated index would be a new signed format, and none was tried.
 A JSON caller gets proof of freshness only if it sends `Head` a nonce and checks the answer, as Python does.

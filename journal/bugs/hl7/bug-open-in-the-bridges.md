@@ -13,7 +13,7 @@ Independent checks found them all. Unless a row says otherwise, its options were
 | K135: a merge is refused | An entry has one key for good, so to link two needs lookups and conditions over both | `AMergeIsRefused` |
 | K136: plain readers are given consumers' records, and bridges' notes | A read is a prefix of the log with no gap, and readers check that | `PlainReadersAreGivenConsumersRecords` |
 | K90: a client that was long off cannot connect while the archive is away | It takes no head without a descent to the last that it saw. Without that it could go on in a fork | none: with three acceptors that had dropped the client's last block, and the archive's folder renamed, its append succeeded |
-| K37: one node's word can leave an entry out for a JSON caller, or a bridge's write | A JSON caller talks to one node. A hospital's own node [can make its bridges' writes land anyway](../fhir/bug-write-was-answered-with-a-replaced-version.md) | `TestKnownBugTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup` |
+| K37: one node's word can leave an entry out for a JSON caller, or a bridge's write | A JSON caller talks to one node. A hospital's own node [can make its bridges' writes land anyway](../fhir/bug-write-was-answered-with-a-replaced-version.md) | `TestLimitTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup` |
 
 K115 is no hang. Text straight after a frame's end makes that end a stray byte, so the bridge reads on, and answers `AR` when the frame's 30 s are over.
 `TestTextAfterAFrameIsAnsweredWhenItsTimeIsOver` shows that.

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/kestrel/ledger"
+)
+
+// lookupPages are several nodes' answers for one page of a lookup.
+type lookupPages []answer[*History]
+
+func (pages lookupPages) panel() (p panel) {
+	for _, page := range pages {
+		p = append(p, page.node)
+	}
+	return p
+}
+
+// believedPage returns the start of a key's history, on the word of a [panel].
+func (c *reading) believedPage(ctx context.Context, asked pageRequest, asOf ledger.Mark, options LookupOptions, dog *watchdog) (*History, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began := time.Now()
+	ask := func(ctx context.Context, n *node) (*History, error) {
+		terms := lookupTerms{0, options.Partial && (c.named(n) || time.Since(began) > partialAfter), options.User, options.Purpose, options.OwedOnly}
+		if options.OwnWord && c.trusts(n) {
+			terms.briefs = options.Briefs
+		}
+		return c.verifier.lookupPage(ctx, n, asked, asOf, terms)
+	}
+	mayAnswer := func(n *node) bool { return (c.named(n) || c.hasOwnWord(n)) && c.servesReads(n) }
+	first := pickAfter(ctx, c.nodes, lookupHedge, mayAnswer, ask)
+	if first.err != nil && c.ownNodeInDoubt() {
+		return nil, noting(first.err, errNoStanding)
+	} else if first.err != nil || c.suffices(panel{first.node}, options.OwnWord) {
+		return first.value, first.err
+	}
+	pages := lookupPages{first}
+	for !c.suffices(pages.panel(), options.OwnWord) {
+		dog.feed() // on a thin link, the last page may have taken all the time
+		next := pickFor(ctx, c.core, pages.panel(), ask)
+		if next.err != nil || len(next.value.Briefs) > 0 { // the own node was only slow, and may be unable to read the entries
+			return next.value, next.err
+		}
+		pages = append(pages, next)
+	}
+	c.blameDawdlers(pages)
+	return c.join(c.reachFurther(ctx, pages, ask), asOf), nil
+}
+
+// furthest sorts pages by how far back they reach, and returns the fewest of the first whose nodes suffice.
+func (c *reading) furthest(pages lookupPages) lookupPages {
+	slices.SortStableFunc(pages, func(a, b answer[*History]) int { return cmp.Compare(a.value.CompleteFrom, b.value.CompleteFrom) })
+	for count := 1; count < len(pages); count++ {
+		if c.suffices(pages[:count].panel(), true) { // a hospital may keep more history than the acceptors do
+			return pages[:count]
+		}
+	}
+	return pages
+}
+
+// reachFurther asks one more node if the pages differ on where the history begins. One node's word must not make it incomplete.
+func (c *reading) reachFurther(ctx context.Context, pages lookupPages, ask func(context.Context, *node) (*History, error)) lookupPages {
+	believed := c.furthest(pages)
+	agree := believed[0].value.CompleteFrom == believed[len(believed)-1].value.CompleteFrom
+	if agree || len(c.nodes.bestOfAll(c.strengthens(pages.panel()))) == 0 {
+		return pages
+	}
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	if another := pickFor(ctx, c.core, pages.panel(), ask); another.err == nil && len(another.value.Briefs) == 0 {
+		return append(pages, another)
+	}
+	return pages
+}
+
+// join returns every entry that any page has, over the positions that enough of them cover.
+func (c *reading) join(pages lookupPages, asOf ledger.Mark) *History {
+	believed := c.furthest(pages)
+	h := &History{AsOf: asOf, CompleteFrom: believed[len(believed)-1].value.CompleteFrom}
+	for _, page := range pages {
+		h.AsOf.Position = max(min(h.AsOf.Position, page.value.AsOf.Position), h.CompleteFrom)
+		h.Sources = append(h.Sources, page.value.Sources...)
+		h.Entries = append(h.Entries, page.value.Entries...)
+	}
+	h.Entries = slices.DeleteFunc(h.Entries, func(e Entry) bool { return e.Position < h.CompleteFrom || e.Position >= h.AsOf.Position })
+	slices.SortFunc(h.Entries, func(a, b Entry) int { return cmp.Compare(a.Position, b.Position) })
+	h.Entries = slices.CompactFunc(h.Entries, func(a, b Entry) bool { return a.Position == b.Position })
+	return h
+}
+
+var errDawdles = errors.New("it ended a page of a lookup early, with nothing in it")
+
+// blameDawdlers has other nodes asked for the next page. A lookup goes only as far as the shortest of its pages,
+// so a liar could otherwise lead it through the log one position at a time.
+func (c *reading) blameDawdlers(pages lookupPages) {
+	for _, page := range pages {
+		longer := func(other answer[*History]) bool { return page.value.AsOf.Position < other.value.AsOf.Position }
+		if len(page.value.Entries) == 0 && slices.ContainsFunc(pages, longer) {
+			_ = c.nodes.blame(page.node, errDawdles)
+		}
+	}
+}
