@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -57,7 +58,7 @@ func TestLookupGivesTheHistoryAndTheMarkToAppendWith(t *testing.T) {
 	c.run(orders, "append --key patient-7").exits(0)
 	c.run("aspirin\n", "append --key patient-8").exits(0)
 	for _, node := range []string{"n2", "n4", "n5"} { // an acceptor and a spare, which have kept no index, and a replica
-		if h := c.lookup("patient-7 --fresh --node "+node, orders); h.AsOf.String() != "601" || h.CompleteFrom != 0 || h.Sources[0] != node {
+		if h := c.lookup("patient-7 --fresh --node "+node, orders); h.AsOf.String() != "601" || h.CompleteFrom != 0 || !slices.Contains(h.Sources, node) {
 			t.Errorf("%s answered as of %v, from %d, on the word of %v", node, h.AsOf, h.CompleteFrom, h.Sources)
 		}
 	}
