@@ -11,6 +11,17 @@ import (
 	"example.com/kestrel/internal/tools/cli"
 )
 
+// swapOverThinLinks gives each list of swaps as one command, and erases its leavers as soon as that ends.
+func (f forked) swapOverThinLinks(commands [][]string) {
+	check(f.t, f.SetLink([]string{"n1", "n2", "n3"}, []string{"n4", "n5", "n6"}, faults.Link{BytesPerSecond: 500 << 10}))
+	for _, swaps := range commands {
+		f.run("", append([]string{"member", "replace"}, swaps...)...).exits(cli.ExitDone)
+		for _, swap := range swaps {
+			check(f.t, f.Scrap(swap[:len("n1")]))
+		}
+	}
+}
+
 // The leavers go as soon as they may, while the newcomers' copies take seconds. One of two stores is lost just after.
 // An only store is lost as soon as the status is healthy and notes no restocking, since no release waits for the newcomers' copies.
 func TestQuickSwapsLeaveEveryRetainedEntryOnAnAcceptor(t *testing.T) {
@@ -30,18 +41,37 @@ func TestQuickSwapsLeaveEveryRetainedEntryOnAnAcceptor(t *testing.T) {
 			t.Parallel()
 			f := startFaulty(t, faults.Options{Spares: 3, Archive: true, OneStore: story.oneStore, Retain: story.retain})
 			orders := f.archiveOrders(400)
-			check(t, f.SetLink([]string{"n1", "n2", "n3"}, []string{"n4", "n5", "n6"}, faults.Link{BytesPerSecond: 500 << 10}))
-			for _, swaps := range story.swaps {
-				f.run("", append([]string{"member", "replace"}, swaps...)...).exits(cli.ExitDone)
-				for _, swap := range swaps {
-					check(t, f.Scrap(swap[:len("n1")]))
-				}
-			}
+			f.swapOverThinLinks(story.swaps)
 			if story.oneStore {
 				f.awaitStatus("the newcomers have their copies", func(s *client.Status) bool {
 					return s.Healthy && (story.retain == 0 || !strings.Contains(strings.Join(s.Archive.Caveats, "\n"), "is restocking"))
 				})
 			}
+			check(t, f.SetArchiveDown(true))
+			f.mustRead(orders)
+		})
+	}
+}
+
+// Until two hospitals sign for one copy, an only store stands in for no node. So it may be lost as soon as the leavers have gone.
+func TestQuickSwapsLeaveNoEntryToAStoreThatIsOnlyABackup(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	for name, story := range map[string]struct {
+		retain int64
+		swaps  [][]string
+	}{
+		"in turn, with a limit":   {1 << 30, [][]string{{"n1=n4"}, {"n2=n5"}, {"n3=n6"}}},
+		"together, with no limit": {0, [][]string{{"n1=n4", "n2=n5", "n3=n6"}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFaulty(t, faults.Options{Spares: 3, Archive: true, OnlyABackup: true, Retain: story.retain})
+			orders := f.appendOrders(400)
+			await(t, "the store has the orders", func() bool {
+				return kestrel(t, "", "archive", "read", "--raw", "--genesis", f.GenesisPath(), "file://"+f.ArchiveDir()).stdout == orders
+			})
+			f.swapOverThinLinks(story.swaps)
 			check(t, f.SetArchiveDown(true))
 			f.mustRead(orders)
 		})

@@ -23,7 +23,8 @@ func lookupCommand() *cobra.Command {
 			"Each entry is proved to hold its position. That none is left out is the word of two hospitals' nodes,\n" +
 			"or of the one that --node names. The answer names them, and says from which position it is complete.\n" +
 			"If that is later than --from, it gives no mark, and fails.\n\n" +
-			"A scoped key needs --user and --purpose for a patient who is not its hospital's. Every lookup is recorded.",
+			"A scoped key needs --user and --purpose for entries that its hospital is not owed, such as those from before\n" +
+			"it gained the patient. Every lookup is recorded.",
 		Example: "  kestrel lookup patient-17 --fresh\n  kestrel lookup patient-17 --receipts proofs --json\n" +
 			"  kestrel lookup patient-52 --user nurse-204 --purpose 'emergency admission'",
 		Args: cobra.ExactArgs(1),

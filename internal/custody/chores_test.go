@@ -220,3 +220,17 @@ func TestADropThatWaitsLongForItsReadingIsReported(t *testing.T) {
 	r.readAll(nil)
 	r.wantSaid(r.verdict().Problems, "")
 }
+
+// A node learns what bodies a file holds only when that file's turn comes.
+func TestUntilTheSwitchWhatANodeTurnsOutToHoldBelowIsReadBackToo(t *testing.T) {
+	all, rotten := blocks(1, 3000), blocks(100, 100)
+	r := oldRig(t, 5)
+	r.give(Holding{Due: all.Minus(rotten)})
+	r.readAll(rotten)
+	r.want("what may go", r.verdict().MayDrop(all, true), all.Minus(rotten))
+	r.give(Holding{Due: all})
+	r.tick()
+	r.want("what may go before another reading", r.verdict().MayDrop(all, true), all.Minus(rotten))
+	r.readAll(rotten)
+	r.want("and after it", r.verdict().MayDrop(all, true), all.Minus(rotten))
+}

@@ -44,6 +44,46 @@ func TestAResendLandsOnce(t *testing.T) {
 	}
 }
 
+// Nothing tells such a resend from a racer, so it is told that its request is in the log, and is not acknowledged.
+func TestAResendWithNoKeyLandsOnce(t *testing.T) {
+	for _, when := range []string{"before", "after", "never"} {
+		l := new(fakeLog)
+		late := func() {}
+		lose := func(land func()) {
+			switch when {
+			case "before":
+				land()
+			case "after":
+				late = land
+			}
+		}
+		resent := func(r reply, status int) {
+			if t.Helper(); when == "before" {
+				r.is(409, "in the log already")
+			} else {
+				r.is(status)
+			}
+		}
+		first, second := l.bridge(t, "north"), l.bridge(t, "north")
+		l.intercept = lose
+		first.create(orderFor(ann)).is(503, "outcome is unknown")
+		resent(second.create(" "+orderFor(ann)), 201)
+		late()
+		first.create(orderFor(ann)).is(409, "in the log already")
+		l.has(t, 1)
+
+		id := first.create(order("1")).is(201).id()
+		l.intercept = lose
+		first.update(id, "on-hold", `If-Match: W/"1"`).is(503)
+		resent(second.update(id, "on-hold", `If-Match: W/"1"`), 200)
+		second.update(id, "cancelled", `If-Match: W/"2"`).is(200, `"versionId":"3"`)
+		late()
+		first.update(id, "on-hold", `If-Match: W/"1"`).is(409, "in the log already")
+		first.get("MedicationRequest/"+id).is(200, "cancelled")
+		l.has(t, 4)
+	}
+}
+
 func TestWhatMakesTwoCreatesOne(t *testing.T) {
 	l := new(fakeLog)
 	north, south := l.bridge(t, "north"), l.bridge(t, "south")
@@ -166,7 +206,8 @@ func TestConditionalUpdate(t *testing.T) {
 		body := strings.Replace(order(number), "active", status, 1)
 		return b.do(http.MethodPut, "MedicationRequest?identifier=urn:orders|"+number, body, headers...)
 	}
-	put("1", "active", `If-Match: W/"1"`).is(503)
+	put("1", "active", `If-Match: W/"1"`).is(503, "may yet land") // so no 412, which would promise that it never does
+	l.has(t, 0)
 	id := put("1", "active").is(201).id()
 	put("1", "active").is(200, `"versionId":"1"`)
 	put("1", "cancelled").is(200, id, `"versionId":"2"`)

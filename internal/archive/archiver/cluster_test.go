@@ -37,6 +37,9 @@ type cluster struct {
 	stores []string // names
 	strict bool     // the nodes have the default settings, and so do not rely on a folder
 	query  string   // of each address
+	copies int      // in the settings; 0 is the default
+
+	configure func(node int, config *Config) // may be nil
 
 	mu       sync.Mutex
 	log      *ledgertest.Log
@@ -123,10 +126,15 @@ func (c *cluster) start() {
 		for _, name := range c.stores {
 			stores[name] = c.open(name)
 		}
-		a := New(Config{
+		config := Config{
 			Stores: archive.SetOf(stores, c.membership), Lineage: c.log.Lineage, Key: c.log.Nodes[i].Private, Logger: slog.New(slog.DiscardHandler), Chain: chain{c},
 			Deletable: !c.strict, Status: func() *paxos.Status { return c.status(i) }, Send: func(to ledger.Key, frame []byte) { go c.deliver(i, to, frame) },
-		})
+			Copies: c.copies,
+		}
+		if c.configure != nil {
+			c.configure(i, &config)
+		}
+		a := New(config)
 		ctx, cancel := context.WithCancel(c.Context())
 		var running sync.WaitGroup
 		running.Go(func() { a.Run(ctx) })

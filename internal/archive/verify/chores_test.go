@@ -230,3 +230,44 @@ func TestAnExpiryIsNotDeclaredOnceTheClockIsSetRight(t *testing.T) {
 		})
 	}
 }
+
+func TestOneSoundSnapshotIsStoredWhateverALiarPuts(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.grow(1, both...)
+		snapshot := w.checkpoint()
+		w.snapshot = nil
+		w.start(0, 1, 2)
+		time.Sleep(2 * snapshotEvery)
+		lie := &state.Snapshot{Height: snapshot.Height, Chunks: []state.Chunk{state.NewChunk([]byte("false"))}}
+		w.must(w.open(first).PutSnapshot(w.Context(), markers[first], 0, lie))
+		w.locked(func() { w.snapshot = snapshot })
+		time.Sleep(time.Minute)
+		reader, _ := w.alone(first)
+		names, err := reader.Snapshots(w.Context())
+		w.must(err)
+		sound := slices.DeleteFunc(names, func(n archive.Name) bool { _, err := reader.Snapshot(w.Context(), n); return err != nil })
+		if len(sound) != 1 {
+			w.Errorf("the store has %d sound snapshots", len(sound))
+		}
+	})
+}
+
+// A node finds what may have expired by bisection. A header that it cannot read must not send that too high.
+func TestABlockThatANodeCannotDateDoesNotPassForExpired(t *testing.T) {
+	for _, stores := range [][]string{both, nil} {
+		t.Run(fmt.Sprint("in the stores ", stores), func(t *testing.T) {
+			simulate(t, func(w *world) {
+				w.settings = "?expire=720h"
+				w.grow(6, stores...)
+				for _, lacked := range []ranges.Ranges{run(w.top()/2+1, w.top()/2+1), run(3, w.top()/2+1), run(1, w.top())} {
+					w.headers = run(1, w.top()).Minus(lacked)
+					v := w.verifier(0)
+					v.findExpired(w.Context())
+					if _, below := v.Declared(); below > 1 {
+						w.Errorf("without the headers of %v, it declares the blocks below %d expired", lacked, below)
+					}
+				}
+			})
+		})
+	}
+}

@@ -47,6 +47,8 @@ type Options struct {
 	Archive bool
 	// OneStore makes that folder the only store, so that its faults leave no other copy. Otherwise a second is out of their reach.
 	OneStore bool
+	// OnlyABackup makes it the only store too, and leaves the log's copies at two. So no entry leaves the nodes.
+	OnlyABackup bool
 	// ReplaceAfter is how long a member may be dead before a spare takes over; 0 is never.
 	ReplaceAfter time.Duration
 	// OneCopy sets [link] one_copy on every node.
@@ -99,6 +101,8 @@ func (c *Cluster) found(ctx context.Context, o Options) (err error) {
 		options.Archive = "file://" + c.path(archiveLink)
 		if o.OneStore {
 			options.Copies = 1
+		} else if o.OnlyABackup {
+			options.Copies = 2
 		}
 		if err := errors.Join(os.Mkdir(c.ArchiveDir(), 0o700), c.SetArchiveDown(false)); err != nil {
 			return err

@@ -30,7 +30,7 @@ func init() {
 		"rot-after-a-check":  ofStores(rotAfterACheck, scrubOften, fewWriteAllOff),
 		"lasting-damage":     ofStores(lastingDamage, scrubOften),
 		"lasting-refusal":    ofStores(lastingRefusal, scrubOften, oneKeepsMore),
-		"sealing":            ofStores(sealHeaders, guardStores),
+		"sealing":            ofSoundStores(sealHeaders, guardStores),
 	})
 	liars["drops-wait-for-a-reading"] = change{"custody/verdict.go", "if m.log.Membership.ReadsBack() {", "if PLANTED || m.log.Membership.ReadsBack() {"}
 	maps.Copy(bugs, map[string]bug{
@@ -63,6 +63,14 @@ func init() {
 
 // ofStores is a story that ends with its trouble. The usual bounds on costs are for stores that are sound throughout.
 func ofStores(trouble func(*cluster), adjustments ...func(*cluster)) story {
+	return ofSoundStores(func(c *cluster) {
+		trouble(c)
+		panic(cutShort{})
+	}, adjustments...)
+}
+
+// ofSoundStores is a story that is held to all the usual bounds after its trouble.
+func ofSoundStores(trouble func(*cluster), adjustments ...func(*cluster)) story {
 	return story{
 		long: true,
 		layout: layout{shares: fourHospitals, adjust: func(c *cluster) {
@@ -71,10 +79,7 @@ func ofStores(trouble func(*cluster), adjustments ...func(*cluster)) story {
 				adjust(c)
 			}
 		}},
-		trouble: func(c *cluster) {
-			trouble(c)
-			panic(cutShort{})
-		},
+		trouble: trouble,
 	}
 }
 
