@@ -112,7 +112,7 @@ With a trim that rests on one store alone, no entry is lost until a node's disk 
 | 3 in 8,000 | after a recovery, trims stopped for good. The leader's lowest attested run reached below `KeepFrom`, where no other node had the signatures, so it found no witnesses | a run is cut at `KeepFrom`. The first cure only put wholly older runs last, and a later seed failed again |
 | 2 in 700 | after a store had allowed deletes, an acceptor went on reading back blocks that the others had trimmed | it reads only what is above `KeepFrom` |
 
-Three alarms were the model's own. It took the trim above for a breach. And its check of stocking passed over the newest objects by count, where the real one goes by the block that began the departure. And it gave an idle log a fixed 20 s to come to rest, where a slow store's last readings took longer; it now waits for 30 s of quiet.
+Three alarms were the model's own. It took the trim above for a breach. And its check of stocking passed over the newest objects by count, where the real one goes by the block that began the departure. And it gave an idle log a fixed 20 s to come to rest, where a slow store's last readings took longer; tasks may now go on until there are 30 s of quiet.
 
 ## Given up
 

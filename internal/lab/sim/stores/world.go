@@ -30,6 +30,8 @@ const (
 	faultsFor = 100 * time.Second
 	// settleWithin bounds the time from the last fault until all is in order.
 	settleWithin = 150 * time.Second
+	// quietWithin bounds the time from then until the last block or report.
+	quietWithin = 20 * time.Second
 	// restFor is how long nothing must then happen. It is longer than any timer of an idle machine.
 	restFor = 30 * time.Second
 )
@@ -149,8 +151,10 @@ func (w *World) unsettled() string {
 }
 
 // rest requires that a log with no entries comes to make no blocks, tasks or reports.
+// Only tasks may go on beyond quietWithin, since a node reads what it has been told of one after another.
 func (w *World) rest() {
 	activity := func() [3]int { return [3]int{int(w.log.height), w.Counts["task"], w.Counts["report"]} } //nolint:gosec // small
+	w.runUntil(w.now+quietWithin, nil)
 	last, since := activity(), w.now
 	rests := func() bool {
 		if now := activity(); now != last {
@@ -158,7 +162,7 @@ func (w *World) rest() {
 		}
 		return w.now >= since+restFor
 	}
-	if before := last; !w.runUntil(w.now+settleWithin, rests) {
+	if before := last; !w.runUntil(w.now+settleWithin-quietWithin, rests) || last[0] != before[0] || last[2] != before[2] {
 		w.fail("an idle log is still at work: its blocks, tasks and reports went from %v to %v", before, last)
 	}
 }
