@@ -63,7 +63,7 @@ It stages no power cut. It, and the tests of the false snapshot and the undated 
 - `TestLookupsOutsideAScopeAreLimited` makes its last patient the hospital's own, since a key at its limit is now refused every stranger. `TestProbesOfStrangersAreLimited` holds that.
 - **The three fuzz tests of frames** allow two encodings only in the tagged fields at the end. A rule that those keep their values was tried, and taken out: a reader bounds the time in a `Room`.
 - **The judge in `outside`** allows a second note for each FHIR key, and no longer takes a refused lookup's line for an answered one's.
-- **The planted edits** follow moved text. Four went with their subjects, and `uploader-is-believed` and `one-store-will-do` stand in for those of the reading before a drop.
+- **The planted edits** follow moved text. Five went with their subjects, and `uploader-is-believed` and `one-store-will-do` stand in for those of the reading before a drop.
 - The stories of rot now speed the scrub up, since a drop no longer finds rot. `TestLimitADropDoesNotSeeRotThatNoOneHasFound` shows that limit.
 - `TestConditionalUpdate` gets 503 where it once got 412, since a copy of that update could still land.
 - `judgeArchive` and `mostSent` are stricter than in 55d34d04.
@@ -73,4 +73,4 @@ It stages no power cut. It, and the tests of the false snapshot and the undated 
 - The planted bugs were read, and not run.
 - No test counts the downloads that a run of rotten segments costs, as `TestARunOfRottenSegmentsIsNotFetchedOverAndOver` did for a drop.
 - No test of whole programs releases a leaver while an only store is away, with `copies 1`. `TestWhatANodeKeeps` and `TestAWitnessKeepsALeaverOnlyForBlocksThatMayBeInNoStore` hold the two halves.
-- The diffs of the Python tests, and of the tests of `disclosure` and `scope`, were read only in part or not at all.
+- In the tests of Python, `disclosure` and `scope`, only the removed lines were read.
