@@ -219,9 +219,10 @@ func (t *Links) Code(c *ledger.Codec) {
 		ledger.Uint64(c, &made)
 		if *linker <= last {
 			c.Reject("the linkers are out of order")
-		} else if last = *linker; c.Decoding() {
+		} else if c.Decoding() {
 			t.today[*linker] = made
 		}
+		last = *linker
 	})
 	if len(t.open)%linkBytes != 0 || len(t.open) >= pageLinks*linkBytes || len(t.full) > MaxLinkPages {
 		c.Reject("the pages of links are malformed")
