@@ -1,8 +1,6 @@
 package custody
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -11,11 +9,10 @@ import (
 )
 
 const (
-	// The replicas that archive are the first few in the membership, and few are of any one hospital.
-	maxReplicas           = 32
-	maxReplicasOfHospital = 2
 	// With fewer replicas than this the acceptors share the work, for each replica's share would fill its link.
 	enoughReplicas = 4
+	// hospitalsAcrossDeals must vouch for a block from before the present deal. One of them is honest, whichever two are not.
+	hospitalsAcrossDeals = 3
 )
 
 // Archivers are the nodes that work on one store, and whose word on that store counts.
@@ -24,20 +21,19 @@ type Archivers struct {
 	membership *state.Membership
 	leader     ledger.Key
 	store      string
-	deal       deal
+	deal       state.Deal
 
 	all       []ledger.Key          // with leavers, whose signatures still count
 	first     []ledger.Key          // take the work in turn
 	reserves  []ledger.Key          // stand in after all of those
 	acceptors []ledger.Key          // with leavers, who witness until the next round
 	hospitals map[ledger.Key]string // of all
-	sole      string                // the hospital of every acceptor, if there is one
 	offset    uint64                // where this store's rota begins, so that two stores' turns fall on different links
 }
 
 // NewArchivers returns those of a store, under the leader of the last committed block.
 func NewArchivers(membership *state.Membership, leader ledger.Key, store string) *Archivers {
-	a := &Archivers{membership: membership, leader: leader, store: store, hospitals: map[ledger.Key]string{}}
+	a := &Archivers{membership: membership, leader: leader, store: store, deal: membership.Deal(), hospitals: map[ledger.Key]string{}}
 	followers := a.enlist()
 	if len(a.first) < enoughReplicas {
 		a.first = append(a.first, followers...)
@@ -45,52 +41,28 @@ func NewArchivers(membership *state.Membership, leader ledger.Key, store string)
 		a.reserves = append(followers, a.reserves...)
 	}
 
-	seats := map[string]bool{}
-	for _, m := range membership.Acceptors() { // revoked ones too, so that no revocation weakens the rule
-		seats[m.Enrolment.Hospital] = true
-		a.sole = m.Enrolment.Hospital
-	}
-	if len(seats) > 1 {
-		a.sole = ""
-	}
-
-	workers := slices.Concat(a.first, a.reserves)
-	a.deal.stores = storeNames(membership)
-	for _, node := range workers {
-		a.deal.hospitals = append(a.deal.hospitals, a.hospitals[node])
-	}
-	slices.Sort(a.deal.hospitals)
-	a.deal.hospitals = slices.Compact(a.deal.hospitals)
-	if stores := len(a.deal.stores); stores > 1 {
-		place := max(0, slices.Index(a.deal.stores, store))
+	if stores := len(a.deal.Stores); stores > 1 {
+		place := max(0, slices.Index(a.deal.Stores, store))
 		a.offset = uint64(max(place, place*len(a.first)/(2*stores))) //nolint:gosec // not negative
-		a.dropUnpaired(workers)
+		a.dropUnpaired(slices.Concat(a.first, a.reserves))
 	}
 	return a
 }
 
 // enlist sorts the members into the lists. It returns the acceptors other than the leader, which it puts in no rota.
 func (a *Archivers) enlist() (followers []ledger.Key) {
-	replicas := map[string]int{}
-	for i := range a.membership.Members {
-		m := &a.membership.Members[i]
-		key, hospital := m.Key(), m.Enrolment.Hospital
+	for m := range a.membership.Archivers() {
+		key := m.Key()
 		switch {
-		case !m.Seated() && (!m.Relayed() || m.GatewayOnly || len(a.first) == maxReplicas), a.membership.IsRevoked(key):
-			continue
 		case m.Acceptor && key == a.leader:
 			a.reserves = append(a.reserves, key)
 		case m.Acceptor:
 			followers = append(followers, key)
-		case m.IsLeaver():
-		case m.Relayed() && m.HasArchive && replicas[hospital] < maxReplicasOfHospital:
-			replicas[hospital]++
+		case !m.IsLeaver():
 			a.first = append(a.first, key)
-		default:
-			continue
 		}
 		a.all = append(a.all, key)
-		a.hospitals[key] = hospital
+		a.hospitals[key] = m.Enrolment.Hospital
 		if m.Acceptor || m.IsLeaver() {
 			a.acceptors = append(a.acceptors, key)
 		}
@@ -121,7 +93,8 @@ func (a *Archivers) Suits(membership *state.Membership, leader ledger.Key) bool 
 		return a.leader == leader
 	}
 	sameMembers := len(old.Members) == len(membership.Members) && &old.Members[0] == &membership.Members[0]
-	return sameMembers && len(old.Revoked) == len(membership.Revoked) && a.leader == leader && slices.Equal(a.deal.stores, storeNames(membership))
+	return sameMembers && len(old.Revoked) == len(membership.Revoked) && old.DealtAt == membership.DealtAt &&
+		a.leader == leader && slices.Equal(a.deal.Stores, storeNames(membership))
 }
 
 // Has reports whether a node is an archiver.
@@ -139,19 +112,58 @@ func (a *Archivers) First() []ledger.Key { return a.first }
 // Acceptors returns the archivers that may be asked to witness.
 func (a *Archivers) Acceptors() []ledger.Key { return a.acceptors }
 
-// Pairs reports whether the word of two nodes is enough for this store. They must be of two hospitals that are dealt to it,
+// Pairs reports whether the word of two nodes is enough for this store, from PairsFrom up. They must be of two hospitals that are dealt to it,
 // unless one hospital has all the acceptors, and so can drop what it likes in any case.
 func (a *Archivers) Pairs(x, y ledger.Key) bool {
 	switch {
 	case !a.Has(x) || !a.Has(y):
 		return false
 	case x == y:
-		return len(a.acceptors) == 1 && a.acceptors[0] == x && a.sole != ""
+		return len(a.acceptors) == 1 && a.acceptors[0] == x && a.deal.Sole != ""
 	case a.hospitals[x] == a.hospitals[y]:
-		return a.hospitals[x] == a.sole
+		return a.hospitals[x] == a.deal.Sole
 	default:
-		return a.deal.gives(a.store, a.hospitals[x], a.hospitals[y])
+		return a.deal.Gives(a.store, a.hospitals[x], a.hospitals[y])
 	}
+}
+
+// PairsFrom returns the lowest block for which a pair's word is enough. The same pair may have vouched for a lower block in another
+// store, under an earlier deal. Where all the stores share their pairs, or one hospital has all the acceptors, there is no deal to guard.
+func (a *Archivers) PairsFrom() ledger.Height {
+	if a.deal.Shares() == 1 || a.deal.Sole != "" {
+		return 0
+	}
+	return a.membership.DealtAt
+}
+
+// DealtAt returns the block at which these archivers' deal began.
+func (a *Archivers) DealtAt() ledger.Height { return a.membership.DealtAt }
+
+// Suffice reports whether the word of some nodes is enough for the blocks from a height up: that of a pair with the first node in it,
+// or below PairsFrom that of any three hospitals. The objects that are no segments go by the height 0.
+func (a *Archivers) Suffice(from ledger.Height, nodes ...ledger.Key) bool {
+	if from >= a.PairsFrom() {
+		return slices.ContainsFunc(nodes, func(node ledger.Key) bool { return a.Pairs(nodes[0], node) })
+	}
+	return len(a.hospitalsOf(nodes)) >= hospitalsAcrossDeals
+}
+
+// Adds reports whether one more node's word would bring that of some others nearer to sufficing.
+func (a *Archivers) Adds(from ledger.Height, nodes []ledger.Key, next ledger.Key) bool {
+	if from >= a.PairsFrom() {
+		return next != nodes[0] && a.Pairs(nodes[0], next)
+	}
+	return a.Has(next) && !slices.Contains(a.hospitalsOf(nodes), a.hospitals[next])
+}
+
+// hospitalsOf returns the different hospitals of those nodes that are archivers.
+func (a *Archivers) hospitalsOf(nodes []ledger.Key) (hospitals []string) {
+	for _, node := range nodes {
+		if hospital, ok := a.hospitals[node]; ok && !slices.Contains(hospitals, hospital) {
+			hospitals = append(hospitals, hospital)
+		}
+	}
+	return hospitals
 }
 
 // Order returns the archivers in the order in which they should take on a turn's work. The
@@ -165,10 +177,11 @@ func (a *Archivers) Order(turn uint64) []ledger.Key {
 	return append(order, rotated(a.reserves, turn)...)
 }
 
-// Checkers is Order for the check of an upload or a copy. It begins half a rotation away, so that a node's uploads and checks alternate.
-func (a *Archivers) Checkers(turn uint64, uploader ledger.Key) []ledger.Key {
+// Checkers is Order for the next check of the blocks from a height up, which the uploader or copier and perhaps a checker have vouched for.
+// It begins half a rotation away, so that a node's uploads and checks alternate.
+func (a *Archivers) Checkers(turn uint64, from ledger.Height, vouched ...ledger.Key) []ledger.Key {
 	order := a.Order(turn + uint64(len(a.first))/2)
-	return slices.DeleteFunc(order, func(node ledger.Key) bool { return node == uploader || !a.Pairs(uploader, node) })
+	return slices.DeleteFunc(order, func(node ledger.Key) bool { return !a.Adds(from, vouched, node) })
 }
 
 func rotated[T any](list []T, by uint64) []T {
@@ -178,55 +191,14 @@ func rotated[T any](list []T, by uint64) []T {
 
 // Caveat says what a small cluster lacks, or is empty. It is the same for every store.
 func (a *Archivers) Caveat() string {
-	hospitals, stores := len(a.deal.hospitals), len(a.deal.stores)
+	hospitals, stores := len(a.deal.Hospitals), len(a.deal.Stores)
 	switch {
-	case a.sole != "":
-		return fmt.Sprintf("every acceptor is of %s, so no second hospital need check the archive: that one alone can have entries dropped", a.sole)
+	case a.deal.Sole != "":
+		return fmt.Sprintf("every acceptor is of %s, so no second hospital need check the archive: that one alone can have entries dropped", a.deal.Sole)
 	case hospitals == 2:
 		return "only two hospitals have nodes, so either can stop the archive"
-	case a.deal.shares() < stores:
+	case a.deal.Shares() < stores:
 		return fmt.Sprintf("%d stores need archivers of %d hospitals for checkers of their own, and there are %d: two hospitals could vouch for more than one store", stores, 2*stores, hospitals)
 	}
 	return ""
-}
-
-// A deal gives each pair of hospitals to one store, so that two corrupt hospitals can vouch for one store at most.
-// Any majority of the hospitals must still have a pair for every store, or an outage that the log survives would stop the trims.
-type deal struct {
-	stores    []string // in the log's order
-	hospitals []string // of the archivers that work, sorted
-}
-
-// manyHospitals is how many there must be for each store, for a draw by hash to leave every majority a pair.
-const manyHospitals = 6
-
-// shares returns into how many shares the pairs can be divided. If there are more stores than that, some have the same share.
-func (d deal) shares() int { return max(1, min(len(d.stores), len(d.hospitals)/2)) }
-
-// gives reports whether two different hospitals are dealt to a store.
-//
-// Many hospitals are dealt by hash, which no change of members alters. Few stand in a ring,
-// and the distance between two gives their store. No majority of a ring avoids any one distance.
-func (d deal) gives(store, x, y string) bool {
-	if d.shares() == 1 {
-		return true
-	} else if len(d.hospitals) >= manyHospitals*len(d.stores) {
-		return store == d.draw(min(x, y), max(x, y))
-	}
-	i, hasX := slices.BinarySearch(d.hospitals, x)
-	j, hasY := slices.BinarySearch(d.hospitals, y)
-	distance := max(i, j) - min(i, j)
-	distance = min(distance, len(d.hospitals)-distance)
-	return hasX && hasY && (distance-1)%d.shares() == slices.Index(d.stores, store)%d.shares()
-}
-
-// draw returns the store with the highest hash, so that a store that comes or goes moves no pair between the others.
-func (d deal) draw(x, y string) (drawn string) {
-	var highest [sha256.Size]byte
-	for _, store := range d.stores {
-		if hash := sha256.Sum256([]byte(x + "\x00" + y + "\x00" + store)); bytes.Compare(hash[:], highest[:]) > 0 {
-			drawn, highest = store, hash
-		}
-	}
-	return drawn
 }

@@ -5,7 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/ledger"
 )
 
@@ -87,5 +90,52 @@ func TestADeadNodesShareIsSpreadOverTheRest(t *testing.T) {
 	}
 	if len(standIns) != 7 {
 		t.Errorf("its stand-ins are %v", standIns)
+	}
+}
+
+func TestTwoHospitalsCannotVouchForBothStoresAcrossANewDeal(t *testing.T) {
+	const dealtAt = trimmed - 4
+	r := newRig(t, 1, "main", "second")
+	vouchFor := func(store string, nodes ...int) ranges.Ranges {
+		r.setHas(store, blocks(1, trimmed-10))
+		for _, node := range nodes {
+			r.vouch(node, job(Read, store, trimmed-9, trimmed, 0), false)
+		}
+		defer r.setHas(store, blocks(1, trimmed))
+		return r.witnessed(state.Stored)
+	}
+	r.want("before the new deal, in main", vouchFor("main", 2, 3), blocks(trimmed-9, trimmed))
+	r.want("and in second", vouchFor("second", 2, 3), nil)
+	r.change(func(m *state.Membership) { m.Members[4].Enrolment.Hospital, m.DealtAt = "h02a", dealtAt }) // it stands between the two in the ring
+	r.want("under the new deal", vouchFor("second", 2, 3), blocks(dealtAt, trimmed))
+	r.want("with a third hospital", vouchFor("second", 2, 3, 5), blocks(trimmed-9, trimmed))
+}
+
+func TestAWordOnBlocksThatAreYetToComeCountsForNothing(t *testing.T) {
+	r := newRig(t, 1, "main", "second")
+	for _, node := range []int{2, 3} {
+		r.vouch(node, job(Read, "main", 2*trimmed, 2*trimmed+5, 0), false)
+	}
+	r.give(Observed{Membership: r.membership, Height: 3 * trimmed, Leader: key(0), Following: true, Seated: true})
+	r.want("stored", r.witnessed(state.Stored), blocks(2*trimmed, 2*trimmed))
+}
+
+func TestWhatIsOlderThanTheDealIsReadBackTwice(t *testing.T) {
+	for dealtAt, want := range map[ledger.Height]int{100: 1, 101: 2} {
+		r := newRig(t, 0, "main", "second")
+		r.change(func(m *state.Membership) { m.DealtAt, m.Store("main").StockedAt = dealtAt, 0 })
+		r.damage("main", blocks(100, 200))
+		readers := map[TaskKind][]ledger.Key{}
+		r.answer(time.Second, func(worker ledger.Key, job Job) ReportKind {
+			if !slices.Contains(readers[job.Kind], worker) {
+				readers[job.Kind] = append(readers[job.Kind], worker)
+			}
+			return Finished
+		})
+		r.want("stored", r.witnessed(state.Stored), blocks(100, 200))
+		stocked := slices.ContainsFunc(r.verdict().Findings, func(f state.Finding) bool { return f.Fact == state.Stocked })
+		if len(readers[Read]) != want || len(readers[CheckStock]) != 2 || !stocked {
+			t.Errorf("with a deal from block %d the workers are %v, and stocked is %v", dealtAt, readers, stocked)
+		}
 	}
 }

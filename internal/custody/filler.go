@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/ledger"
 )
@@ -206,7 +207,7 @@ func (f *filler) pick(rota []ledger.Key) (ledger.Key, bool) {
 	}
 	load := map[ledger.Key]int{}
 	for _, l := range f.lots {
-		if s := l.shift(); s != nil && !s.finished {
+		for _, s := range l.awaited() {
 			load[s.node]++
 		}
 	}
@@ -221,7 +222,7 @@ func (f *filler) pick(rota []ledger.Key) (ledger.Key, bool) {
 }
 
 func (f *filler) bench(node ledger.Key, duration time.Duration) {
-	if f.benched == nil || len(f.benched) > 4*maxReplicas { // the rest have left
+	if f.benched == nil || len(f.benched) > 4*state.MaxArchivingReplicas { // the rest have left
 		f.benched = map[ledger.Key]time.Duration{}
 	}
 	f.benched[node] = f.now + duration
@@ -230,9 +231,11 @@ func (f *filler) bench(node ledger.Key, duration time.Duration) {
 // hear takes a worker's answer.
 func (f *filler) hear(from ledger.Key, r Report) {
 	for _, l := range f.lots {
-		if s := l.shift(); s != nil && s.node == from && s.job == r.Job && !s.finished {
-			l.hear(f, r)
-			return
+		for _, s := range l.awaited() {
+			if s.node == from && s.job == r.Job {
+				l.hear(f, s, r)
+				return
+			}
 		}
 	}
 }

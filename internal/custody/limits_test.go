@@ -25,26 +25,6 @@ func TestLimitADropDoesNotSeeRotThatNoOneHasFound(t *testing.T) {
 	knownbug.ExpectLimit(t, broken, "have rotted")
 }
 
-// The log does not record who vouched for a block, so it cannot tell that a pair has done so before.
-func TestKnownBugTwoHospitalsVouchForBothStoresAcrossANewDeal(t *testing.T) {
-	r := newRig(t, 1, "main", "second")
-	vouchFor := func(store string) ranges.Ranges {
-		r.setHas(store, blocks(1, trimmed-10))
-		r.vouch(2, job(Read, store, trimmed-9, trimmed, 0), false)
-		r.vouch(3, job(Read, store, trimmed-9, trimmed, 0), false)
-		defer r.setHas(store, blocks(1, trimmed))
-		return r.witnessed(state.Stored)
-	}
-	r.want("before the new deal, in main", vouchFor("main"), blocks(trimmed-9, trimmed))
-	r.want("and in second", vouchFor("second"), nil)
-	r.change(func(m *state.Membership) { m.Members[4].Enrolment.Hospital = "h02a" }) // it stands between the two in the ring
-	var broken error
-	if len(vouchFor("second")) > 0 {
-		broken = errors.New("the same two hospitals have vouched for both stores")
-	}
-	knownbug.Expect(t, broken, "both stores")
-}
-
 // BenchmarkATickAfterAYearOfThePeak has the leader fill one store, while each has as many runs as the log can record.
 func BenchmarkATickAfterAYearOfThePeak(b *testing.B) {
 	const year = 250 * 365 * 24 * 3600

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/ranges"
@@ -13,8 +14,8 @@ const (
 	silentAfter = 5 * askEvery
 	// An archiver that was silent or overdue is passed over for benchFor, and one that said it was unable for retryAfter.
 	benchFor = 10 * time.Second
-	// maxReaders bounds the readers of one copier's work. A check that fails for all of them may be the copier's fault.
-	maxReaders = 3
+	// maxStandIns bounds the readers that are replaced in one attempt. A check that fails for all of them may be the copier's fault.
+	maxStandIns = 2
 
 	// A job is overdue after overdueFactor times what jobs have lately taken, within these bounds.
 	// That doubles each time a lot's job has been overdue, since the store may be slow for all.
@@ -28,20 +29,22 @@ const (
 // A lot is the leader's record of the work on some blocks of a store, or on its stocking. It is in one of three states:
 //
 //	resting  copier is nil. The next attempt begins at restUntil
-//	copying  copier is set, and reader is nil
-//	reading  both are set. The copier is still asked, so that every acceptor comes to hear it
+//	copying  copier is set, and there are no readers
+//	reading  there is a reader, or two side by side. Those that have finished are still asked, so that every acceptor comes to hear them
 //
 // It leaves the table when the log has all its blocks.
 type lot struct {
 	blocks ranges.Range
 	stocks bool
 
-	copier, reader *shift
-	copied         ranges.Ranges // by the copier's word
-	restUntil      time.Duration
-	readers        int // that this attempt has had
-	attempts       int // that have ended
-	overdue        int // how many of its jobs have been
+	copier     *shift
+	readers    []*shift
+	copied     ranges.Ranges // by the word of all that have finished
+	finishedAt time.Duration // when the last of those did
+	restUntil  time.Duration
+	standIns   int // that this attempt has had
+	attempts   int // that have ended
+	overdue    int // how many of its jobs have been
 }
 
 // A shift is one archiver's turn at a job.
@@ -52,32 +55,45 @@ type shift struct {
 	finished                bool
 }
 
-// shift returns the one that the lot waits for, or nil.
-func (l *lot) shift() *shift {
-	if l.reader != nil {
-		return l.reader
+// shifts returns the copier's and the readers', in a list of the caller's own. It is empty while the lot rests.
+func (l *lot) shifts() []*shift {
+	if l.copier == nil {
+		return nil
 	}
-	return l.copier
+	return append([]*shift{l.copier}, l.readers...)
+}
+
+// awaited returns the shifts that have yet to finish.
+func (l *lot) awaited() []*shift {
+	return slices.DeleteFunc(l.shifts(), func(s *shift) bool { return s.finished })
 }
 
 // advance is for a lot that is not resting. It takes the lot's blocks that are still wanted, and the date that its finding must bear.
 func (l *lot) advance(f *filler, wanted ranges.Ranges, at ledger.Height) {
-	switch s := l.shift(); {
-	case s.job.At < at && (l.stocks || f.record.Damaged.Overlaps(s.job.Blocks)): // the log would refuse so old a finding
-		l.copier, l.reader = nil, nil
-	case s.finished && (f.now > s.heardAt+recordedWithin || !l.stocks && len(l.copied.Common(wanted)) == 0):
-		l.fail(f)
-	case s.finished:
-	case f.now > s.heardAt+silentAfter:
-		l.passOn(f, benchFor)
-	case f.log.Behind:
-		s.began = f.now
-	case f.now > s.began+min(max(overdueFactor*f.took, leastAllowed), mostAllowed)<<min(l.overdue, maxDoublings):
-		l.overdue++
-		l.passOn(f, benchFor)
+	if len(l.readers) > 0 { // the pairs may have been dealt anew
+		l.addReaders(f)
 	}
-	for _, s := range []*shift{l.copier, l.reader} {
-		if s != nil && f.now >= s.askedAt+askEvery {
+	switch {
+	case l.copier == nil:
+	case l.copier.job.At < at && (l.stocks || f.record.Damaged.Overlaps(l.copier.job.Blocks)): // the log would refuse so old a finding
+		l.copier, l.readers = nil, nil
+	case len(l.awaited()) == 0 && (f.now > l.finishedAt+recordedWithin || !l.stocks && len(l.copied.Common(wanted)) == 0):
+		l.fail(f)
+	}
+	for _, s := range l.awaited() {
+		switch {
+		case l.copier == nil: // the other reader has ended the attempt
+		case f.now > s.heardAt+silentAfter:
+			l.passOn(f, s, benchFor)
+		case f.log.Behind:
+			s.began = f.now
+		case f.now > s.began+min(max(overdueFactor*f.took, leastAllowed), mostAllowed)<<min(l.overdue, maxDoublings):
+			l.overdue++
+			l.passOn(f, s, benchFor)
+		}
+	}
+	for _, s := range l.shifts() {
+		if f.now >= s.askedAt+askEvery {
 			s.ask(f)
 		}
 	}
@@ -93,41 +109,46 @@ func (l *lot) begin(f *filler, wanted ranges.Ranges, at ledger.Height) bool {
 	}
 	node, ok := f.pick(f.archivers.Order(l.turn()))
 	if ok {
-		l.copier, l.readers = newShift(f, node, job), 0
+		l.copier, l.standIns = newShift(f, node, job), 0
 	}
 	return ok
 }
 
-// beginReading gives the copier's blocks to a partner of the copier. It fails the attempt if none is left.
-func (l *lot) beginReading(f *filler) {
+// addReaders gives the copier's blocks to as many readers as the log needs. It fails the attempt if too few are left.
+func (l *lot) addReaders(f *filler) {
 	job := l.copier.job
 	job.Kind = CheckStock
 	if !l.stocks {
 		job.Kind, job.Blocks = Read, ranges.Range{Low: l.copied[0].Low, High: top(l.copied)}
 	}
-	rota := f.archivers.Checkers(l.turn(), l.copier.node)
-	if f.archivers.Pairs(l.copier.node, l.copier.node) {
-		rota = append(rota, l.copier.node)
+	var nodes []ledger.Key
+	for _, s := range l.shifts() {
+		nodes = append(nodes, s.node)
 	}
-	if node, ok := f.pick(rota); ok {
-		l.reader = newShift(f, node, job)
-		l.readers++
-	} else {
-		l.fail(f)
+	for len(l.readers) == 0 || !f.log.Membership.ReadsBack() && !f.archivers.Suffice(job.Blocks.Low, nodes...) {
+		rota := f.archivers.Checkers(l.turn(), job.Blocks.Low, nodes...)
+		if f.archivers.Pairs(l.copier.node, l.copier.node) {
+			rota = append(rota, l.copier.node)
+		}
+		node, ok := f.pick(rota)
+		if !ok {
+			l.fail(f)
+			return
+		}
+		l.readers, nodes = append(l.readers, newShift(f, node, job)), append(nodes, node)
 	}
 }
 
-// hear takes an answer of the archiver that the lot waits for.
-func (l *lot) hear(f *filler, r Report) {
-	s := l.shift()
+// hear takes the answer of a shift that the lot waits for.
+func (l *lot) hear(f *filler, s *shift, r Report) {
 	s.heardAt = f.now
 	if r.Kind == Unable {
-		l.passOn(f, retryAfter)
+		l.passOn(f, s, retryAfter)
 	}
 	if r.Kind != Finished {
 		return
 	}
-	s.finished = true
+	s.finished, l.finishedAt = true, f.now
 	f.took = max(f.now-s.began, f.took-f.took/8)
 	if s == l.copier {
 		l.copied = r.Blocks.Within(s.job.Blocks)
@@ -138,15 +159,17 @@ func (l *lot) hear(f *filler, r Report) {
 	case !l.stocks && len(l.copied) == 0:
 		l.fail(f)
 	case s == l.copier && (r.Wrote || !f.log.Membership.ReadsBack()):
-		l.beginReading(f)
+		l.addReaders(f)
 	}
 }
 
-// passOn takes the turn from the archiver that the lot waits for.
-func (l *lot) passOn(f *filler, bench time.Duration) {
-	f.bench(l.shift().node, bench)
-	if l.reader != nil && l.readers < maxReaders && !f.log.Membership.ReadsBack() {
-		l.beginReading(f)
+// passOn takes the turn from a shift that the lot waits for.
+func (l *lot) passOn(f *filler, s *shift, bench time.Duration) {
+	f.bench(s.node, bench)
+	if s != l.copier && l.standIns < maxStandIns && !f.log.Membership.ReadsBack() {
+		l.readers = without(l.readers, s)
+		l.standIns++
+		l.addReaders(f)
 	} else {
 		l.fail(f)
 	}
@@ -154,7 +177,7 @@ func (l *lot) passOn(f *filler, bench time.Duration) {
 
 // fail ends an attempt. The next goes to another copier.
 func (l *lot) fail(f *filler) {
-	l.copier, l.reader = nil, nil
+	l.copier, l.readers = nil, nil
 	l.restUntil = f.now + min(shortestRest<<min(l.attempts, maxDoublings), longestRest)
 	l.attempts++
 }

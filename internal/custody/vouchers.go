@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -45,7 +46,8 @@ func (v *vouchers) add(from ledger.Key, r Report) {
 	if count == maxVouchers {
 		v.rows = slices.Delete(v.rows, oldest, oldest+1)
 	}
-	v.rows = append(v.rows, voucher{from, r.Job, r.Blocks.Within(r.Job.Blocks), r.Wrote, v.now})
+	// A block that is yet to come may be of a later deal.
+	v.rows = append(v.rows, voucher{from, r.Job, r.Blocks.Within(r.Job.Blocks).Within(below(v.log.Height + 1)), r.Wrote, v.now})
 }
 
 func (v *vouchers) expire() {
@@ -61,11 +63,19 @@ func (v *vouchers) retract(missing ranges.Ranges) {
 	}
 }
 
-// findings returns what pairs of vouchers say together. No finding has blocks of two lots,
+// findings returns what the vouchers say together. No finding has blocks of two lots,
 // so a word that only the leader has heard holds up no other lot.
 func (v *vouchers) findings() (found state.Findings) {
-	lots := map[ranges.Range][]*voucher{}
 	seen := map[state.Finding]bool{}
+	establish := func(job Job, at ledger.Height, blocks ranges.Ranges) {
+		for _, f := range v.findingsOf(job, at, blocks) {
+			if !seen[f] && v.log.Membership.IsNews(f) {
+				seen[f] = true
+				found = append(found, f)
+			}
+		}
+	}
+	lots := map[ranges.Range][]*voucher{}
 	for i := range v.rows {
 		row := &v.rows[i]
 		lot := row.job.Blocks
@@ -74,33 +84,60 @@ func (v *vouchers) findings() (found state.Findings) {
 		}
 		lots[lot] = append(lots[lot], row)
 		for _, other := range lots[lot] {
-			for _, f := range v.together(row, other) {
-				if !seen[f] && v.log.Membership.IsNews(f) {
-					seen[f] = true
-					found = append(found, f)
-				}
-			}
+			establish(row.job, min(row.job.At, other.job.At), v.byPair(row, other))
+		}
+		if lot.Low < v.archivers.PairsFrom() {
+			establish(row.job, row.job.At, v.byThree(lots[lot], row.job.At))
 		}
 	}
 	return found
 }
 
-// together returns what two vouchers of one lot establish. They may be the same voucher.
-func (v *vouchers) together(a, b *voucher) (found state.Findings) {
+// covers returns the blocks that a voucher speaks of. The block 0 stands for the objects that are no segments.
+func (row *voucher) covers() ranges.Ranges {
+	if row.job.stocks() {
+		return ranges.Ranges{{}}
+	}
+	return row.blocks
+}
+
+// byPair returns what two vouchers of one lot establish. They may be the same voucher.
+func (v *vouchers) byPair(a, b *voucher) ranges.Ranges {
 	readsBack := v.log.Membership.ReadsBack() // then every voucher is this node's own, and each witness reads for itself
 	if a.wrote && b.wrote || !readsBack && !v.archivers.Pairs(a.from, b.from) {
 		return nil
 	}
-	f := state.Finding{Fact: state.Stored, At: min(a.job.At, b.job.At), Store: v.name, Marker: v.record.Marker}
-	if a.job.stocks() && v.unfitHeir() {
+	return a.covers().Common(b.covers()).Within(ranges.Range{Low: v.archivers.PairsFrom(), High: v.log.Height})
+}
+
+// byThree returns what three hospitals have vouched for in one lot and under one date, if two of them have read it back.
+func (v *vouchers) byThree(rows []*voucher, at ledger.Height) ranges.Ranges {
+	vouched, read := map[string]ranges.Ranges{}, map[string]ranges.Ranges{}
+	for _, row := range rows {
+		if hospital, ok := v.archivers.hospitals[row.from]; ok && row.job.At == at {
+			vouched[hospital] = vouched[hospital].Union(row.covers())
+			if !row.wrote {
+				read[hospital] = read[hospital].Union(row.covers())
+			}
+		}
+	}
+	byEnough := ranges.InAtLeast(hospitalsAcrossDeals, slices.Collect(maps.Values(vouched)))
+	return byEnough.Common(ranges.InAtLeast(hospitalsAcrossDeals-1, slices.Collect(maps.Values(read))))
+}
+
+// findingsOf returns the findings that some established blocks of a job come to.
+func (v *vouchers) findingsOf(job Job, at ledger.Height, blocks ranges.Ranges) (found state.Findings) {
+	f := state.Finding{Fact: state.Stored, At: at, Store: v.name, Marker: v.record.Marker}
+	switch {
+	case len(blocks) == 0, job.stocks() && v.unfitHeir():
 		return nil
-	} else if a.job.stocks() {
+	case job.stocks():
 		f.Fact = state.Stocked
 		return state.Findings{f}
-	} else if readsBack {
-		f = state.Finding{Fact: state.Checked, At: f.At}
+	case v.log.Membership.ReadsBack():
+		f = state.Finding{Fact: state.Checked, At: at}
 	}
-	for _, f.Blocks = range a.blocks.Common(b.blocks).Minus(v.record.Has) {
+	for _, f.Blocks = range blocks.Minus(v.record.Has) {
 		found = append(found, f)
 	}
 	return found

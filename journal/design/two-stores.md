@@ -50,10 +50,9 @@ The deal must also leave a pair for every store in any majority of the hospitals
 
 With fewer than two hospitals for each store, stores share their pairs, and the status says so. Three hospitals have three pairs, so dealing them would let one outage stop the trims.
 
-Two things are left.
+Two things were left.
 
-- **A new deal.** The log does not record who vouched. Two liars can vouch for a block in one store, and in the other after their pair has moved. Adding a store must move some pairs.
-  The witnesses could read back all that is above `KeepFrom` at each new deal. After an outage that is hours of the log for each acceptor, and it would not cover a store that is filled later. A full cure records the pair with each run, and was not built.
+- **A new deal.** Two liars could vouch for a block in one store, and in the other after their pair had moved. [A block from before the deal now takes three hospitals](../bugs/archive/bug-two-liars-across-a-deal.md).
 - **Replicas count as hospitals.** If half of the archivers' hospitals are down, a store may have no pair, though the acceptors have a majority. Trims then wait.
 
 ## Filling

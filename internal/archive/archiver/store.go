@@ -109,6 +109,9 @@ func (a *Archiver) view(name string) upload.View {
 	status, standing := a.config.Status(), a.outcome.Load().stores[name]
 	membership := status.Membership
 	view := upload.View{Archivers: standing.archivers, Committed: status.Committed, KeepFrom: membership.KeepFrom, Marker: standing.Marker}
+	if view.Archivers != nil && view.Archivers.DealtAt() != membership.DealtAt { // no old pair may count for a block of the new deal
+		view.Archivers = custody.NewArchivers(membership, status.Committed.Round.Leader.Node, name)
+	}
 	if record := membership.Store(name); record != nil {
 		view.Settled = record.Has.Union(record.Damaged).Union(membership.Custody.Lost)
 		if record.Marker != view.Marker && record.Marker != (ledger.Hash{}) {

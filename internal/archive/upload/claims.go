@@ -25,14 +25,15 @@ const (
 	costPerSecond      = 1000 // a notice costs one, and so does each signature to verify
 	maxCost            = 4 * maxNoticeClaims
 	maxNoticeBytes     = maxNoticeClaims << 10
-	maxClaimSignatures = 2
+	maxClaimSignatures = 3
 )
 
 // A claim is an attestation, with the verified signatures that this node has for it.
 type claim struct {
 	signed
-	seenAt, pairedAt time.Time
-	onChain          bool // its tip is this node's block
+	seenAt   time.Time
+	pairedAt time.Time // when the signatures came to suffice: a pair's, or three hospitals' for blocks from before the deal
+	onChain  bool      // its tip is this node's block
 
 	check    duty
 	rejected bool // no segment waits on it any more
@@ -43,6 +44,13 @@ func (c *claim) heights() disk.Range {
 }
 
 func (c *claim) uploader() ledger.Key { return c.Signatures[0].By }
+
+func (c *claim) signers() (nodes []ledger.Key) {
+	for _, s := range c.Signatures {
+		nodes = append(nodes, s.By)
+	}
+	return nodes
+}
 
 // A colleague is another archiver.
 type colleague struct {
@@ -125,11 +133,11 @@ func (u *Uploader) hear(from ledger.Key, n *notice) error {
 	return nil
 }
 
-// wants reports whether a node's signature would begin a claim, or make a pair of one. A signer
+// wants reports whether a node's signature would begin a claim, or bring one nearer to counting. A signer
 // that has begun too many may begin more only together with another, whose word it cannot flood.
 func (u *Uploader) wants(attestation *ledger.Attestation, by ledger.Key, accompanied bool) bool {
 	if c := u.table[*attestation]; c != nil {
-		return c.pairedAt.IsZero() && by != c.uploader() && u.archivers.Pairs(c.uploader(), by)
+		return c.pairedAt.IsZero() && u.archivers.Adds(attestation.First, c.signers(), by)
 	}
 	begun := 0
 	for _, c := range u.table {
@@ -151,21 +159,36 @@ func (u *Uploader) add(attestation ledger.Attestation, s signature, now time.Tim
 		u.table[attestation] = c
 	}
 	c.Signatures = append(c.Signatures, s)
-	if u.archivers.Pairs(c.uploader(), s.By) {
+	if u.archivers.Suffice(attestation.First, c.signers()...) {
 		c.pairedAt = now
+	} else {
+		c.check.archivers = nil // the next checker has another rota
 	}
 	u.wake.Raise()
 	return c
+}
+
+// recount keeps the signatures that count under new archivers. If those are too few, another check will do.
+func (u *Uploader) recount(c *claim, now time.Time) {
+	first, checks := c.Attestation.First, c.Signatures[1:]
+	c.Signatures = c.Signatures[:1:1]
+	for _, s := range checks {
+		if !u.archivers.Suffice(first, c.signers()...) && u.archivers.Adds(first, c.signers(), s.By) {
+			c.Signatures = append(c.Signatures, s)
+		}
+	}
+	switch suffice := u.archivers.Suffice(first, c.signers()...); {
+	case suffice && c.pairedAt.IsZero():
+		c.pairedAt = now
+	case !suffice && !c.pairedAt.IsZero():
+		c.pairedAt, c.check = time.Time{}, duty{}
+	}
 }
 
 // review drops the claims that can no longer count, and returns the blocks that pairs on this node's own chain cover.
 func (u *Uploader) review(committed *ledger.Header, from ledger.Height) (covered disk.Ranges) {
 	maps.DeleteFunc(u.colleagues, func(node ledger.Key, c *colleague) bool { return !u.archivers.Has(node) && c.checks == 0 })
 	for attestation, c := range u.table {
-		if !c.pairedAt.IsZero() && !u.archivers.Pairs(c.uploader(), c.Signatures[len(c.Signatures)-1].By) {
-			// The members have changed, and with them the pairs that count. Another check will do.
-			c.Signatures, c.pairedAt, c.check = c.Signatures[:1:1], time.Time{}, duty{}
-		}
 		paired := !c.pairedAt.IsZero()
 		tip := attestation.Tip
 		// No signature can make a pair with that of an uploader that has been released.

@@ -18,7 +18,7 @@ type notice struct {
 
 type signed struct {
 	Attestation ledger.Attestation
-	Signatures  []signature // the uploader's, and then a checker's
+	Signatures  []signature // the uploader's, and then those of up to two checkers
 }
 
 type signature struct {

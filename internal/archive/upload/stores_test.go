@@ -161,3 +161,35 @@ func TestNoTwoHospitalsSignForBothStoresAndEachNodeHasItsShare(t *testing.T) {
 		})
 	})
 }
+
+func TestABacklogFromBeforeTheDealTakesThreeHospitals(t *testing.T) {
+	simulateWith(t, 2, 3, 4, func(c *cluster) {
+		signatures := map[ledger.Attestation]int{}
+		c.route = func(_, _ int, n *notice) bool {
+			for _, s := range n.Claims {
+				signatures[s.Attestation] = max(signatures[s.Attestation], len(s.Signatures))
+			}
+			return true
+		}
+		c.frozen = true
+		c.start()
+		c.grow(4)
+		time.Sleep(10 * time.Second) // by when pairs have signed for all
+		dealtAt := c.top() + 1
+		c.locked(func() { c.membership = new(*c.membership); c.membership.DealtAt = dealtAt })
+		time.Sleep(time.Second)
+		c.locked(func() { c.frozen = false })
+		c.grow(4)
+		c.awaitArchived()
+		c.locked(func() {
+			for a, count := range signatures {
+				if old := a.First < dealtAt; old != (count == 3) {
+					c.Errorf("the segment from block %d has %d signatures, and the deal is from %d", a.First, count, dealtAt)
+				}
+			}
+		})
+		if c.mostUploads() != 9 {
+			c.Errorf("nine segments took %d uploads", c.mostUploads())
+		}
+	})
+}

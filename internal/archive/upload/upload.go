@@ -3,7 +3,8 @@
 //
 // Every node cuts the committed log into the same segments, and the membership gives each segment an uploader and
 // a checker of different hospitals. Each signs a [ledger.Attestation]. A pair of signatures counts if it ends on
-// this node's own chain. Who does the work is only an agreement among honest nodes: where it fails, a stand-in
+// this node's own chain. Blocks from before the present deal of the pairs take a second checker.
+// Who does the work is only an agreement among honest nodes: where it fails, a stand-in
 // does the segment again.
 //
 // Each store has an [Uploader] of its own, with its own lock, turns and tasks. So a store that is slow or away holds up no other.
@@ -68,7 +69,7 @@ type Chain interface {
 
 // A View is what the node knows, at one moment, of the log and of one store.
 type View struct {
-	// Archivers is nil while this node is to do nothing for the store.
+	// Archivers is nil while this node is to do nothing for the store. Their deal must be no older than Committed.
 	Archivers *custody.Archivers
 	Committed ledger.Header
 	KeepFrom  ledger.Height

@@ -87,6 +87,9 @@ func (u *Uploader) tick(ctx context.Context, view View, now time.Time) time.Dura
 	}
 	if u.archivers != view.Archivers {
 		u.archivers, u.workers = view.Archivers, view.Archivers.Order(0)
+		for _, c := range u.table {
+			u.recount(c, now)
+		}
 	}
 	if view.Marker != u.marker {
 		u.forget()

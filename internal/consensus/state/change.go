@@ -87,7 +87,8 @@ func (r *Membership) withAll(changes []Change, at Place) (*Membership, error) {
 		return nil, ledger.ErrUnknownCharter
 	}
 	next := *r
-	if slices.ContainsFunc(changes, func(change Change) bool { return change.Kind != Trim && change.Kind != Attest }) {
+	ofMembers := slices.ContainsFunc(changes, func(change Change) bool { return change.Kind != Trim && change.Kind != Attest })
+	if ofMembers {
 		next.Members = append(make([]Member, 0, len(r.Members)+len(changes)), r.Members...)
 	}
 	for i := range changes {
@@ -99,6 +100,7 @@ func (r *Membership) withAll(changes []Change, at Place) (*Membership, error) {
 			next.showAsks()
 		}
 	}
+	next.noteDeal(r, ofMembers, at)
 	return &next, nil
 }
 

@@ -27,6 +27,8 @@ type Membership struct {
 	// Stores is the archive's, from protocol version 9: see stores.go. Copies is how many must have a block before nodes may drop it.
 	Stores []Store
 	Copies uint8
+	// DealtAt is the block since which the pairs of hospitals have been dealt to the stores as they are now: see deal.go.
+	DealtAt ledger.Height
 
 	// Protocol is the log's version. UpgradeAskedBy is the hospital whose operator has asked for the next, if one has.
 	Protocol       ledger.Protocol
@@ -210,6 +212,7 @@ func (r *Membership) Code(c *ledger.Codec) {
 		ledger.List(c, &r.Stores)
 		ledger.Byte(c, &r.Copies)
 		ledger.List(c, &r.Linkers)
+		ledger.Uint64(c, &r.DealtAt)
 		if len(r.Stores) > MaxStores || len(r.Stores) > 0 && r.Copies == 0 {
 			c.Reject("its stores are too many, or need no copies")
 		}

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -194,6 +195,38 @@ func TestAStoreThatIsGoneIsWrittenOffUnlessItHadAnOnlyCopy(t *testing.T) {
 	c.agree(ledger.WritingOffStore("main"))
 	c.wantStores("second", "third")
 	c.wantBlocks("short", c.membership().ShortOfCopies(), 1, 9)
+}
+
+func TestADealLastsUntilTheStoresOrTheHospitalsChange(t *testing.T) {
+	c := twoStores(t)
+	deals := func(what string, want bool, change func()) {
+		t.Helper()
+		before := c.Head().Height
+		change()
+		if c.restart(); (c.membership().DealtAt > before) != want {
+			t.Errorf("%s after block %d: the deal is from block %d", what, before, c.membership().DealtAt)
+		}
+	}
+	admit := func(name, hospital string, replica bool) {
+		m := c.Enrol(ledger.RoleNode, name)
+		m.Enrolment.Hospital = hospital
+		info := state.NodeInfo{Enrolment: m.Enrolment.Sign(c.Root), Replica: replica, HasArchive: true, Protocol: ledger.LatestProtocol}
+		check(t, c.try(c.Admission(info, m.Private)))
+	}
+	if c.membership().DealtAt == 0 {
+		t.Error("the first list of stores begins no deal")
+	}
+	deals("a finding", false, func() { c.store("main", 10, 11) })
+	deals("a replacement within a hospital", false, func() {
+		admit("heir", c.membership().Named("n1").Enrolment.Hospital, false)
+		check(t, c.do(string(ledger.Replacing("n1=heir"))))
+	})
+	deals("another hospital's replica", true, func() { admit("replica", "elsewhere", true) })
+	for i := range 8 {
+		deals("one more, up to twelve", true, func() { admit(fmt.Sprint("replica", i), fmt.Sprint("hospital", i), true) })
+	}
+	deals("a thirteenth", false, func() { admit("last", "thirteenth", true) })
+	deals("a new store", true, func() { c.agree(ledger.AddingStore("third")) })
 }
 
 func TestAHospitalsLastWordOnTheStoresCounts(t *testing.T) {

@@ -139,11 +139,9 @@ func (w *World) eraseCaches() {
 }
 
 // lie has the corrupt hospitals say that every store has some blocks, and that one lacks some others.
-// The word of two is a strike. One alone may say anything at any time.
+// The word of two is a strike, which they may repeat for the other stores whenever they like. One alone may say anything at any time.
 func (w *World) lie() {
-	liars := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.liar || !n.up() || n.view == nil })
-	membership := w.log.membership
-	if len(liars) == 0 || membership.ReadsBack() {
+	if w.log.membership.ReadsBack() {
 		return
 	}
 	var lacking ranges.Ranges
@@ -151,12 +149,28 @@ func (w *World) lie() {
 		lacking = lacking.Union(span(1, w.log.lastEntry).Minus(s.sound))
 	}
 	if w.Liars == 2 {
-		lacking = lacking.Minus(w.ghost.spent)
+		lacking = lacking.Minus(w.ghost.spent.Minus(w.ghost.liedOf))
 	}
 	if len(lacking) == 0 {
 		return
 	}
-	run := w.someOf(lacking)
+	w.lieAbout(w.someOf(lacking))
+}
+
+// lieAgain is the liars' best move after a new deal of the pairs.
+func (w *World) lieAgain() {
+	if w.faulty && len(w.ghost.liedOf) > 0 {
+		w.note("lie across a deal", "from block %d", w.log.membership.DealtAt)
+		w.lieAbout(w.ghost.liedOf[w.rand.IntN(len(w.ghost.liedOf))])
+	}
+}
+
+func (w *World) lieAbout(run ranges.Range) {
+	liars := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.liar || !n.up() || n.view == nil })
+	if len(liars) == 0 {
+		return
+	}
+	membership := w.log.membership
 	run.High = min(run.High, (run.Low+1023)/1024*1024) // a job is within one lot
 	w.note(fmt.Sprint("lie of ", w.Liars), "%v", run)
 	acceptors := w.log.charter.Acceptors.Nodes()
@@ -164,8 +178,9 @@ func (w *World) lie() {
 		s := w.store(record.Name)
 		if w.Liars == 2 {
 			w.strike(s, ranges.Ranges{run}.Minus(s.sound))
+			w.ghost.liedOf = w.ghost.liedOf.Union(ranges.Ranges{run}.Minus(s.sound))
 		}
-		w.attest(s, ranges.Ranges{run}, liars[0], liars[len(liars)-1])
+		w.attest(s, ranges.Ranges{run}, liars[0].key, liars[len(liars)-1].key)
 		job := custody.Job{Kind: custody.Read, Store: s.name, Marker: record.Marker, Blocks: run, At: max(record.MarkedAt, record.DamagedAt)}
 		for _, n := range liars {
 			n.send(custody.Report{Kind: custody.Finished, Job: job, Blocks: ranges.Ranges{run}}, acceptors)
@@ -178,7 +193,7 @@ func (w *World) lie() {
 	}
 }
 
-// swap replaces an acceptor. With two liars the newcomer is of the leaver's hospital, since a new deal of the pairs is beyond the limits.
+// swap replaces an acceptor, as often by a node of a new hospital as not.
 func (w *World) swap() {
 	l := w.log
 	old := pick(w, w.nodes, (*node).seated)
@@ -186,7 +201,7 @@ func (w *World) swap() {
 		return
 	}
 	name, hospital := fmt.Sprint("n", len(w.nodes)+1), old.hospital
-	if w.Liars < 2 && w.chance(0.5) {
+	if w.chance(0.5) {
 		hospital = "hospital-" + name
 	}
 	newcomer := l.admit(name, hospital, false)
@@ -203,10 +218,10 @@ func (w *World) swap() {
 	}
 }
 
-// changeStores adds a store, or drops one. With two liars that would be a new deal of the pairs.
+// changeStores adds a store, or drops one. Two liars are borne only while each store has pairs of its own.
 func (w *World) changeStores() {
 	l := w.log
-	if !l.live() || l.membership.ReadsBack() || w.Liars == 2 {
+	if !l.live() || l.membership.ReadsBack() {
 		return
 	}
 	s := w.stores[w.rand.IntN(len(w.stores))]
@@ -214,6 +229,9 @@ func (w *World) changeStores() {
 		if record.Marker == s.marker {
 			l.command(ledger.DroppingStore(s.name), "x", "y")
 		}
+		return
+	}
+	if w.Liars == 2 && w.Acceptors+w.Replicas < 2*(len(l.membership.Stores)+1) {
 		return
 	}
 	for _, n := range w.nodes { // to give it the address
@@ -253,7 +271,7 @@ func (w *World) recoverLog() {
 	survivor.follow()
 	survivor.held = survivor.held.With(above)
 	l.must(membership.DeclareLost(lost, l.place()))
-	w.ghost.spent, l.petitions = w.ghost.spent.With(above), nil
+	w.ghost.spent, w.ghost.liedOf, l.petitions = w.ghost.spent.With(above), w.ghost.liedOf.Without(above), nil
 	for _, n := range w.nodes {
 		n.restart()
 		n.held, n.pinned = n.held.Without(lost), n.pinned.Without(lost)

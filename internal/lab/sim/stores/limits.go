@@ -21,6 +21,7 @@ import (
 // A node's pinned is the blocks that it held when its view of the log last had them as short.
 type ghost struct {
 	spent   ranges.Ranges // blocks that are promised no survival of another strike
+	liedOf  ranges.Ranges // those of them whose only strike is the word of two hospitals
 	objects ledger.Height // the objects other than segments have been stored up to this height
 }
 
@@ -45,6 +46,7 @@ func (w *World) judge() {
 	} else {
 		w.ghost.spent = w.ghost.spent.Minus(recordedTwice.Minus(struck))
 	}
+	w.ghost.liedOf = w.ghost.liedOf.Common(w.ghost.spent)
 
 	lost := owed.Minus(once)
 	for _, n := range w.nodes {
@@ -112,6 +114,7 @@ func (w *World) replace(s *store, next contents) bool {
 	}
 	s.contents, s.struck = next, s.struck.Minus(next.sound)
 	w.strike(s, blocks)
+	w.ghost.liedOf = w.ghost.liedOf.Minus(blocks)
 	w.judge()
 	return true
 }

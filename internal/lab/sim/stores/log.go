@@ -122,6 +122,9 @@ func (l *log) adopt(next *state.Membership) {
 	if l.membership.CopiesNeeded() == 1 { // a trim that was witnessed under this rule may be committed under the next
 		l.ghost.spent = span(1, l.height)
 	}
+	if next.DealtAt != l.membership.DealtAt {
+		l.after(l.upTo(3*time.Second), l.lieAgain)
+	}
 	l.membership = next
 	l.judge()
 }

@@ -127,9 +127,15 @@ func (n *node) look(s *store) {
 	n.step(look)
 }
 
-// hearPair takes the signatures of an uploader and a checker.
-func (n *node) hearPair(s *store, marker ledger.Hash, blocks ranges.Ranges, uploader, checker *node) {
-	if !n.up() || n.view == nil || !n.reaches(s) || marker != s.marker || !custody.NewArchivers(n.view, n.log.leader.key, s.name).Pairs(uploader.key, checker.key) {
+// hearSignatures takes those of an uploader and its checkers. They count only for blocks that this node has committed.
+func (n *node) hearSignatures(s *store, marker ledger.Hash, blocks ranges.Ranges, signers []ledger.Key) {
+	if !n.up() || n.view == nil || !n.reaches(s) || marker != s.marker {
+		return
+	}
+	if n.now >= n.laggingUntil && n.viewHeight < blocks[0].High {
+		n.tick(true)
+	}
+	if !custody.NewArchivers(n.view, n.log.leader.key, s.name).Suffice(blocks[0].Low, signers...) {
 		return
 	}
 	if known := n.attested[s.name]; known.Marker == marker {
@@ -138,7 +144,7 @@ func (n *node) hearPair(s *store, marker ledger.Hash, blocks ranges.Ranges, uplo
 	if record := n.view.Store(s.name); record != nil {
 		blocks = blocks.Minus(record.Has).Minus(record.Damaged)
 	}
-	n.attested[s.name] = custody.Attested{Store: s.name, Marker: marker, Blocks: blocks.Common(span(1, n.viewHeight+blocksPerTick))}
+	n.attested[s.name] = custody.Attested{Store: s.name, Marker: marker, Blocks: blocks.Common(span(1, n.viewHeight))}
 	n.step(n.attested[s.name])
 }
 

@@ -15,7 +15,8 @@ const (
 
 var plantedBugs = []struct{ name, file, old, new, breach string }{
 	{"a short block is dropped under pressure", "custody/verdict.go", "v.kept = v.Short", "v.kept = nil", lossOfSafety},
-	{"one pair checks both stores", "custody/archivers.go", "if d.shares() == 1 {", "if true {", lossOfSafety},
+	{"one pair checks both stores", "consensus/state/deal.go", "if d.Shares() == 1 {", "if true {", lossOfSafety},
+	{"a pair is enough across a new deal", "custody/archivers.go", `if a.deal.Shares() == 1 || a.deal.Sole != "" {`, "if true {", lossOfSafety},
 	{"a trim rests on one store", "custody/verdict.go", "ranges.InAtLeast(membership.CopiesNeeded(), sets)", "ranges.InAtLeast(1, sets)", lossOfSafety},
 	{"a store is dropped before the others have its blocks", "consensus/state/stores_findings.go", "len(wanted.Common(s.Has)) == 0", "len(wanted) >= 0", lossOfSafety},
 	{"a store is dropped before the others are stocked", "consensus/state/stores_findings.go", " || s.StockedAt < r.stockingDue(&s)", "", lossOfSafety},

@@ -63,7 +63,7 @@ func (w *World) newMarker() (marker ledger.Hash) {
 	return marker
 }
 
-// upload stands for package upload. A pair of archivers gives each store the next blocks from KeepFrom up.
+// upload stands for package upload. An uploader and its checkers give each store the next blocks from KeepFrom up.
 func (w *World) upload() {
 	membership := w.log.membership
 	open := slices.DeleteFunc(w.used(), func(s *store) bool { return !w.open(s) })
@@ -78,10 +78,18 @@ func (w *World) upload() {
 		if len(blocks) == 0 || uploader == nil {
 			continue
 		}
-		if checker := pick(w, w.nodes, func(n *node) bool { return able(n) && archivers.Pairs(uploader.key, n.key) }); checker != nil {
-			blocks = ranges.Ranges{blocks[0].Bottom(uploadBlocks)}
+		blocks = ranges.Ranges{blocks[0].Bottom(uploadBlocks)}
+		signers := []ledger.Key{uploader.key}
+		for !archivers.Suffice(blocks[0].Low, signers...) {
+			checker := pick(w, w.nodes, func(n *node) bool { return able(n) && archivers.Adds(blocks[0].Low, signers, n.key) })
+			if checker == nil {
+				break
+			}
+			signers = append(signers, checker.key)
+		}
+		if archivers.Suffice(blocks[0].Low, signers...) {
 			s.put(blocks)
-			w.attest(s, blocks, uploader, checker)
+			w.attest(s, blocks, signers...)
 		}
 	}
 	if copies := membership.CopiesNeeded(); w.loaded && len(open) >= copies {
@@ -92,11 +100,11 @@ func (w *World) upload() {
 	}
 }
 
-func (w *World) attest(s *store, blocks ranges.Ranges, uploader, checker *node) {
+func (w *World) attest(s *store, blocks ranges.Ranges, signers ...ledger.Key) {
 	marker := s.marker
 	for _, n := range w.nodes {
 		if n.seated() && !(w.faulty && w.chance(w.Loss/4)) {
-			w.after(w.latency(), func() { n.hearPair(s, marker, blocks, uploader, checker) })
+			w.after(w.latency(), func() { n.hearSignatures(s, marker, blocks, signers) })
 		}
 	}
 }
