@@ -14,7 +14,8 @@ import (
 // filled or read.
 //
 // One node cannot see another's transfers. But every archiver sees a store fall behind, and all then hold their spare work back.
-// Reads slow down. Work that no reader waits for all but stops, since a tenth of the time of each of many nodes would fill the link.
+// Reads slow down. Filling stops, since a tenth of the time of each of many nodes would fill the link.
+// It goes on each time that the uploads have caught up, so that it gets all that a thin link has left.
 
 // A Class says how urgent the requests of a context are.
 type Class int
@@ -64,10 +65,14 @@ func (a *Archive) SetBehind(behind bool) {
 	}
 }
 
+// SetCaughtUp says whether the store has just about all the segments that are closed. One that is behind may do so for a moment after each.
+func (a *Archive) SetCaughtUp(caughtUp bool) { a.traffic.caughtUp.Store(caughtUp) }
+
 // Behind reports what SetBehind last said.
 func (a *Archive) Behind() bool { return a.traffic.behind.Load() }
 
-// Yield comes before each step of filling a store, or of following rot. It waits while the store is behind, unless the context's class is above Spare.
+// Yield comes before each step of filling a store, or of following rot. It waits while the store is behind and has not caught up,
+// unless the context's class is above Spare.
 // It reports whether the step may take several segments at once.
 func (a *Archive) Yield(ctx context.Context) (ample bool) {
 	if ClassOf(ctx) > Spare {
@@ -81,13 +86,18 @@ func (a *Archive) Yield(ctx context.Context) (ample bool) {
 	}
 }
 
+type yieldedKey struct{}
+
+// Yielded returns the context for a step that Yield has let through. Its transfers have waited already, and need no rests.
+func Yielded(ctx context.Context) context.Context { return context.WithValue(ctx, yieldedKey{}, true) }
+
 func (t *traffic) mayStep(now time.Time) (goOn, ample bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch since := now.Sub(t.turnedAt); {
 	case !t.behind.Load():
 		return true, since > tightFor
-	case since > yieldFor:
+	case t.caughtUp.Load(), since > yieldFor:
 		t.turnedAt = now
 		return true, false
 	}
@@ -98,7 +108,7 @@ func (t *traffic) mayStep(now time.Time) (goOn, ample bool) {
 //
 // Invariant: no class waits for ever. A class with no transfer under way is admitted within longestSpareRest.
 type traffic struct {
-	behind atomic.Bool
+	behind, caughtUp atomic.Bool
 
 	mu        sync.Mutex
 	running   [Upload + 1]int
@@ -114,7 +124,7 @@ func (t *traffic) begin(ctx context.Context, bytes uint64) (end func(), _ error)
 	}
 	class := ClassOf(ctx)
 	for {
-		changed, rested := t.admit(class)
+		changed, rested := t.admit(class, ctx.Value(yieldedKey{}) != nil)
 		if changed == nil {
 			began := time.Now()
 			return func() { t.end(class, time.Since(began)) }, nil
@@ -129,7 +139,7 @@ func (t *traffic) begin(ctx context.Context, bytes uint64) (end func(), _ error)
 }
 
 // admit counts a transfer as running and returns nil channels, or else returns what the transfer must wait for.
-func (t *traffic) admit(class Class) (changed <-chan struct{}, rested <-chan time.Time) {
+func (t *traffic) admit(class Class, yielded bool) (changed <-chan struct{}, rested <-chan time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	urgent := t.running[Upload] + t.running[Check]
@@ -139,7 +149,7 @@ func (t *traffic) admit(class Class) (changed <-chan struct{}, rested <-chan tim
 		admitted = true
 	case class == Check:
 		admitted = t.running[Check] == 0 || urgent < maxUrgentTransfers
-	case !t.behind.Load():
+	case yielded || !t.behind.Load():
 		admitted = urgent == 0 || t.running[Spare] < maxSpareTransfers
 	case rest > 0:
 		rested = time.After(rest)

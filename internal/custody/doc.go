@@ -17,7 +17,7 @@
 //	machine.go    the events, and the tasks that are under way
 //	store.go      what this node knows of one store
 //	chores.go     the tasks that it takes on by itself
-//	filler.go     the leader's rota for filling a store; lot.go has one lot's turns
+//	filler.go     the leader's rota for filling a store; lot.go has one lot's turns, and window.go how many are under way
 //	worker.go     the jobs that the leader has given this node
 //	vouchers.go   an acceptor's table of what the workers have said
 //	findings.go   what this node would witness

@@ -13,8 +13,6 @@ import (
 const (
 	// lotBlocks is the unit of filling: four seconds of the peak, or 570 MB. Segments are always cut at its multiples.
 	lotBlocks = 1024
-	// The lots of one store that are under way are two for each archiver, within these bounds. The log records 64 a second.
-	leastWindow, largestWindow = 16, 64
 	// hopelessWindow bounds the lots under way that no present store has. Only nodes or a backup that was put back can give those.
 	hopelessWindow = 4
 	// maxResting bounds the lots that have failed and wait for another turn.
@@ -33,6 +31,7 @@ func lotRange(number uint64) ranges.Range {
 type filler struct {
 	*store
 	lots    []*lot
+	window  window
 	benched map[ledger.Key]time.Duration // until when each archiver is passed over
 	took    time.Duration                // about the longest that a job has lately taken
 	// cursor is the last hopeless lot's first block. The next is below, so that each has its turn however many there are.
@@ -44,7 +43,7 @@ func (f *filler) tick(others []*store, settled ledger.Height, awaited ranges.Ran
 	membership := f.log.Membership
 	runs := f.leads() || membership.ReadsBack() && f.witnesses()
 	if !runs || f.record.Marker == (ledger.Hash{}) {
-		f.lots = nil
+		f.lots, f.window = nil, window{fullSince: f.now}
 		return
 	}
 	wanted := f.wanted(settled, others)
@@ -59,12 +58,14 @@ func (f *filler) tick(others []*store, settled ledger.Height, awaited ranges.Ran
 		f.lots = append(f.lots, &lot{stocks: true})
 	}
 	if len(wanted) == 0 && !stocks {
+		f.window = window{fullSince: f.now}
 		return
 	}
-	p := plan{filler: f, wanted: wanted, stockAt: stockAt, free: f.window(), hopeless: hopelessWindow}
+	p := plan{filler: f, wanted: wanted, stockAt: stockAt, free: f.places(), hopeless: hopelessWindow}
 	p.elsewhere = inAtLeast(1, others, func(s *store) bool { return s.present() || !s.addressed() })
 	p.goOn()
 	p.choose(awaited)
+	f.window.review(f.now, p.free <= 0, f.log.Behind, f.widest())
 	f.boundResting()
 }
 
@@ -88,11 +89,24 @@ func (f *filler) stockingDue(others []*store) (ledger.Height, bool) {
 	return at, f.log.Membership.AwaitsStocking(&f.record) && !f.unfitHeir()
 }
 
-func (f *filler) window() int {
+// places returns how many lots may be under way now.
+func (f *filler) places() int {
 	if f.log.Membership.ReadsBack() {
 		return hopelessWindow
 	}
-	return min(max(2*len(f.archivers.First()), leastWindow), largestWindow)
+	return f.window.size()
+}
+
+func (f *filler) widest() int {
+	return min(max(2*len(f.archivers.First()), leastWidest), largestWindow)
+}
+
+// noteFinished takes how long a worker has taken over a job.
+func (f *filler) noteFinished(job Job, took time.Duration) {
+	f.took = max(took, f.took-f.took/8)
+	if job.Blocks.Len() == lotBlocks && took < quickLot && !f.log.Behind {
+		f.window.resize(f.window.size()+1, f.widest())
+	}
 }
 
 // A plan is one tick's sharing of the window. Its cost goes by the runs of its sets, and not by their blocks.
@@ -211,7 +225,7 @@ func (f *filler) pick(rota []ledger.Key) (ledger.Key, bool) {
 			load[s.node]++
 		}
 	}
-	share := f.window()/max(1, len(f.archivers.First())) + 1
+	share := f.places()/max(1, len(f.archivers.First())) + 1
 	rota = slices.DeleteFunc(rota, func(node ledger.Key) bool { return f.now < f.benched[node] })
 	if i := slices.IndexFunc(rota, func(node ledger.Key) bool { return load[node] < share }); i >= 0 {
 		return rota[i], true

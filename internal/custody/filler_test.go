@@ -142,7 +142,10 @@ func TestWhatNodesWaitToDropIsFilledFirstAndThenTheNewest(t *testing.T) {
 	r := newRig(t, 0, "main", "second")
 	r.give(Heard{key(5), Report{Kind: Waiting, Blocks: blocks(1, 1500)}})
 	r.setHas("second", blocks(trimmed, trimmed))
-	r.want("asked for", r.asked(), blocks(1, 2*lotBlocks, 6*lotBlocks+1, trimmed-1))
+	r.want("asked for at first", r.asked(), blocks(1, lotBlocks, 19*lotBlocks+1, trimmed-1))
+	r.store("second").filler.window.resize(16, 16)
+	r.wait(askEvery + time.Second/10)
+	r.want("with a wide window", r.asked(), blocks(1, 2*lotBlocks, 6*lotBlocks+1, trimmed-1))
 
 	waiter := newRig(t, 5, "main", "second")
 	waiter.give(Holding{Due: blocks(1, 1500)})
@@ -286,4 +289,25 @@ func TestAStoreThatAllowsDeletesIsNotFoundStockedWhileAnotherLeaves(t *testing.T
 			t.Errorf("%s: it is found stocked: %v", name, found)
 		}
 	}
+}
+
+func TestTheLotsUnderWayGrowOnlyWhileTheStoresKeepUp(t *testing.T) {
+	var w window
+	var now time.Duration
+	after := func(d time.Duration, full, behind bool, want int) {
+		t.Helper()
+		for end := now + d; now < end; {
+			now += time.Second / 10
+			w.review(now, full, behind, largestWindow)
+		}
+		if w.size() != want {
+			t.Errorf("at %v the window is %d, want %d", now, w.size(), want)
+		}
+	}
+	after(time.Minute, false, false, firstWindow)
+	after(time.Minute, true, true, firstWindow)
+	after(resizeEvery, true, false, firstWindow+1)
+	after(time.Minute, true, false, largestWindow)
+	after(time.Second, true, true, largestWindow/2)
+	after(time.Minute, true, true, firstWindow)
 }

@@ -149,7 +149,7 @@ func (l *lot) hear(f *filler, s *shift, r Report) {
 		return
 	}
 	s.finished, l.finishedAt = true, f.now
-	f.took = max(f.now-s.began, f.took-f.took/8)
+	f.noteFinished(s.job, f.now-s.began)
 	if s == l.copier {
 		l.copied = r.Blocks.Within(s.job.Blocks)
 	} else {

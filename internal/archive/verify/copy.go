@@ -80,12 +80,12 @@ func (c *copier) stored(blocks ranges.Range, err error) error {
 
 // fromStore copies a gap from the bottom, segment for segment.
 func (c *copier) fromStore(from *Store) filler {
+	var stride stride
 	return func(ctx context.Context, gap ranges.Range) error {
 		for left := c.result.Sound.Holes(gap); len(left) > 0; left = c.result.Sound.Holes(gap) {
-			toAmple, fromAmple := c.to.archive.Yield(ctx), from.archive.Yield(ctx)
-			next, err := bounded(ctx, func(ctx context.Context) (ledger.Height, error) {
-				if toAmple && fromAmple {
-					if next := c.copySeveral(ctx, from, left[0]); next > left[0].Low {
+			next, err := stride.step(ctx, left[0], []*Store{c.to, from}, func(ctx context.Context, several ranges.Range) (ledger.Height, error) {
+				if several.Len() > 0 {
+					if next := c.copySeveral(ctx, from, several); next > left[0].Low {
 						return next, nil
 					}
 				}

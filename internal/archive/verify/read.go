@@ -52,12 +52,12 @@ func (s *Store) Read(ctx context.Context, marker ledger.Hash, blocks ranges.Rang
 
 func (s *Store) readAll(ctx context.Context, blocks ranges.Range, r *Result) (unlinked error) {
 	since := s.config.Status().Committed.Height
+	var stride stride
 	for blocks.Len() > 0 {
-		ample := s.archive.Yield(ctx)
-		next, err := bounded(ctx, func(ctx context.Context) (ledger.Height, error) {
+		next, err := stride.step(ctx, blocks, []*Store{s}, func(ctx context.Context, several ranges.Range) (ledger.Height, error) {
 			// Rot comes in runs, and a rotten segment wastes those that are read with it. So just above a gap one is read alone.
-			if ample && !r.Missing.Has(blocks.Low-1) {
-				if next := s.readSeveral(ctx, blocks, since); next > blocks.Low {
+			if several.Len() > 0 && !r.Missing.Has(blocks.Low-1) {
+				if next := s.readSeveral(ctx, several, since); next > blocks.Low {
 					r.addSound(ranges.Range{Low: blocks.Low, High: next - 1})
 					return next, nil
 				}
