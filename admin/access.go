@@ -27,6 +27,8 @@ type Disclosure struct {
 
 	// OutOfScope marks a scoped key's lookup of entries that its hospital is not owed.
 	OutOfScope bool `json:"out_of_scope,omitempty"`
+	// Late marks a record that an operator imported after its node had left. Whoever then had the node's key may have made it.
+	Late bool `json:"late,omitempty"`
 
 	// Time and Until are of the first and the last that are added up here. For missing records they are the gap's ends, if it has them.
 	Time  time.Time `json:"time,omitzero"`

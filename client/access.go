@@ -121,7 +121,7 @@ func joinDisclosures(answers map[string]*api.DisclosuresResponse) []Disclosure {
 		for _, d := range answer.GetDisclosures() {
 			line := Disclosure{
 				Kind: admin.DisclosureKind(d.Kind), Hospital: d.Hospital, System: d.System, User: d.User, Purpose: d.Purpose,
-				Node: d.Node, Via: d.Via, OutOfScope: d.OutOfScope, Time: timeOrZero(d.UnixMs), Detail: d.Detail,
+				Node: d.Node, Via: d.Via, OutOfScope: d.OutOfScope, Late: d.Late, Time: timeOrZero(d.UnixMs), Detail: d.Detail,
 			}
 			whole := line
 			whole.Count = max(d.Count, lines[line].Count)

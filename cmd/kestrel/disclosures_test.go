@@ -40,7 +40,9 @@ func (c cluster) awaitDisclosure(key, what string, is func(admin.Disclosure) boo
 	return found, nil
 }
 
-func (c cluster) callN1(profile string) api.LogClient {
+func (c cluster) callN1(profile string) api.LogClient { return c.callNode(profile, "n1") }
+
+func (c cluster) callNode(profile, name string) api.LogClient {
 	dir := filepath.Dir(profile)
 	credentials, err := enrol.Load(enrol.Files{
 		Root: filepath.Join(dir, "root.pem"), Certificate: filepath.Join(dir, "certificate.pem"), Key: filepath.Join(dir, "key.pem"),
@@ -48,9 +50,9 @@ func (c cluster) callN1(profile string) api.LogClient {
 	check(c.t, err)
 	web := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.ClientTLS()}}
 	c.t.Cleanup(web.CloseIdleConnections)
-	n1, err := c.Node("n1")
+	n, err := c.Node(name)
 	check(c.t, err)
-	return api.NewLogClient(web, n1.ClientURL)
+	return api.NewLogClient(web, n.ClientURL)
 }
 
 func (c cluster) fetchFirstReceipt() {

@@ -40,6 +40,8 @@ const (
 	AccessKeepRecordsProcedure = "/kestrel.v1.Access/KeepRecords"
 	// AccessFlushRecordsProcedure is the fully-qualified name of the Access's FlushRecords RPC.
 	AccessFlushRecordsProcedure = "/kestrel.v1.Access/FlushRecords"
+	// AccessImportRecordsProcedure is the fully-qualified name of the Access's ImportRecords RPC.
+	AccessImportRecordsProcedure = "/kestrel.v1.Access/ImportRecords"
 )
 
 // AccessClient is a client for the kestrel.v1.Access service.
@@ -52,6 +54,9 @@ type AccessClient interface {
 	KeepRecords(context.Context, *KeepRecordsRequest) (*KeepRecordsResponse, error)
 	// FlushRecords has a node sign what it has noted, and hand the caller all the records that it lacks. An acceptor, or any node with a revocation.
 	FlushRecords(context.Context, *FlushRecordsRequest) (*FlushRecordsResponse, error)
+	// ImportRecords adds the records that a revoked or released node never handed over. They are listed as late, and close no gap.
+	// Only an acceptor answers, once most acceptors have them. It needs protocol version 9. Operator.
+	ImportRecords(context.Context, *ImportRecordsRequest) (*ImportRecordsResponse, error)
 }
 
 // NewAccessClient constructs a client for the kestrel.v1.Access service. By default, it uses the
@@ -83,14 +88,21 @@ func NewAccessClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(accessMethods.ByName("FlushRecords")),
 			connect.WithClientOptions(opts...),
 		),
+		importRecords: connect.NewClient[ImportRecordsRequest, ImportRecordsResponse](
+			httpClient,
+			baseURL+AccessImportRecordsProcedure,
+			connect.WithSchema(accessMethods.ByName("ImportRecords")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // accessClient implements AccessClient.
 type accessClient struct {
-	disclosures  *connect.Client[DisclosuresRequest, DisclosuresResponse]
-	keepRecords  *connect.Client[KeepRecordsRequest, KeepRecordsResponse]
-	flushRecords *connect.Client[FlushRecordsRequest, FlushRecordsResponse]
+	disclosures   *connect.Client[DisclosuresRequest, DisclosuresResponse]
+	keepRecords   *connect.Client[KeepRecordsRequest, KeepRecordsResponse]
+	flushRecords  *connect.Client[FlushRecordsRequest, FlushRecordsResponse]
+	importRecords *connect.Client[ImportRecordsRequest, ImportRecordsResponse]
 }
 
 // Disclosures calls kestrel.v1.Access.Disclosures.
@@ -120,6 +132,15 @@ func (c *accessClient) FlushRecords(ctx context.Context, req *FlushRecordsReques
 	return nil, err
 }
 
+// ImportRecords calls kestrel.v1.Access.ImportRecords.
+func (c *accessClient) ImportRecords(ctx context.Context, req *ImportRecordsRequest) (*ImportRecordsResponse, error) {
+	response, err := c.importRecords.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AccessHandler is an implementation of the kestrel.v1.Access service.
 type AccessHandler interface {
 	// Disclosures says who was given one key's entries. Only an acceptor answers, and it first asks every member
@@ -130,6 +151,9 @@ type AccessHandler interface {
 	KeepRecords(context.Context, *KeepRecordsRequest) (*KeepRecordsResponse, error)
 	// FlushRecords has a node sign what it has noted, and hand the caller all the records that it lacks. An acceptor, or any node with a revocation.
 	FlushRecords(context.Context, *FlushRecordsRequest) (*FlushRecordsResponse, error)
+	// ImportRecords adds the records that a revoked or released node never handed over. They are listed as late, and close no gap.
+	// Only an acceptor answers, once most acceptors have them. It needs protocol version 9. Operator.
+	ImportRecords(context.Context, *ImportRecordsRequest) (*ImportRecordsResponse, error)
 }
 
 // NewAccessHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -157,6 +181,12 @@ func NewAccessHandler(svc AccessHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(accessMethods.ByName("FlushRecords")),
 		connect.WithHandlerOptions(opts...),
 	)
+	accessImportRecordsHandler := connect.NewUnaryHandlerSimple(
+		AccessImportRecordsProcedure,
+		svc.ImportRecords,
+		connect.WithSchema(accessMethods.ByName("ImportRecords")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/kestrel.v1.Access/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AccessDisclosuresProcedure:
@@ -165,6 +195,8 @@ func NewAccessHandler(svc AccessHandler, opts ...connect.HandlerOption) (string,
 			accessKeepRecordsHandler.ServeHTTP(w, r)
 		case AccessFlushRecordsProcedure:
 			accessFlushRecordsHandler.ServeHTTP(w, r)
+		case AccessImportRecordsProcedure:
+			accessImportRecordsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -184,4 +216,8 @@ func (UnimplementedAccessHandler) KeepRecords(context.Context, *KeepRecordsReque
 
 func (UnimplementedAccessHandler) FlushRecords(context.Context, *FlushRecordsRequest) (*FlushRecordsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Access.FlushRecords is not implemented"))
+}
+
+func (UnimplementedAccessHandler) ImportRecords(context.Context, *ImportRecordsRequest) (*ImportRecordsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Access.ImportRecords is not implemented"))
 }

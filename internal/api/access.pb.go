@@ -218,8 +218,10 @@ type Disclosure struct {
 	LastUnixMs uint64 `protobuf:"varint,10,opt,name=last_unix_ms,json=lastUnixMs,proto3" json:"last_unix_ms,omitempty"`
 	// How many records of one day the line stands for.
 	Count uint64 `protobuf:"varint,11,opt,name=count,proto3" json:"count,omitempty"`
-	// For holds, the node's role. For missing, the cause.
-	Detail        string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
+	// For holds, the node's role. For missing, the cause. Otherwise that a lookup was refused, or who imported a late record.
+	Detail string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
+	// An operator imported the record after its node had left, so whoever then had the node's key may have made it.
+	Late          bool `protobuf:"varint,13,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +338,13 @@ func (x *Disclosure) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Disclosure) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
 }
 
 // A RecordRange names consecutive batches of one chain of records: from one number up to, but not, the next.
@@ -549,6 +558,96 @@ func (x *KeepRecordsResponse) GetGroup() []byte {
 	return nil
 }
 
+type ImportRecordsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is a signed batch, as in docs/reference/formats.md.
+	Batches       [][]byte `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRecordsRequest) Reset() {
+	*x = ImportRecordsRequest{}
+	mi := &file_kestrel_v1_access_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRecordsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRecordsRequest) ProtoMessage() {}
+
+func (x *ImportRecordsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_access_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRecordsRequest.ProtoReflect.Descriptor instead.
+func (*ImportRecordsRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_access_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ImportRecordsRequest) GetBatches() [][]byte {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+type ImportRecordsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many of them tell of something, and were not among the records that had come in time.
+	Imported      uint64 `protobuf:"varint,1,opt,name=imported,proto3" json:"imported,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRecordsResponse) Reset() {
+	*x = ImportRecordsResponse{}
+	mi := &file_kestrel_v1_access_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRecordsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRecordsResponse) ProtoMessage() {}
+
+func (x *ImportRecordsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_access_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRecordsResponse.ProtoReflect.Descriptor instead.
+func (*ImportRecordsResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_access_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ImportRecordsResponse) GetImported() uint64 {
+	if x != nil {
+		return x.Imported
+	}
+	return 0
+}
+
 type FlushRecordsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's run.
@@ -563,7 +662,7 @@ type FlushRecordsRequest struct {
 
 func (x *FlushRecordsRequest) Reset() {
 	*x = FlushRecordsRequest{}
-	mi := &file_kestrel_v1_access_proto_msgTypes[6]
+	mi := &file_kestrel_v1_access_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +674,7 @@ func (x *FlushRecordsRequest) String() string {
 func (*FlushRecordsRequest) ProtoMessage() {}
 
 func (x *FlushRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_access_proto_msgTypes[6]
+	mi := &file_kestrel_v1_access_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +687,7 @@ func (x *FlushRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRecordsRequest.ProtoReflect.Descriptor instead.
 func (*FlushRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_access_proto_rawDescGZIP(), []int{6}
+	return file_kestrel_v1_access_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FlushRecordsRequest) GetRun() uint64 {
@@ -626,7 +725,7 @@ type FlushRecordsResponse struct {
 
 func (x *FlushRecordsResponse) Reset() {
 	*x = FlushRecordsResponse{}
-	mi := &file_kestrel_v1_access_proto_msgTypes[7]
+	mi := &file_kestrel_v1_access_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +737,7 @@ func (x *FlushRecordsResponse) String() string {
 func (*FlushRecordsResponse) ProtoMessage() {}
 
 func (x *FlushRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_access_proto_msgTypes[7]
+	mi := &file_kestrel_v1_access_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +750,7 @@ func (x *FlushRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRecordsResponse.ProtoReflect.Descriptor instead.
 func (*FlushRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_access_proto_rawDescGZIP(), []int{7}
+	return file_kestrel_v1_access_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FlushRecordsResponse) GetRun() uint64 {
@@ -694,7 +793,7 @@ const file_kestrel_v1_access_proto_rawDesc = "" +
 	"\x05paged\x18\x03 \x01(\bR\x05paged\"c\n" +
 	"\x13DisclosuresResponse\x128\n" +
 	"\vdisclosures\x18\x01 \x03(\v2\x16.kestrel.v1.DisclosureR\vdisclosures\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"\xb3\x02\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"\xc7\x02\n" +
 	"\n" +
 	"Disclosure\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
@@ -711,7 +810,8 @@ const file_kestrel_v1_access_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"lastUnixMs\x12\x14\n" +
 	"\x05count\x18\v \x01(\x04R\x05count\x12\x16\n" +
-	"\x06detail\x18\f \x01(\tR\x06detail\"}\n" +
+	"\x06detail\x18\f \x01(\tR\x06detail\x12\x12\n" +
+	"\x04late\x18\r \x01(\bR\x04late\"}\n" +
 	"\vRecordRange\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\fR\x04node\x12 \n" +
 	"\fout_of_scope\x18\x02 \x01(\bR\n" +
@@ -727,7 +827,11 @@ const file_kestrel_v1_access_proto_rawDesc = "" +
 	"\x13KeepRecordsResponse\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12/\n" +
 	"\x06wanted\x18\x02 \x03(\v2\x17.kestrel.v1.RecordRangeR\x06wanted\x12\x14\n" +
-	"\x05group\x18\x03 \x01(\fR\x05group\"]\n" +
+	"\x05group\x18\x03 \x01(\fR\x05group\"0\n" +
+	"\x14ImportRecordsRequest\x12\x18\n" +
+	"\abatches\x18\x01 \x03(\fR\abatches\"3\n" +
+	"\x15ImportRecordsResponse\x12\x1a\n" +
+	"\bimported\x18\x01 \x01(\x04R\bimported\"]\n" +
 	"\x13FlushRecordsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12\x1e\n" +
@@ -744,11 +848,12 @@ const file_kestrel_v1_access_proto_rawDesc = "" +
 	"\x13TROUBLE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTROUBLE_NONE\x10\x01\x12\x13\n" +
 	"\x0fTROUBLE_ENTRIES\x10\x02\x12\x13\n" +
-	"\x0fTROUBLE_RECORDS\x10\x032\xfb\x01\n" +
+	"\x0fTROUBLE_RECORDS\x10\x032\xd1\x02\n" +
 	"\x06Access\x12N\n" +
 	"\vDisclosures\x12\x1e.kestrel.v1.DisclosuresRequest\x1a\x1f.kestrel.v1.DisclosuresResponse\x12N\n" +
 	"\vKeepRecords\x12\x1e.kestrel.v1.KeepRecordsRequest\x1a\x1f.kestrel.v1.KeepRecordsResponse\x12Q\n" +
-	"\fFlushRecords\x12\x1f.kestrel.v1.FlushRecordsRequest\x1a .kestrel.v1.FlushRecordsResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
+	"\fFlushRecords\x12\x1f.kestrel.v1.FlushRecordsRequest\x1a .kestrel.v1.FlushRecordsResponse\x12T\n" +
+	"\rImportRecords\x12 .kestrel.v1.ImportRecordsRequest\x1a!.kestrel.v1.ImportRecordsResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
 
 var (
 	file_kestrel_v1_access_proto_rawDescOnce sync.Once
@@ -763,34 +868,38 @@ func file_kestrel_v1_access_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_access_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_kestrel_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_kestrel_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_kestrel_v1_access_proto_goTypes = []any{
-	(Trouble)(0),                 // 0: kestrel.v1.Trouble
-	(*DisclosuresRequest)(nil),   // 1: kestrel.v1.DisclosuresRequest
-	(*DisclosuresResponse)(nil),  // 2: kestrel.v1.DisclosuresResponse
-	(*Disclosure)(nil),           // 3: kestrel.v1.Disclosure
-	(*RecordRange)(nil),          // 4: kestrel.v1.RecordRange
-	(*KeepRecordsRequest)(nil),   // 5: kestrel.v1.KeepRecordsRequest
-	(*KeepRecordsResponse)(nil),  // 6: kestrel.v1.KeepRecordsResponse
-	(*FlushRecordsRequest)(nil),  // 7: kestrel.v1.FlushRecordsRequest
-	(*FlushRecordsResponse)(nil), // 8: kestrel.v1.FlushRecordsResponse
+	(Trouble)(0),                  // 0: kestrel.v1.Trouble
+	(*DisclosuresRequest)(nil),    // 1: kestrel.v1.DisclosuresRequest
+	(*DisclosuresResponse)(nil),   // 2: kestrel.v1.DisclosuresResponse
+	(*Disclosure)(nil),            // 3: kestrel.v1.Disclosure
+	(*RecordRange)(nil),           // 4: kestrel.v1.RecordRange
+	(*KeepRecordsRequest)(nil),    // 5: kestrel.v1.KeepRecordsRequest
+	(*KeepRecordsResponse)(nil),   // 6: kestrel.v1.KeepRecordsResponse
+	(*ImportRecordsRequest)(nil),  // 7: kestrel.v1.ImportRecordsRequest
+	(*ImportRecordsResponse)(nil), // 8: kestrel.v1.ImportRecordsResponse
+	(*FlushRecordsRequest)(nil),   // 9: kestrel.v1.FlushRecordsRequest
+	(*FlushRecordsResponse)(nil),  // 10: kestrel.v1.FlushRecordsResponse
 }
 var file_kestrel_v1_access_proto_depIdxs = []int32{
-	3, // 0: kestrel.v1.DisclosuresResponse.disclosures:type_name -> kestrel.v1.Disclosure
-	4, // 1: kestrel.v1.KeepRecordsRequest.offered:type_name -> kestrel.v1.RecordRange
-	0, // 2: kestrel.v1.KeepRecordsRequest.trouble:type_name -> kestrel.v1.Trouble
-	4, // 3: kestrel.v1.KeepRecordsResponse.wanted:type_name -> kestrel.v1.RecordRange
-	1, // 4: kestrel.v1.Access.Disclosures:input_type -> kestrel.v1.DisclosuresRequest
-	5, // 5: kestrel.v1.Access.KeepRecords:input_type -> kestrel.v1.KeepRecordsRequest
-	7, // 6: kestrel.v1.Access.FlushRecords:input_type -> kestrel.v1.FlushRecordsRequest
-	2, // 7: kestrel.v1.Access.Disclosures:output_type -> kestrel.v1.DisclosuresResponse
-	6, // 8: kestrel.v1.Access.KeepRecords:output_type -> kestrel.v1.KeepRecordsResponse
-	8, // 9: kestrel.v1.Access.FlushRecords:output_type -> kestrel.v1.FlushRecordsResponse
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3,  // 0: kestrel.v1.DisclosuresResponse.disclosures:type_name -> kestrel.v1.Disclosure
+	4,  // 1: kestrel.v1.KeepRecordsRequest.offered:type_name -> kestrel.v1.RecordRange
+	0,  // 2: kestrel.v1.KeepRecordsRequest.trouble:type_name -> kestrel.v1.Trouble
+	4,  // 3: kestrel.v1.KeepRecordsResponse.wanted:type_name -> kestrel.v1.RecordRange
+	1,  // 4: kestrel.v1.Access.Disclosures:input_type -> kestrel.v1.DisclosuresRequest
+	5,  // 5: kestrel.v1.Access.KeepRecords:input_type -> kestrel.v1.KeepRecordsRequest
+	9,  // 6: kestrel.v1.Access.FlushRecords:input_type -> kestrel.v1.FlushRecordsRequest
+	7,  // 7: kestrel.v1.Access.ImportRecords:input_type -> kestrel.v1.ImportRecordsRequest
+	2,  // 8: kestrel.v1.Access.Disclosures:output_type -> kestrel.v1.DisclosuresResponse
+	6,  // 9: kestrel.v1.Access.KeepRecords:output_type -> kestrel.v1.KeepRecordsResponse
+	10, // 10: kestrel.v1.Access.FlushRecords:output_type -> kestrel.v1.FlushRecordsResponse
+	8,  // 11: kestrel.v1.Access.ImportRecords:output_type -> kestrel.v1.ImportRecordsResponse
+	8,  // [8:12] is the sub-list for method output_type
+	4,  // [4:8] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_access_proto_init() }
@@ -804,7 +913,7 @@ func file_kestrel_v1_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_access_proto_rawDesc), len(file_kestrel_v1_access_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

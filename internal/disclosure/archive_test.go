@@ -67,7 +67,7 @@ func (a *testArchive) GetRecords(_ context.Context, _ archive.Kind, n archive.Na
 func inArchivingWorld(t *testing.T, test func(*world, *testArchive)) {
 	inWorld(t, func(w *world) {
 		w.archives = []*testArchive{newTestArchive()}
-		w.keepAll()
+		w.restartKeepers()
 		test(w, w.archives[0])
 	})
 }
@@ -75,7 +75,7 @@ func inArchivingWorld(t *testing.T, test func(*world, *testArchive)) {
 func withTwoStores(t *testing.T, test func(w *world, first, second *testArchive)) {
 	inWorld(t, func(w *world) {
 		w.archives = []*testArchive{newTestArchive(), newTestArchive()}
-		w.keepAll()
+		w.restartKeepers()
 		test(w, w.archives[0], w.archives[1])
 	})
 }
@@ -98,9 +98,8 @@ func listing(archives []*testArchive, keeps func() bool) func() []ArchiveStore {
 
 func (a *testArchive) setAway(err error) { a.change(func() { a.away = err }) }
 
-// keepAll restarts the keepers, as those of a log that does not discard.
-func (w *world) keepAll() {
-	w.keepsAll = true
+// restartKeepers gives them the world's archives.
+func (w *world) restartKeepers() {
 	for _, name := range []string{"n1", "n2", "n3"} {
 		w.node(name).stop()
 		w.start(name, w.node(name).disk)
@@ -190,7 +189,6 @@ func TestRoutineRecordsAreDroppedOnlyForTheArchiveAndAreStillListed(t *testing.T
 
 func TestWithNoArchiveAKeeperDropsNoRecord(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.keepAll()
 		w.node("n6").Note(lookup("ann", "dr-a"))
 		w.flood()
 		w.want("n1", "n6 ehr dr-a")

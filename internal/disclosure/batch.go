@@ -2,6 +2,7 @@ package disclosure
 
 import (
 	"crypto/sha256"
+	"fmt"
 
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
@@ -9,6 +10,8 @@ import (
 
 const (
 	formatVersion = 1
+	// lateVersion is that of a batch which carries an imported one, and of nothing else.
+	lateVersion = 2
 	// maxNumber keeps sums of batches' numbers from overflowing.
 	maxNumber = 1 << 62
 )
@@ -44,6 +47,8 @@ type Event struct {
 	Time       uint64          // of the first, in Unix milliseconds
 	From, Next ledger.Position // what a read or a receipt covered
 	Keys       []pack.KeyHash  // those looked up, or the one that a read was filtered by
+
+	Source *Source // is not signed. It is nil once the event is pending
 }
 
 func (e *Event) Code(c *ledger.Codec) {
@@ -82,7 +87,10 @@ type batch struct {
 	Final      bool        // the node gives nothing more until a keeper has a later batch
 	Lost       uint64      // how many events the node had no room for, since the batch before
 	Events     []Event
+	Late       *late // or nil
 	Signature  ledger.Signature
+
+	importedBy string // in a search, of a batch that another carried
 }
 
 func (b *batch) series() seriesID { return seriesID{b.Node.Key, b.OutOfScope} }
@@ -104,8 +112,30 @@ func (b *batch) verify(lineage *ledger.Lineage) error {
 	return ledger.VerifyAccess(lineage.ID(), b.hash(), b.Node.Key, b.Signature)
 }
 
-func (b *batch) Code(c *ledger.Codec) {
-	codeVersion(c)
+// decode refuses a batch that is larger than an honest node makes one.
+func (b *batch) decode(encoded []byte) error {
+	limit := maxBatchBytes
+	if len(encoded) > 0 && encoded[0] == lateVersion {
+		limit += maxBatchBytes - batchBytes
+	}
+	if len(encoded) > limit {
+		return fmt.Errorf("a batch may have %d bytes", limit)
+	}
+	return ledger.Unmarshal(encoded, b)
+}
+
+func (b *batch) Code(c *ledger.Codec) { b.code(c, lateVersion) }
+
+func (b *batch) code(c *ledger.Codec, latest uint8) {
+	version := uint8(formatVersion)
+	if b.Late != nil {
+		version = lateVersion
+	}
+	ledger.Byte(c, &version)
+	if version < formatVersion || version > latest {
+		c.Reject("unknown version of the records of access")
+		return
+	}
 	b.Node.Code(c)
 	c.Bool(&b.OutOfScope)
 	ledger.Uint64(c, &b.Run)
@@ -118,6 +148,9 @@ func (b *batch) Code(c *ledger.Codec) {
 	c.Bool(&b.Final)
 	ledger.Uint64(c, &b.Lost)
 	ledger.List(c, &b.Events)
+	if version == lateVersion {
+		ledger.Pointer(c, &b.Late)
+	}
 	b.Signature.Code(c)
 }
 

@@ -191,7 +191,7 @@ func (r *Recorder) readObject(ctx context.Context, from Archive, kind archive.Ki
 	}
 	var batches []*batch
 	for _, data := range encoded {
-		if b := new(batch); len(data) <= maxBatchBytes && ledger.Unmarshal(data, b) == nil {
+		if b := new(batch); b.decode(data) == nil {
 			batches = append(batches, b)
 		}
 	}

@@ -4,7 +4,10 @@
 // batch (store.go), and hands it to two keepers. The keepers are the acceptors, which pass all batches to each other and to
 // each newcomer (spread.go, push.go, keep.go, takeover.go), and store them in the archive (archive*.go, remote.go, catalog.go, scrub.go).
 // Any keeper can then say who was given a key's entries (report.go, search.go),
-// and where a chain has a gap (gaps.go).
+// and where a chain has a gap (gaps.go). An operator can add what a revoked node never handed over (late.go).
+//
+// A record is dropped only when it is safe elsewhere, or its entries are gone (drop.go). A key that causes too many is refused (allowance.go).
+// A node also records the calls that it denies (calls.go), and may export its records as plain lines (export*.go, line.go, folder.go).
 //
 // Nothing here enters the log, and no append waits for it. An answer waits until its event is on this node's disk (notes.go),
 // or on most keepers' if it is a lookup out of scope, or the node is being revoked (closed.go).
@@ -12,6 +15,7 @@
 package disclosure
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +29,7 @@ import (
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/headroom"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/ranges"
@@ -70,8 +75,16 @@ type Config struct {
 	LacksEntries func() bool                                                // of a scoped node or a replica; it may be nil
 	// MustAnnounce reports whether no entry may be given until a keeper knows of this run. It is false at a gateway-only node.
 	MustAnnounce func() bool
-	// KeepsAll reports whether this node may drop only what is archived, whatever MaxBytes says. It may be nil.
-	KeepsAll func() bool
+	// Keeps reports whether this node is a keeper, or may be about to become one.
+	Keeps func() bool
+	// DiscardedBefore returns a time, in Unix milliseconds, before which the log has discarded every entry. It is 0 if that is not known.
+	DiscardedBefore func(context.Context) uint64
+	// Room says how short of room the disk is. It is cheap.
+	Room func() headroom.Level
+	// KeyBytes is how many bytes of records one key may cause in a second. Zero stands for the default.
+	KeyBytes int
+	// ExportFile is where the node writes its own records as plain lines, or is empty.
+	ExportFile string
 	// Archives returns the log's stores, and Copies how many of them must have a batch before it is dropped. Both are cheap, or both nil.
 	Archives func() []ArchiveStore
 	Copies   func() int
@@ -93,6 +106,10 @@ type Recorder struct {
 	announcement        *announcement
 	notes               notes
 	archived            remotes
+	export              *export // or nil
+
+	callers, counted, signers allowances   // for answers, for calls that give no entries, and for other nodes' batches
+	sinceExhausted            atomic.Int64 // bytes of records
 
 	sealing, relaying    schedule
 	spreading, regrouped await.Signal
@@ -123,14 +140,15 @@ type chain struct {
 // New returns a recorder. It does not touch the disk until it is used.
 func New(config Config) *Recorder {
 	self := config.Credentials.Key
+	config.MaxBytes, config.KeyBytes = max(config.MaxBytes, leastBytes), cmp.Or(config.KeyBytes, DefaultKeyBytes)
 	r := &Recorder{
-		config:  config,
-		store:   &store{folder: config.Folder, maxBytes: max(config.MaxBytes, leastBytes), keepsAll: config.KeepsAll},
+		config: config, export: newExport(&config),
+		store:   &store{folder: config.Folder, maxBytes: config.MaxBytes, outgrown: await.NewSignal()},
 		routine: chain{id: seriesID{self, false}}, outOfScope: chain{id: seriesID{self, true}},
 		sealing: newSchedule(), relaying: newSchedule(), spreading: await.NewSignal(), regrouped: await.NewSignal(),
 		keepers: map[Member]*keeper{}, closed: await.NewSignal(), announcement: newAnnouncement(),
 	}
-	r.notes.folder, r.notes.pending = config.Folder, &r.routine.pending
+	r.notes.folder, r.notes.pending, r.notes.export = config.Folder, &r.routine.pending, r.export
 	return r
 }
 
@@ -139,7 +157,15 @@ func (r *Recorder) Note(e Event) {
 	if r == nil {
 		return
 	}
-	if r.notes.add(e) {
+	added := r.notes.add(e)
+	if e.Source != nil {
+		r.charge(e.Source.Payer, added.bytes)
+	}
+	r.wakeSealer(added.news)
+}
+
+func (r *Recorder) wakeSealer(news bool) {
+	if news {
 		r.sealing.now.Raise()
 	} else {
 		r.sealing.later.Raise()
@@ -154,7 +180,10 @@ func (r *Recorder) Record(ctx context.Context, e Event) (err error) {
 	}
 	lost := r.outOfScope.pending.everLost.Load()
 	first := number(r.outOfScope.saved.Load()) + 1
-	e.Time, _ = r.outOfScope.pending.add(e)
+	e.Time = r.outOfScope.pending.add(e).time
+	if e.Source != nil {
+		r.charge(e.Source.Payer, ledger.Size(&batch{Node: *r.config.Credentials.Enrolment, Number: 1, Events: []Event{e}}))
+	}
 	defer func() {
 		if err != nil && e.Time != 0 {
 			r.Note(refusalOf(e))
@@ -169,7 +198,12 @@ func (r *Recorder) Record(ctx context.Context, e Event) (err error) {
 		return err
 	}
 	defer r.spreading.Raise()
-	return r.spreadToMajority(ctx, r.outOfScope.id, ranges.Range{Low: first, High: last})
+	if err := r.spreadToMajority(ctx, r.outOfScope.id, ranges.Range{Low: first, High: last}); err != nil || r.export == nil {
+		return err
+	}
+	r.notes.addLine(&e)
+	r.sealing.now.Raise()
+	return r.notes.sync(ctx)
 }
 
 // KeepersChanged says that the acceptors may have changed. It does not block.
@@ -188,7 +222,9 @@ func (r *Recorder) Run(ctx context.Context) {
 	if r == nil {
 		return
 	}
+	defer r.export.begin()()
 	var tasks sync.WaitGroup
+	tasks.Go(func() { r.keepDropping(ctx) })
 	tasks.Go(func() { r.keepSpreading(ctx) })
 	tasks.Go(func() { r.keepRelaying(ctx) })
 	tasks.Go(func() { r.keepTakingOver(ctx) })
@@ -221,7 +257,7 @@ func (r *Recorder) keepSealing(ctx context.Context) {
 		if !r.sealing.await(ctx, sealSteadyEvery) {
 			return
 		}
-		if !r.routine.pending.empty() && turns.Wait(ctx) != nil {
+		if r.notes.hasUntaken() && turns.Wait(ctx) != nil {
 			return
 		}
 	}
@@ -263,17 +299,23 @@ func (r *Recorder) seal(c *chain, stops bool) (number, error) {
 	final := c.stopped || c == &r.routine && r.expectsRevocation()
 	for due := final != c.final || lost > 0 || c == &r.routine && c.signed == 0; due || len(events) > 0; due = false {
 		count := fitting(events)
-		c.signed++
-		b := &batch{
-			Node: *r.config.Credentials.Enrolment, OutOfScope: c.id.outOfScope, Run: r.run.Load(), Number: c.signed,
-			Previous: c.previous, Time: now(), Final: final && count == len(events), Lost: lost, Events: r.withPreamble(c, events[:count]),
-		}
-		c.previous, c.final = b.hash(), b.Final
-		b.Signature = ledger.SignAccess(r.config.Lineage.ID(), c.previous, r.config.Credentials.PrivateKey)
-		c.unsaved = append(c.unsaved, b)
+		r.sign(c, &batch{Final: final && count == len(events), Lost: lost, Events: r.withPreamble(c, events[:count])})
 		events, lost = events[count:], 0
 	}
+	if c == &r.routine && len(c.unsaved) == 0 { // the notes had only lines
+		r.notes.releaseTaken()
+	}
 	return c.signed, r.save(c)
+}
+
+// sign makes a batch the chain's next. It requires the chain's lock.
+func (r *Recorder) sign(c *chain, b *batch) {
+	c.signed++
+	b.Node, b.OutOfScope, b.Run, b.Number = *r.config.Credentials.Enrolment, c.id.outOfScope, r.run.Load(), c.signed
+	b.Previous, b.Time = c.previous, now()
+	c.previous, c.final = b.hash(), b.Final
+	b.Signature = ledger.SignAccess(r.config.Lineage.ID(), c.previous, r.config.Credentials.PrivateKey)
+	c.unsaved = append(c.unsaved, b)
 }
 
 func (r *Recorder) save(c *chain) error {
@@ -286,7 +328,7 @@ func (r *Recorder) save(c *chain) error {
 		_ = r.config.Folder.Remove(begunFile) // if it stays, the next run tells of a loss that there was not
 	}
 	if c == &r.routine {
-		r.notes.removeTaken()
+		r.notes.releaseTaken()
 	}
 	c.unsaved = nil
 	c.saved.Store(uint64(c.signed))

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -178,32 +177,6 @@ func TestAnAlteredRecordShowsAsAHoleAndIsMendedAtAStart(t *testing.T) {
 		w.node("n1").stop()
 		w.start("n1", w.node("n1").disk)
 		w.want("n1", "n6 ehr dr-a", "n6 ehr dr-b")
-	})
-}
-
-func TestAFloodDropsOnlyItsOwnSeriesAndShows(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.must(w.node("n6").Record(w.Context(), lookup("ann", "dr-a")))
-		w.node("n6").Note(lookup("ann", "dr-b"))
-		w.node("n5").Note(lookup("ann", "dr-c"))
-		for range 8 {
-			for i := range 2000 {
-				w.node("n6").Note(lookup("bob", fmt.Sprintf("%0100d", i)))
-			}
-			w.rest()
-		}
-		w.want("n1", "n6 ehr dr-a", "n5 ehr dr-c", "n6 "+dropped)
-		for _, name := range []string{"n1", "n6"} {
-			sizes, err := w.node(name).store.folder.List(Folder)
-			w.must(err)
-			var total int64
-			for _, size := range sizes {
-				total += size
-			}
-			if total > leastBytes || total < leastBytes/2 {
-				t.Errorf("%s holds %d bytes", name, total)
-			}
-		}
 	})
 }
 

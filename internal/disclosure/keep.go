@@ -48,11 +48,15 @@ func (r *Recorder) Keep(from enrol.Identity, req *api.KeepRecordsRequest) (*api.
 	}
 	var noRoom error
 	for id, batches := range bySeries {
-		if id.outOfScope && !from.Seat { // what a keeper has taken, the others must
-			noRoom = r.store.hasRoom(id.node)
-			if noRoom != nil {
-				continue
-			}
+		var refusal error
+		if !id.outOfScope {
+			refusal = r.admitBatches(batches)
+		} else if !from.Seat { // what a keeper has taken, the others must
+			refusal = r.store.hasRoom(id.node)
+		}
+		if refusal != nil {
+			noRoom = refusal
+			continue
 		}
 		if err := r.store.add(batches); err != nil {
 			return nil, err
@@ -80,10 +84,10 @@ func (r *Recorder) Keep(from enrol.Identity, req *api.KeepRecordsRequest) (*api.
 
 func (r *Recorder) check(from enrol.Identity, encoded []byte) (*batch, error) {
 	b := new(batch)
-	if len(encoded) > maxBatchBytes {
-		return b, fmt.Errorf("a batch may have %d bytes", maxBatchBytes)
-	} else if err := ledger.Unmarshal(encoded, b); err != nil {
+	if err := b.decode(encoded); err != nil {
 		return b, err
+	} else if b.Late != nil && !b.Node.Seatable {
+		return b, errors.New("only an acceptor imports records")
 	} else if !from.Seat && b.Node.Key != from.Key {
 		return b, errors.New("a node with no right to a seat may hand over only its own")
 	}

@@ -41,43 +41,85 @@ func (n *note) Code(c *ledger.Codec) {
 	n.Event.Code(c)
 }
 
-// notes is the write-ahead log of the routine chain's pending events.
+// notes is the write-ahead log of the routine chain's pending events, and of the export's lines.
 type notes struct {
 	folder  disk.Folder
 	pending *pending
+	export  *export // or nil
 
 	mu     sync.Mutex
 	open   *noteGroup // takes new notes, or is nil
 	latest *noteGroup // has the last note
+	// repeats has the calls since the last batch, and repeatsBefore those before that: see calls.go.
+	repeats, repeatsBefore map[Call]repeat
+	untaken                bool // something has been noted since the last batch
 
 	writing await.Mutex
-	name    string // of the file that is being written, if any
-	size    int
+	current noteFile // is being written, if it has a name
 	serial  int64
-	retired []string // files all of whose events have been taken
+	refused []Line     // which the disk has yet to take
+	retired []noteFile // all of whose events have been taken
+}
+
+type noteFile struct {
+	name string
+	size int64
 }
 
 // A noteGroup is the notes that share a sync.
 type noteGroup struct {
 	notes   []note
+	lines   []Line
 	begin   sync.Once
 	written chan struct{}
 }
 
 // add is [pending.add].
-func (n *notes) add(e Event) (news bool) {
+func (n *notes) add(e Event) addition {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	e.Time = now()
+	return n.addLocked(e)
+}
+
+func (n *notes) addLocked(e Event) addition {
+	if group := n.openGroup(); len(group.notes) < maxGroupNotes {
+		group.notes = append(group.notes, note{e})
+		n.addLineLocked(&e)
+	}
+	return n.pending.add(e)
+}
+
+// addLine is for an event that is signed in the other chain.
+func (n *notes) addLine(e *Event) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.addLineLocked(e)
+}
+
+func (n *notes) addLineLocked(e *Event) {
+	if n.export == nil {
+		return
+	}
+	if l, has := e.line(); has && len(n.openGroup().lines) < maxGroupNotes {
+		n.open.lines = append(n.open.lines, l)
+	}
+}
+
+// openGroup requires the lock.
+func (n *notes) openGroup() *noteGroup {
 	if n.open == nil {
 		n.open = &noteGroup{written: make(chan struct{})}
 		n.latest = n.open
 	}
-	e.Time = now()
-	if len(n.open.notes) < maxGroupNotes {
-		n.open.notes = append(n.open.notes, note{e})
-	}
-	_, news = n.pending.add(e)
-	return news
+	n.untaken = true
+	return n.open
+}
+
+func (n *notes) hasUntaken() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.untaken
 }
 
 // Sync returns once all that has been noted is on this node's disk. It also returns nil if the disk refuses the notes,
@@ -90,14 +132,22 @@ func (r *Recorder) Sync(ctx context.Context) error {
 	return r.handOverIfClosed(ctx)
 }
 
-func (n *notes) sync(ctx context.Context) error {
+// beginSync returns the group that has the last note, or nil.
+func (n *notes) beginSync() *noteGroup {
 	n.mu.Lock()
 	group := n.latest
 	n.mu.Unlock()
+	if group != nil {
+		group.begin.Do(func() { go n.flush(group) })
+	}
+	return group
+}
+
+func (n *notes) sync(ctx context.Context) error {
+	group := n.beginSync()
 	if group == nil {
 		return nil
 	}
-	group.begin.Do(func() { go n.flush(group) })
 	select {
 	case <-group.written:
 		return nil
@@ -125,23 +175,45 @@ func (n *notes) flush(group *noteGroup) {
 
 func (n *notes) write(group *noteGroup) {
 	defer close(group.written)
-	if n.name == "" {
+	to := &n.current
+	if to.name == "" {
 		n.serial = max(n.serial+1, time.Now().UnixNano())
-		n.name, n.size = filepath.Join(Folder, fmt.Sprint(notesPrefix, n.serial)), disk.LabelBytes
+		*to = noteFile{filepath.Join(Folder, fmt.Sprint(notesPrefix, n.serial)), int64(disk.LabelBytes)}
 	}
 	var records []byte
-	head := disk.Head{Salt: notesSalt(n.name)}
+	head := disk.Head{Salt: notesSalt(to.name)}
 	for i := range group.notes {
 		records = disk.AppendRecord(records, head, &group.notes[i])
 	}
-	err := n.folder.Update(n.name, func(file vfs.File, _ int64) error {
-		_, err := file.WriteAt(records, int64(n.size))
+	records = appendLines(records, to.name, group.lines)
+	if n.append(records) != nil {
+		n.holdLines(group.lines)
+	} else if len(n.refused) > 0 && n.append(appendLines(nil, to.name, n.refused)) == nil {
+		n.refused = nil
+	}
+	group.notes, group.lines = nil, nil
+}
+
+func (n *notes) append(records []byte) error {
+	err := n.folder.Update(n.current.name, func(file vfs.File, _ int64) error {
+		_, err := file.WriteAt(records, n.current.size)
 		return err
 	})
 	if err == nil {
-		n.size += len(records)
+		n.current.size += int64(len(records))
 	}
-	group.notes = nil
+	return err
+}
+
+// holdLines keeps lines until the disk takes notes again. If there are too many, the last says that the rest are missing.
+func (n *notes) holdLines(lines []Line) {
+	for _, l := range lines {
+		if len(n.refused) == maxGroupNotes {
+			n.refused = append(n.refused, missingLine(l.Time))
+		} else if len(n.refused) < maxGroupNotes {
+			n.refused = append(n.refused, l)
+		}
+	}
 }
 
 // take is [pending.take]. Later notes go in another file.
@@ -149,27 +221,35 @@ func (n *notes) take() (events []Event, lost uint64) {
 	n.writing.Lock()
 	defer n.writing.Unlock()
 	n.mu.Lock()
+	n.noteRepeats()
+	if len(n.refused) > 0 {
+		n.openGroup()
+	}
 	group := n.open
-	n.open = nil
+	n.open, n.untaken = nil, false
 	events, lost = n.pending.take()
 	n.mu.Unlock()
 	if group != nil {
 		n.write(group)
 	}
-	if n.name != "" {
-		n.retired, n.name = append(n.retired, n.name), ""
+	if n.current.name != "" {
+		n.retired, n.current = append(n.retired, n.current), noteFile{}
 	}
 	return events, lost
 }
 
-// removeTaken is called once all that has been taken is saved. If a file stays, the next run counts its events again.
-func (n *notes) removeTaken() {
+// releaseTaken is called once all that has been taken is saved. If a file stays, the next run counts its events again.
+func (n *notes) releaseTaken() {
 	n.writing.Lock()
 	retired := n.retired
 	n.retired = nil
 	n.writing.Unlock()
-	for _, name := range retired {
-		_ = n.folder.Remove(name)
+	for _, f := range retired {
+		if n.export != nil {
+			_ = n.export.take(f)
+		} else {
+			_ = n.folder.Remove(f.name)
+		}
 	}
 	if len(retired) > 0 {
 		_ = n.folder.FS.SyncDir(n.folder.Path(Folder))
@@ -180,9 +260,10 @@ func (n *notes) removeTaken() {
 func (n *notes) replay(files map[string]int64) error {
 	n.writing.Lock()
 	defer n.writing.Unlock()
-	var names []string
+	var found []noteFile
 	var events []Event
-	for _, base := range slices.Sorted(maps.Keys(files)) {
+	bases := slices.Sorted(maps.Keys(files))
+	for _, base := range bases {
 		if !strings.HasPrefix(base, notesPrefix) {
 			continue
 		}
@@ -196,11 +277,14 @@ func (n *notes) replay(files map[string]int64) error {
 				events = append(events, noted.Event)
 			}
 		}
-		names = append(names, name)
+		found = append(found, noteFile{name, files[base]})
 	}
 	for _, e := range events {
 		n.pending.add(e)
 	}
-	n.retired = append(n.retired, names...)
+	n.retired = append(n.retired, found...)
+	if n.export != nil {
+		n.export.resume(bases, files)
+	}
 	return nil
 }

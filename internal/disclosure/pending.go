@@ -14,7 +14,7 @@ const (
 	// batchBytes bounds the events of one batch, and maxEventKeys keeps any one event well within that.
 	batchBytes   = 64 << 10
 	maxEventKeys = 2048
-	// maxPendingBytes is sealEvery of the peak, at one lookup for each entry and each by another user. It is reached if the disk fails.
+	// maxPendingBytes is over sealEvery of one hospital's whole allowance. Callers are refused short of it, as when the disk fails.
 	maxPendingBytes = 64 << 20
 )
 
@@ -49,21 +49,29 @@ func (e *Event) endingAt(at ledger.Position) ending {
 	}
 }
 
-// add returns the time of the event that it is recorded in, and whether the event is news. A read that carries on where it left off is not.
-func (p *pending) add(e Event) (time uint64, news bool) {
+// An addition is what became of an event.
+type addition struct {
+	time  uint64 // of the event that it is recorded in, or 0 if it was lost
+	bytes int    // by which the records have grown
+	news  bool   // a read that carries on where it left off is not
+}
+
+func (p *pending) add(e Event) addition {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.bytes >= maxPendingBytes {
 		p.lost++
 		p.everLost.Add(1)
-		return 0, true
+		return addition{news: true}
 	}
 	if p.open == nil {
 		p.open = map[ending]int{}
 	}
+	e.Source = nil
+	before := p.bytes
 	start := e.endingAt(e.From)
 	i, joins := p.open[start]
-	joins = joins && !e.isRefusal() && !e.isOfSkipped() && !p.events[i].isOfSkipped()
+	joins = joins && !e.isRefusal() && !e.isCall() && !e.isOfSkipped() && !p.events[i].isOfSkipped()
 	_, carriesOn := p.sealed[start]
 	switch {
 	case joins && e.Kind != Lookup:
@@ -79,13 +87,14 @@ func (p *pending) add(e Event) (time uint64, news bool) {
 		p.bytes += ledger.Size(&p.events[i])
 	}
 	p.open[e.endingAt(e.Next)] = i
-	return p.events[i].Time, e.Kind != Read || !joins && !carriesOn && !e.isOfSkipped()
+	return addition{p.events[i].Time, p.bytes - before, e.Kind != Read || !joins && !carriesOn && !e.isOfSkipped()}
 }
 
-func (p *pending) empty() bool {
+// crowded leaves room for the answers that have been admitted already.
+func (p *pending) crowded() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.events) == 0
+	return p.bytes >= maxPendingBytes/4*3
 }
 
 func (p *pending) take() (events []Event, lost uint64) {

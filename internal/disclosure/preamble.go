@@ -9,11 +9,13 @@ import (
 // A preamble is the first event of some batches. It has the era of the batch's positions, and says whether the node's own key is scoped.
 // Its form is a receipt of no position for no hospital, which a keeper that knows of no preambles stores, and lists for no patient.
 
-func (e *Event) isPreamble() bool { return e.Kind == Receipt && e.Hospital == "" && e.From == e.Next }
+func (e *Event) isPreamble() bool {
+	return e.Kind == Receipt && e.Hospital == "" && e.From == e.Next && !e.isCall()
+}
 
 // withPreamble puts one before the events of a chain's next batch, if that begins a run or has positions. The events are of one era.
 func (r *Recorder) withPreamble(c *chain, events []Event) []Event {
-	if c.id.outOfScope || c.signed > 1 && !slices.ContainsFunc(events, func(e Event) bool { return e.Kind != Lookup }) {
+	if c.id.outOfScope || c.signed > 0 && !slices.ContainsFunc(events, func(e Event) bool { return e.Kind != Lookup }) {
 		return events
 	}
 	preamble := Event{Request: Request{Kind: Receipt, Scoped: r.config.Credentials.Scoped}}

@@ -19,7 +19,7 @@ func (r *Recorder) NoteRefused(lookup Event) {
 }
 
 func refusalOf(lookup Event) Event {
-	lookup.Kind = Receipt
+	lookup.Kind, lookup.Source = Receipt, lookup.Source.payerOnly()
 	lookup.From, lookup.Next = ledger.Position(lookup.Time), ledger.Position(lookup.Time)
 	return lookup
 }
@@ -33,7 +33,7 @@ func (e *Event) isLoneRefusal() bool { return e.isRefusal() && e.From == 0 }
 func (t *tally) addRefusal(b *batch, e *Event) {
 	lookup := Event{Request: e.Request, Time: uint64(e.From)}
 	lookup.Kind = Lookup
-	if at := lineOf(&batch{Node: b.Node, OutOfScope: true}, &lookup); t.inPage(at) {
+	if at := lineOf(&batch{Node: b.Node, OutOfScope: true, importedBy: b.importedBy}, &lookup); t.inPage(at) {
 		if t.refused == nil {
 			t.refused = map[cursor]int{}
 		}
@@ -45,7 +45,7 @@ func (t *tally) addRefusal(b *batch, e *Event) {
 func (t *tally) markRefused() {
 	for at, count := range t.refused {
 		if line := t.lines[at]; line != nil && count == t.asked[at] {
-			line.Detail = refusedDetail
+			line.Detail = joinDetails(refusedDetail, line.Detail)
 		}
 	}
 }

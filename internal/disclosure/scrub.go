@@ -29,10 +29,10 @@ func (r *Recorder) scrubRound(ctx context.Context, from remote, all []remote) er
 	if err != nil {
 		return err
 	}
-	discards := r.config.KeepsAll == nil || !r.config.KeepsAll()
+	discarded := r.discarded(ctx)
 	return r.scrubSome(ctx, from.Archive, &from.recent, readAtOnce, func(batches []*batch) error {
 		r.share(ctx, from, all, archive.Records, batches)
-		return r.restore(slices.DeleteFunc(batches, func(b *batch) bool { return discards && !b.OutOfScope }))
+		return r.restore(slices.DeleteFunc(batches, func(b *batch) bool { return !b.OutOfScope && discarded(b.Time) }))
 	})
 }
 

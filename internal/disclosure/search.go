@@ -78,7 +78,11 @@ func (r *Recorder) search(ctx context.Context, matches func(*batch, *Event) bool
 		return nil, false, err
 	}
 	histories := map[seriesID]*history{}
+	imported := lateSearch{}
 	visit := func(b hashed) {
+		if b.Late != nil {
+			imported.add(b.Late, r.config.Lineage, matches)
+		}
 		if histories[b.series()] == nil {
 			histories[b.series()] = new(history)
 		}
@@ -104,6 +108,7 @@ func (r *Recorder) search(ctx context.Context, matches func(*batch, *Event) bool
 		}
 	}
 	whole = r.searchArchive(ctx, histories, visit)
+	imported.each(histories, found)
 	return histories, whole, context.Cause(ctx)
 }
 

@@ -89,10 +89,7 @@ func (r *Recorder) spread(ctx context.Context, hedge time.Duration) error {
 	if len(members) == 0 {
 		return errNoKeeper
 	}
-	keepers := r.setKeepers(members)
-	if slices.ContainsFunc(keepers, r.isForeign) {
-		keepers = slices.DeleteFunc(keepers, func(k *keeper) bool { return !r.isForeign(k) })
-	}
+	keepers := r.preferForeign(r.setKeepers(members))
 	own := func(id seriesID, _ held) bool { return id.node == r.config.Credentials.Key }
 	lacking := func(done []*keeper) int { return copies - len(done) }
 	done, err := pushHedged(ctx, keepers, hedge, lacking, func(ctx context.Context, k *keeper) error {
@@ -103,6 +100,13 @@ func (r *Recorder) spread(ctx context.Context, hedge time.Duration) error {
 		return nil
 	}
 	return err
+}
+
+func (r *Recorder) preferForeign(keepers []*keeper) []*keeper {
+	if !slices.ContainsFunc(keepers, r.isForeign) {
+		return keepers
+	}
+	return slices.DeleteFunc(slices.Clone(keepers), func(k *keeper) bool { return !r.isForeign(k) })
 }
 
 func (r *Recorder) isForeign(k *keeper) bool { return k.Hospital != r.config.Credentials.Hospital }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/ranges"
@@ -33,13 +34,15 @@ var errNoRoom = errors.New("its records of lookups out of scope have reached max
 // salt begins each record in a file. It need not be secret: whatever passes for a batch must also be signed.
 var salt = disk.Salt([]byte("\x00access\x00"))
 
-// A store holds batches, in whatever order they came. Beyond its bound, the largest routine series loses its oldest file.
+// A store holds batches, in whatever order they came. drop.go says which routine ones may go, beyond its bound.
 // Lookups out of scope are never dropped. They take up to half of the routine records' room, and each node's are bounded apart.
 type store struct {
 	folder   disk.Folder
 	maxBytes int64
-	readOnly bool        // it is another node's
-	keepsAll func() bool // as in [Config]
+	readOnly bool // it is another node's
+
+	over     atomic.Bool  // it is beyond its bound
+	outgrown await.Signal // is raised when it is found to be
 
 	mu        await.Mutex
 	loaded    bool
@@ -124,6 +127,7 @@ func (s *store) locked(step func() error) error {
 			return err
 		}
 		s.loaded = true
+		s.noteCost()
 	}
 	return step()
 }
@@ -220,6 +224,7 @@ func (in *series) note(f *file, size int, batches []*batch) {
 // add syncs those batches of one series that the store lacks.
 func (s *store) add(batches []*batch) error {
 	return s.locked(func() error {
+		defer s.noteCost()
 		in := s.seriesOf(batches[0].series())
 		batches = slices.DeleteFunc(slices.Clone(batches), func(b *batch) bool { return in.have[b.Run].Has(b.Number) })
 		for len(batches) > 0 {
@@ -229,7 +234,7 @@ func (s *store) add(batches []*batch) error {
 			}
 			batches = batches[written:]
 		}
-		return s.trim()
+		return nil
 	})
 }
 
@@ -258,16 +263,6 @@ func (s *store) write(in *series, batches []*batch) (count int, _ error) {
 		in.note(f, at+len(records), batches[:count])
 	}
 	return count, err
-}
-
-func (s *store) trim() error {
-	for {
-		if in := s.largestOverBound(); in == nil || s.keepsAll != nil && s.keepsAll() {
-			return nil
-		} else if err := s.dropOldest(in); err != nil {
-			return err
-		}
-	}
 }
 
 // largestOverBound returns the largest routine series, or nil if the store is within its bound.
@@ -310,6 +305,7 @@ func (s *store) dropOldest(in *series) error {
 			delete(in.have, run)
 		}
 	}
+	s.noteCost()
 	return nil
 }
 

@@ -28,7 +28,6 @@ func (c *countingFS) Open(name string, flags vfs.Flags) (vfs.File, error) {
 
 func TestAStartReadsFewFilesAndRotInTheRestIsMended(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.keepAll()
 		w.node("n6").Note(lookup("ann", "dr-a"))
 		filler := read("filler", 0, 0)
 		filler.Keys = make([]pack.KeyHash, maxEventKeys)

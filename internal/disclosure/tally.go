@@ -36,6 +36,9 @@ func lineOf(b *batch, e *Event) cursor {
 	if e.isLoneRefusal() {
 		texts = append(texts, outOfScopeDetail)
 	}
+	if b.importedBy != "" {
+		texts = append(texts, lateDetail(b.importedBy))
+	}
 	sum := sha256.Sum256(fmt.Appendf(nil, "%v %v %v %q", b.OutOfScope, e.Kind, e.Scoped, texts))
 	return cursor(append(binary.BigEndian.AppendUint64(nil, when), sum[:]...))
 }
@@ -60,6 +63,9 @@ func (t *tally) add(b *batch, e *Event) {
 		if e.isLoneRefusal() {
 			line.Kind, line.Detail = Lookup.String(), outOfScopeDetail
 		}
+		if b.importedBy != "" {
+			line.Late, line.Detail = true, joinDetails(line.Detail, text(lateDetail(b.importedBy)))
+		}
 		t.lines[at] = line
 	}
 	line.UnixMs = min(line.UnixMs, e.Time)
@@ -71,6 +77,10 @@ func (t *tally) add(b *batch, e *Event) {
 	if len(t.lines) >= 2*maxLines {
 		t.cut()
 	}
+}
+
+func joinDetails(first, second string) string {
+	return strings.Trim(first+"; "+second, "; ")
 }
 
 // times returns how often an event gave the patient's entries. One system's lookups of one batch share an event, which has a key for each.

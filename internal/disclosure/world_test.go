@@ -16,6 +16,7 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/headroom"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/scope"
@@ -34,15 +35,17 @@ type world struct {
 	calls   atomic.Int64
 	era     uint64 // of ann's last entry
 
-	onlyGateways atomic.Bool
+	onlyGateways    atomic.Bool
+	discardedBefore atomic.Uint64
 
-	archives []*testArchive // of the nodes that are started from now on
-	keepsAll bool           // likewise
+	archives   []*testArchive // of the nodes that are started from now on
+	exportFile string         // likewise
 }
 
 type testNode struct {
 	*Recorder
 	lacksEntries atomic.Bool
+	room         atomic.Uint32
 
 	disk     *vfs.Mem
 	cutOff   atomic.Bool
@@ -108,11 +111,12 @@ func (w *world) start(name string, on *vfs.Mem) {
 	credentials.Enrolment = &e
 	n := &testNode{disk: on}
 	keepers := func() []Member { return *cmp.Or(n.stale.Load(), w.keepers.Load()) }
-	keepsAll, stores := w.keepsAll, len(w.archives)
+	stores := len(w.archives)
 	keeps := func() bool { return slices.Contains(groupOf(keepers()), e.Key) }
 	n.Recorder = New(Config{
 		Archives: listing(w.archives, keeps), Copies: func() int { return min(stores, state.DefaultCopies) },
-		KeepsAll:     func() bool { return keepsAll && keeps() },
+		Keeps: keeps, DiscardedBefore: func(context.Context) uint64 { return w.discardedBefore.Load() },
+		Room: func() headroom.Level { return headroom.Level(n.room.Load()) }, ExportFile: w.exportFile,
 		LacksEntries: n.lacksEntries.Load, MustAnnounce: func() bool { return !w.onlyGateways.Load() },
 		Credentials: credentials, Lineage: w.log.Lineage, Folder: disk.Folder{FS: on, Dir: "data", Log: w.log.ID},
 		Keepers: keepers, Group: func() Group { return groupOf(keepers()) },

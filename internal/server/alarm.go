@@ -65,7 +65,7 @@ func (s *rights) onlyOperates(c *call) bool {
 	}
 	bare := enrol.Identity{Operator: true}
 	_, _, has := rule(c.path, &call{caller: bare, sender: bare})
-	return !has || c.path == api.AccessDisclosuresProcedure // that tells of patients, so it is a read
+	return !has || c.path == api.AccessDisclosuresProcedure || c.path == api.AccessImportRecordsProcedure // those are a read and a write
 }
 
 // checkKey is asked at each call and each write, so that a revocation or a release reaches calls that are open.

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/disclosure"
 	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/packer"
 	patients "example.com/kestrel/internal/scope"
@@ -63,7 +64,7 @@ func classify(err error) *api.Failure {
 	case isGone:
 		f.Reason = api.Reason_REASON_GONE
 		f.FirstPosition = uint64(gone.First)
-	case errors.Is(err, errBusy), errors.Is(err, barrier.ErrFull):
+	case errors.Is(err, errBusy), errors.Is(err, barrier.ErrFull), errors.Is(err, disclosure.ErrBusy):
 		f.Reason = api.Reason_REASON_BUSY
 	case errors.Is(err, errAbandoned):
 		f.Reason = api.Reason_REASON_ABANDONED

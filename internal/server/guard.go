@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/disclosure"
 	"example.com/kestrel/internal/packer/packstream"
 )
 
@@ -83,7 +84,7 @@ func rule(procedure string, c *call) (uses resource, right string, has bool) {
 
 // exists reports whether a path names a call or a page that some caller may have. It only chooses between two refusals.
 func exists(path string) bool {
-	if _, right, _ := rule(path, new(call)); right != operatorRight || strings.HasPrefix(path, "/debug/") {
+	if _, right, _ := rule(path, new(call)); right != operatorRight || path == api.AccessImportRecordsProcedure || strings.HasPrefix(path, "/debug/") {
 		return true
 	}
 	method, ok := strings.CutPrefix(path, "/"+api.AdminName+"/")
@@ -153,7 +154,7 @@ func (s *gate) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) error 
 		if s.rights.barred(c.sender) {
 			w.Header().Set("Connection", "close") // it may date from when the key was its hospital's
 		}
-		s.recorder.noteDenial(c, r.URL.Path, err)
+		s.recorder.noteDenial(ctx, err)
 		return err
 	}
 	uses, right, has := rule(r.URL.Path, c)
@@ -161,12 +162,12 @@ func (s *gate) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) error 
 	case !has && !exists(r.URL.Path):
 		return errUnknownPath(r)
 	case !has:
-		s.recorder.record.Note(c.event("denied", r.URL.Path), 0, 1)
+		s.recorder.note(ctx, disclosure.Denied, 1)
 		return connect.NewError(connect.CodePermissionDenied,
 			fmt.Errorf("%s is for %s, and the certificate of %s does not give that right", r.URL.Path, right, c.caller.Name))
 	case !s.rights.scopedNodesServe(c):
 		err := wire(errScopedNode)
-		s.recorder.noteDenial(c, r.URL.Path, err)
+		s.recorder.noteDenial(ctx, err)
 		return err
 	case r.ContentLength > api.MaxRequestBytes && uses != appendStreams:
 		return invalid("it has %d bytes, and may have %d; a payload may have 1 MiB", r.ContentLength, api.MaxRequestBytes)

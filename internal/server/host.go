@@ -52,7 +52,7 @@ func newHost(config *Config) *host {
 		roster:       config.Roster,
 		gatewayOnly:  config.GatewayOnly,
 		stallTimeout: cmp.Or(config.stallTimeout, stallTimeout),
-		recorder:     recorder{config.Access},
+		recorder:     recorder{config.Disclosures},
 		disclosures:  config.Disclosures,
 		logger:       config.Logger,
 		logs:         rate.Sometimes{First: firstLogLines, Interval: logEvery},

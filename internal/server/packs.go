@@ -78,7 +78,7 @@ func (s *gate) servePacks(w http.ResponseWriter, r *http.Request, quota frameQuo
 		})
 	})
 	if err != nil {
-		s.recorder.noteDenial(callOf(ctx), packstream.Path, err)
+		s.recorder.noteDenial(ctx, err)
 		failure := cmp.Or(api.FailureOf(err), &api.Failure{Message: err.Error()})
 		_ = stream.Send(&api.PackStreamResponse{Failure: failure, FailureCode: uint32(connect.CodeOf(err))}) // the packer may have gone
 	}

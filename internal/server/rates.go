@@ -134,7 +134,7 @@ func (g guardedPacks) Receive() (*api.PackStreamRequest, error) {
 	if h := new(ledger.PackHeader); len(req.Header) > 0 && ledger.Unmarshal(req.Header, h) == nil {
 		cost = packCostBytes + max(cost, int(min(h.Bytes, ledger.MaxPackBytes)+entryCostBytes*min(h.Count, ledger.MaxPackEntries)))
 	}
-	g.server.recorder.noteRequest(callOf(g.ctx), packstream.Path, req)
+	g.server.recorder.noteRequest(g.ctx, req)
 	if req.Forward {
 		cost += forwardedCopies * len(req.Body)
 	}

@@ -37,15 +37,19 @@ func factsOf(ctx context.Context) *lookupFacts {
 type givenRecorder struct {
 	records *disclosure.Recorder
 	lineage *ledger.Lineage
+	quotas  *quotas
+}
+
+func (c *call) payer() disclosure.Payer {
+	return disclosure.Payer{Key: c.caller.Key, Sender: c.sender.Key, Hospital: c.sender.Hospital}
 }
 
 func (g givenRecorder) given(c *call, kind disclosure.Kind, key, origin string) disclosure.Event {
 	e := disclosure.Event{Request: disclosure.Request{
 		Kind: kind, Hospital: c.caller.Hospital, System: c.caller.Name, Origin: clip(origin), Scoped: c.caller.Scoped, Era: g.lineage.Latest(),
 	}}
-	if c.passedOn() {
-		e.Via = c.sender.Name
-	}
+	e.Via = c.via()
+	e.Source = &disclosure.Source{Payer: c.payer(), Call: c.method(), Address: c.address, Key: clip(key)}
 	if key != "" {
 		e.Keys = []pack.KeyHash{pack.HashKey(key)}
 	}
@@ -69,7 +73,8 @@ func (g givenRecorder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		switch req := req.Any().(type) {
 		case *api.ReadRequest:
-			err = g.notePage(ctx, req, res.Any().(*api.ReadResponse), true)
+			page := res.Any().(*api.ReadResponse)
+			err = g.notePage(ctx, req, page, page.From)
 		case *api.ReceiptRequest:
 			err = g.record(ctx, func() { g.noteReceipt(callOf(ctx), ledger.Position(req.Position)) })
 		case *api.TraceRequest:
@@ -82,18 +87,29 @@ func (g givenRecorder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-// record returns once an answer may be given. If no keeper knows of this run, the answer is refused, and nothing is noted.
+// record returns once an answer may be given. If the key is over its allowance, or no keeper knows of this run, the answer is refused, and nothing is noted.
 func (g givenRecorder) record(ctx context.Context, note func()) error {
-	if err := g.records.Announce(ctx); err != nil {
+	if err := g.admit(ctx); err != nil {
+		return err
+	} else if err := g.records.Announce(ctx); err != nil {
 		return err
 	}
 	note()
 	return g.records.Sync(ctx)
 }
 
+func (g givenRecorder) admit(ctx context.Context) error {
+	c := callOf(ctx)
+	if err := g.records.Admit(c.payer()); err != nil {
+		return g.quotas.refuse(c, err)
+	}
+	return nil
+}
+
 func (g givenRecorder) noteReceipt(c *call, position ledger.Position) {
 	e := g.given(c, disclosure.Receipt, "", "")
 	e.From, e.Next = position, position+1
+	e.Source.From, e.Source.Next = uint64(e.From), uint64(e.Next)
 	g.records.Note(e)
 }
 
@@ -126,11 +142,15 @@ func (g givenRecorder) lookup(ctx context.Context, request connect.AnyRequest, n
 	if err != nil { // the refusal tells of the patient, so it too is withheld until it is recorded
 		return nil, cmp.Or(wire(g.record(ctx, func() { g.records.NoteRefused(e) })), err)
 	}
+	e.Source.From, e.Source.Next = req.From, res.Any().(*api.LookupResponse).Next
 	if !facts.givesUnowed.Load() {
 		if err := g.record(ctx, func() { g.records.Note(e) }); err != nil {
 			return nil, wire(err)
 		}
 		return res, nil
+	}
+	if err := g.admit(ctx); err != nil {
+		return nil, wire(err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
@@ -140,17 +160,19 @@ func (g givenRecorder) lookup(ctx context.Context, request connect.AnyRequest, n
 	return res, nil
 }
 
-func (g givenRecorder) notePage(ctx context.Context, req *api.ReadRequest, page *api.ReadResponse, first bool) error {
+// notePage records a page of a read whose first page began at from.
+func (g givenRecorder) notePage(ctx context.Context, req *api.ReadRequest, page *api.ReadResponse, from uint64) error {
 	if page.Next <= page.From {
 		return nil
 	}
 	return g.record(ctx, func() {
 		e := g.given(callOf(ctx), disclosure.Read, cmp.Or(req.Key, req.Outlined.GetKey()), cmp.Or(req.Origin, req.Outlined.GetOrigin()))
 		e.From, e.Next = ledger.Position(page.From), ledger.Position(page.Next)
+		e.Source.From, e.Source.Next = from, page.Next
 		var span ledger.Span
 		if len(page.Span) > 0 && !e.Scoped && ledger.Unmarshal(page.Span, &span) == nil { // a scoped key gets only outlines
-			g.records.NoteSkipped(e.Request, skippedKeys(&span))
-			if first || req.Limit > 0 { // any other page begins and ends with a block
+			g.records.NoteSkipped(e, skippedKeys(&span))
+			if page.From == from || req.Limit > 0 { // any other page begins and ends with a block
 				e.From, e.Next = withNeighbours(&span, e.From, e.Next)
 			}
 		}
@@ -194,7 +216,8 @@ type givenStream struct {
 	recorder givenRecorder
 	ctx      context.Context
 	read     *api.ReadRequest
-	begun    bool // a page has covered a position
+	begun    bool   // a page has covered a position
+	from     uint64 // where that page began
 }
 
 func (s *givenStream) Receive(req any) error {
@@ -207,7 +230,10 @@ func (s *givenStream) Receive(req any) error {
 // Send records a page first, because one whose sending fails may still have arrived.
 func (s *givenStream) Send(res any) error {
 	if page, ok := res.(*api.ReadResponse); ok {
-		if err := s.recorder.notePage(s.ctx, s.read, page, !s.begun); err != nil {
+		if !s.begun {
+			s.from = page.From
+		}
+		if err := s.recorder.notePage(s.ctx, s.read, page, s.from); err != nil {
 			return wire(err)
 		}
 		s.begun = s.begun || page.Next > page.From

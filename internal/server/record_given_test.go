@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/internal/disclosure"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/headroom"
 	"example.com/kestrel/internal/server"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/disk/vfs"
@@ -37,11 +38,14 @@ func startRecorder(t *testing.T, files *vfs.Mem, adjust ...func(*disclosure.Conf
 		self := c.Credentials.Key
 		config := disclosure.Config{
 			Credentials: c.Credentials, Lineage: c.Lineage, Folder: disk.Folder{FS: files, Dir: "data", Log: c.Lineage.ID()},
-			Keepers:      func() []disclosure.Member { return []disclosure.Member{{Key: self}} },
-			Group:        func() disclosure.Group { return disclosure.Group{self} },
-			Succession:   func() disclosure.Succession { return disclosure.Succession{Groups: []disclosure.Group{{self}}} },
-			MustAnnounce: func() bool { return true },
-			Dial:         func(disclosure.Member) (api.AccessClient, func()) { return noRecords{}, func() {} },
+			Keepers:         func() []disclosure.Member { return []disclosure.Member{{Key: self}} },
+			Group:           func() disclosure.Group { return disclosure.Group{self} },
+			Succession:      func() disclosure.Succession { return disclosure.Succession{Groups: []disclosure.Group{{self}}} },
+			MustAnnounce:    func() bool { return true },
+			Keeps:           func() bool { return true },
+			DiscardedBefore: func(context.Context) uint64 { return 0 },
+			Room:            func() headroom.Level { return headroom.Ample },
+			Dial:            func(disclosure.Member) (api.AccessClient, func()) { return noRecords{}, func() {} },
 		}
 		for _, change := range adjust {
 			change(&config)
@@ -151,4 +155,16 @@ func TestTheNeighboursThatComeInAPackAreRecorded(t *testing.T) {
 	if !holds(answer, secrets[3]) || len(w.linesOf("ward", "bob")) != 1 {
 		t.Errorf("that bob's order came with ann's is %v, and his records are %v", holds(answer, secrets[3]), w.linesOf("ward", "bob"))
 	}
+}
+
+func TestAKeyBeyondItsAllowanceOfRecordsIsBusyAndIsGivenNothing(t *testing.T) {
+	w := startRecorder(t, vfs.NewMem(), func(c *disclosure.Config) { c.KeyBytes = 1 })
+	w.first = w.add(wardOrders...)
+	c := w.keyAt(w.url, "south", "reader,writer")
+	c.post("Log/Lookup", fmt.Sprintf(`{"key":"ann","user":"%0200d","purpose":"round"}`, 1), 200)
+	c.post("Log/Lookup", `{"key":"ann"}`, 429, "allowance of records")
+	for _, leak := range w.leaks(c) {
+		t.Errorf("it gave an order by %s", leak)
+	}
+	w.keyAt(w.url, "north", "reader").post("Log/Lookup", `{"key":"ann"}`, 200)
 }

@@ -41,7 +41,7 @@ func (k keeper) handleAccess(mux *http.ServeMux, options connect.HandlerOption) 
 		return connect.WithHandlerOptions()
 	}
 	mux.Handle(api.NewAccessHandler(k, options))
-	return connect.WithInterceptors(givenRecorder{k.records, k.lineage})
+	return connect.WithInterceptors(givenRecorder{k.records, k.lineage, k.quotas})
 }
 
 func (k keeper) KeepRecords(ctx context.Context, req *api.KeepRecordsRequest) (*api.KeepRecordsResponse, error) {

@@ -22,9 +22,6 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | On a restored log, an HL7 message can land after its `AE` | only reasoned about | [Bridges judge by their own start](../checks/check-bridges-and-consumers.md#what-is-left) |
 | Images of whole disks can fork the log | no fix is possible, as shown | [An image looks like a power cut. Copied files are mostly caught; for a paused leader nothing was tried](consensus/bug-old-disks-of-an-earlier-group.md#what-is-left) |
 | Copies from before the first start can fork the log | tried, and failed | [A mark made by `node init` stopped the fork, and a sound first start too](consensus/bug-old-disks-of-an-earlier-group.md#a-birthmark-from-node-init) |
-| Records of access can be lost | tried, and failed | [Waiting for a keeper broke promise 82](scopes/bug-what-stays-open.md#what-was-tried) |
-| A log that discards drops routine records | tried, and failed | [Keeping all grew the store to ten times its bound, and refusing at the bound stopped a node's reads](scopes/bug-what-stays-open.md#what-was-tried) |
-| The plain record loses lines | tried, and failed | [Other lines were kept, and synced. A flood still hid a lookup](scopes/bug-what-stays-open.md#what-was-tried) |
 | A replica can drop the last sound copy | partly fixed | [Fixed but for readings of the last 10 s](archive/bug-a-busy-replica-dropped-the-last-copy.md). The rest was only reasoned about |
 | The scrub reads little of a busy log's archive | tried, and failed | [A higher rate broke a fault test's limit, and read 22 blocks of 246](archive/bug-scrub-reads-little.md) |
 | A new node uses a copied index before it has checked it | partly fixed | [The copy is checked afterwards](storage/bug-copied-index-is-unchecked.md). The rest was only reasoned about |

@@ -13,6 +13,7 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | The stores | `Membership.Stores` and `Copies`, five new facts, and four commands of two hospitals |
 | A pending revocation | an ask, and the deed `Enforce` |
 | Room on the disks | two tagged fields of a heartbeat |
+| Late records of access | version 2 of a batch. See [the records](../bugs/scopes/bug-records-were-dropped-for-room.md) |
 | The lift | a block of a log below 8 may name 8. See [the floor](the-floor.md) |
 
 A disowned era and a revocation's note needed no field: the first is a later era, and the second an admin request that no block can hold.

@@ -35,6 +35,7 @@ Scoped keys, and records of access. These causes recur:
 - [Lookups beyond the first 4,096 of a patient were never listed](bug-lookups-beyond-a-page-never-listed.md)
 - [One entry opened a patient's whole history, with no user or purpose](bug-one-entry-opened-a-history.md)
 - [Orders that came in a neighbour's pack were not recorded](bug-neighbours-were-not-recorded.md)
+- [Records of access were dropped for room, or never left a revoked node](bug-records-were-dropped-for-room.md)
 - [Records of access were dropped for room, and no restore brought them back](bug-records-were-not-archived.md)
 - [Refused lookups told where and when a stranger was treated](bug-refused-lookups-told-where-and-when.md)
 - [Repeated lookups of a patient were counted once](bug-repeated-lookups-counted-once.md)
