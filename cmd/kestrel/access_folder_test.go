@@ -27,7 +27,9 @@ func TestWhatARevokedNodeGaveWhileItWasCutOffCanBeImported(t *testing.T) {
 	_, err = c.callNode(c.ProfilePath(), replica.Name).Lookup(deadline(t), &api.LookupRequest{Key: "ann", User: "dr-cut-off", Purpose: "round"})
 	check(t, err)
 	check(t, c.Stop(replica.Name))
-	check(t, c.Start(deadline(t), "n1", "n2", "n3"))
+	for _, n := range acceptors {
+		check(t, c.Start(deadline(t), n.Name))
+	}
 	c.run("", importing).exits(cli.ExitUsage, "neither revoked nor released")
 	c.runAs(c.hospitalOf(replica.Name), "revoke "+replica.Name).exits(cli.ExitDone)
 	if report := c.run("", "access --key ann").exits(cli.ExitDone).stdout; strings.Contains(report, "dr-cut-off") {

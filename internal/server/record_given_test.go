@@ -166,5 +166,5 @@ func TestAKeyBeyondItsAllowanceOfRecordsIsBusyAndIsGivenNothing(t *testing.T) {
 	for _, leak := range w.leaks(c) {
 		t.Errorf("it gave an order by %s", leak)
 	}
-	w.keyAt(w.url, "north", "reader").post("Log/Lookup", `{"key":"ann"}`, 200)
+	w.keyAt(w.url, "east", "reader").post("Log/Lookup", `{"key":"ann"}`, 200)
 }
