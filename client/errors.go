@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -81,11 +82,15 @@ func isAny(err error, targets ...error) bool {
 // A GoneError reports a read that failed inside a range which the log has declared that it need not keep.
 // Anywhere else, entries that cannot be had are [ErrUnavailable].
 type GoneError struct {
-	First ledger.Position // the first after that range; a node may still serve some before it
+	First ledger.Position // the first after that range, from which the log must keep every entry
+	Left  ledger.Position // the first inside that range that a node could still give, after the one that failed, or 0
 }
 
+// Next returns where to read on, so as to skip nothing that is left. That read may end in a GoneError too.
+func (e *GoneError) Next() ledger.Position { return min(cmp.Or(e.Left, e.First), e.First) }
+
 func (e *GoneError) Error() string {
-	return fmt.Sprintf("the entries before position %d have been discarded: read from there on, or try a later start below it, since a node may still have some", e.First)
+	return fmt.Sprintf("the entries before position %d have been discarded: read from there on", e.Next())
 }
 
 var reasons = map[api.Reason]error{
@@ -115,7 +120,7 @@ func (r refusal) Error() string {
 
 func failureError(f *api.Failure) error {
 	if f.GetReason() == api.Reason_REASON_GONE {
-		return &GoneError{ledger.Position(f.GetFirstPosition())}
+		return &GoneError{First: ledger.Position(f.GetFirstPosition()), Left: ledger.Position(f.GetLeftPosition())}
 	}
 	if f.GetReason() == api.Reason_REASON_OUT_OF_SCOPE {
 		return &ScopeError{ledger.Position(f.GetFirstPosition())}

@@ -298,12 +298,12 @@ func (r *reader) watchFirst() {
 func (r *reader) failOver(ctx context.Context, failure error) error {
 	f := r.feeds[0]
 	f.close()
-	if gone, ok := errors.AsType[*GoneError](failure); ok && gone.First <= r.next {
+	if gone, ok := errors.AsType[*GoneError](failure); ok && gone.Next() <= r.next {
 		if f.last == nil && r.lackedAnchor(f) { // or a liar could keep the read by sending one entry each time
 			r.move(ctx, f.node)
 			return nil
 		}
-		failure = fmt.Errorf("it refused position %d for the want of those before %d", r.next, gone.First)
+		failure = fmt.Errorf("it refused position %d for the want of those before %d", r.next, gone.Next())
 	}
 	if hearsayError(failure) {
 		r.refused.add(f.node, failure)

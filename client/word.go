@@ -119,7 +119,11 @@ func commonRefusal(a, b error) (_ error, ok bool) { //nolint:staticcheck // the 
 	goneA, isGoneA := errors.AsType[*GoneError](a)
 	goneB, isGoneB := errors.AsType[*GoneError](b)
 	if isGoneA && isGoneB {
-		return &GoneError{min(goneA.First, goneB.First)}, true
+		common := &GoneError{First: min(goneA.First, goneB.First)}
+		if next := min(goneA.Next(), goneB.Next()); next < common.First {
+			common.Left = next
+		}
+		return common, true
 	}
 	if errors.Is(a, ErrOutOfScope) && errors.Is(b, ErrOutOfScope) {
 		return a, true

@@ -13,8 +13,11 @@ import (
 )
 
 // saysGone has a node answer every read with the word that the entries before a position are discarded.
-func (n *fakeNode) saysGone(first uint64) {
-	detail, err := connect.NewErrorDetail(&api.Failure{Reason: api.Reason_REASON_GONE, FirstPosition: first})
+func (n *fakeNode) saysGone(first uint64) { n.saysLeft(0, first) }
+
+// saysLeft is saysGone for a node that finds an earlier entry left.
+func (n *fakeNode) saysLeft(left, first uint64) {
+	detail, err := connect.NewErrorDetail(&api.Failure{Reason: api.Reason_REASON_GONE, FirstPosition: first, LeftPosition: left})
 	check(n.t, err)
 	n.onSpan = func(*ledger.Span) error {
 		gone := connect.NewError(connect.CodeNotFound, errors.New("gone"))
@@ -33,6 +36,19 @@ func TestTwoHospitalsAreBelievedOnlyAsFarAsTheyAgree(t *testing.T) {
 	_, err := read(t, f.dial(client.Options{}), client.Query{})
 	if gone, ok := errors.AsType[*client.GoneError](err); !ok || gone.First != 2 {
 		t.Errorf("got %v, want that the entries before 2 are discarded", err)
+	}
+}
+
+func TestOneHospitalCannotSendAReaderPastWhatAnotherFindsLeft(t *testing.T) {
+	t.Parallel()
+	f := newLetters(t, 2).elsewhere()
+	f.do(func() {
+		f.nodes[0].saysGone(5)
+		f.nodes[1].saysLeft(3, 7)
+	})
+	_, err := read(t, f.dial(client.Options{}), client.Query{})
+	if gone, ok := errors.AsType[*client.GoneError](err); !ok || gone.First != 5 || gone.Next() != 3 {
+		t.Errorf("got %#v, want to read on from 3, in a range that ends at 5", err)
 	}
 }
 

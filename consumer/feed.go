@@ -109,7 +109,7 @@ func (f *feed) outlast(ctx context.Context, err error) error {
 	switch interrupted := ctx.Err() != nil; {
 	case interrupted:
 		return nil
-	case isGone && gone.First > f.readTo:
+	case isGone && gone.Next() > f.readTo:
 		return f.passGone(gone)
 	}
 	return err

@@ -100,11 +100,11 @@ func (w *worker) completeKeys() (failure error) {
 		gone, isGone := errors.AsType[*client.GoneError](err)
 		if err == nil {
 			break
-		} else if !isGone || gone.First <= reached {
+		} else if !isGone || gone.Next() <= reached {
 			return err
 		}
 		for name, key := range keys {
-			if key.first.Position >= gone.First || key.inherited.Next <= reached {
+			if key.first.Position >= gone.Next() || key.inherited.Next <= reached {
 				continue
 			}
 			if err := key.passDiscarded(key.first.Position); err != nil {
@@ -112,7 +112,7 @@ func (w *worker) completeKeys() (failure error) {
 				delete(keys, name)
 			}
 		}
-		query.From = gone.First
+		query.From = gone.Next()
 	}
 	for _, key := range keys {
 		key.complete(&key.first, key.later)

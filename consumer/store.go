@@ -122,8 +122,8 @@ func (s *store) scan(ctx context.Context, from, until ledger.Position) (complete
 		return until, nil
 	}
 	for e, err := range s.log.Read(ctx, client.Query{From: from, Before: until, Follow: true}) {
-		if gone, ok := errors.AsType[*client.GoneError](err); ok && gone.First > from {
-			return s.scan(ctx, gone.First, until)
+		if gone, ok := errors.AsType[*client.GoneError](err); ok && gone.Next() > from {
+			return s.scan(ctx, gone.Next(), until)
 		}
 		if err == nil && e.Key == s.key && e.Origin == s.log.Hospital() {
 			err = s.note(&e)

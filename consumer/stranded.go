@@ -11,7 +11,7 @@ import (
 // passGone moves the reader over entries that the log has discarded. Each shard that may have been owed some waits there for a person.
 // It fails if no shard of the consumer could go on.
 func (f *feed) passGone(gone *client.GoneError) error {
-	anyGoesOn := slices.ContainsFunc(f.record.Shards, func(s Shard) bool { return s.Next >= gone.First })
+	anyGoesOn := slices.ContainsFunc(f.record.Shards, func(s Shard) bool { return s.Next >= gone.Next() })
 	skip := "" // that would let the waiting shards go on
 	for _, w := range f.workers {
 		if w == nil || w.stranded {
@@ -19,19 +19,19 @@ func (f *feed) passGone(gone *client.GoneError) error {
 		}
 		w.addedTo = max(w.addedTo, f.readTo)
 		switch {
-		case w.addedTo >= gone.First:
+		case w.addedTo >= gone.Next():
 			anyGoesOn = true
-		case gone.First <= f.filter.settledBefore(w.lease.Era):
-			f.logger.Warn("discarded entries are skipped, as asked", "shard", w.lease.Shard, "from", uint64(w.addedTo), "before", uint64(gone.First))
-			w.noteGap(gone.First)
+		case gone.Next() <= f.filter.settledBefore(w.lease.Era):
+			f.logger.Warn("discarded entries are skipped, as asked", "shard", w.lease.Shard, "from", uint64(w.addedTo), "before", uint64(gone.Next()))
+			w.noteGap(gone.Next())
 			anyGoesOn = true
 		default:
-			w.stranded, skip = true, fmt.Sprintf(settledID, w.lease.Era, gone.First)
+			w.stranded, skip = true, fmt.Sprintf(settledID, w.lease.Era, gone.Next())
 		}
 	}
-	f.readTo = gone.First
+	f.readTo = gone.Next()
 	advice := fmt.Sprintf("settle the entries before position %d, and then give --skip %s. "+
-		"If the log discards more meanwhile, settle up to a later position, and name that", gone.First, skip)
+		"If the log discards more meanwhile, settle up to a later position, and name that", gone.Next(), skip)
 	switch {
 	case skip == "":
 	case !anyGoesOn:

@@ -212,6 +212,9 @@ func (m *machine) Lookup(ctx context.Context, key string, options client.LookupO
 	return h, m.travel(ctx)
 }
 
+// leftInRange is how many entries at the end of a declared range can still be read. No consumer may skip them.
+const leftInRange = 3
+
 // Read goes on through a cut, as it may from a replica. Only the lease then keeps the instance from delivering.
 func (m *machine) Read(ctx context.Context, query client.Query) iter.Seq2[client.Entry, error] {
 	return m.ReadWithProgress(ctx, query, func(client.Landmark) {})
@@ -223,7 +226,7 @@ func (m *machine) ReadWithProgress(ctx context.Context, query client.Query, pass
 		discarded := m.discarded
 		m.mu.Unlock()
 		if query.From < discarded {
-			yield(client.Entry{}, &client.GoneError{First: discarded})
+			yield(client.Entry{}, &client.GoneError{First: discarded + leftInRange, Left: discarded})
 			return
 		}
 		stop := cmp.Or(int(query.Before), math.MaxInt32)

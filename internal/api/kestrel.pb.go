@@ -391,7 +391,10 @@ type Failure struct {
 	// With REASON_CONDITION_FAILED: the link to give with the writer's next entry, as in AppendResponse.
 	Link string `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
 	// With REASON_OUTCOME_UNKNOWN, from a scoped node: an entry that is owed, and that no source gave it. Believe no answer that leaves it out.
-	Lacked        *LackedEntry `protobuf:"bytes,8,opt,name=lacked,proto3" json:"lacked,omitempty"`
+	Lacked *LackedEntry `protobuf:"bytes,8,opt,name=lacked,proto3" json:"lacked,omitempty"`
+	// With REASON_GONE from a read: the first position inside the declared range, after the one that failed, whose entry is left.
+	// Read on from there, if it is set, and otherwise from first_position. That read may be refused in turn.
+	LeftPosition  uint64 `protobuf:"varint,9,opt,name=left_position,json=leftPosition,proto3" json:"left_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +483,13 @@ func (x *Failure) GetLacked() *LackedEntry {
 		return x.Lacked
 	}
 	return nil
+}
+
+func (x *Failure) GetLeftPosition() uint64 {
+	if x != nil {
+		return x.LeftPosition
+	}
+	return 0
 }
 
 type LackedEntry struct {
@@ -2744,6 +2754,7 @@ type LookupRequest struct {
 	// Set it to learn whether a read would give all of the key's entries.
 	OwedOnly bool `protobuf:"varint,12,opt,name=owed_only,json=owedOnly,proto3" json:"owed_only,omitempty"`
 	// The last_block of the page before. If a recovery has given that up, the call fails with REASON_ABANDONED: begin the lookup again.
+	// So does a call that has neither this nor as_of, if its from is beyond where any recovery went on from.
 	AfterBlock    string `protobuf:"bytes,13,opt,name=after_block,json=afterBlock,proto3" json:"after_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2951,7 +2962,7 @@ type LookupResponse struct {
 	Receipts []string `protobuf:"bytes,7,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// In order, for the entries that are in no selection.
 	Briefs []*Brief `protobuf:"bytes,8,rep,name=briefs,proto3" json:"briefs,omitempty"`
-	// Names a block of the log that this page is of. It is empty on the last page.
+	// Names a block of the log that this page is of. Keep the last page's too, if you will ask for later entries.
 	LastBlock     string `protobuf:"bytes,9,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5793,7 +5804,7 @@ var File_kestrel_v1_kestrel_proto protoreflect.FileDescriptor
 const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"\x18kestrel/v1/kestrel.proto\x12\n" +
-	"kestrel.v1\"\xc2\x02\n" +
+	"kestrel.v1\"\xe7\x02\n" +
 	"\aFailure\x12*\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
@@ -5802,7 +5813,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x11conflict_position\x18\x05 \x01(\x04H\x00R\x10conflictPosition\x88\x01\x01\x12\x18\n" +
 	"\arefusal\x18\x06 \x01(\tR\arefusal\x12\x12\n" +
 	"\x04link\x18\a \x01(\tR\x04link\x12/\n" +
-	"\x06lacked\x18\b \x01(\v2\x17.kestrel.v1.LackedEntryR\x06lackedB\x14\n" +
+	"\x06lacked\x18\b \x01(\v2\x17.kestrel.v1.LackedEntryR\x06lacked\x12#\n" +
+	"\rleft_position\x18\t \x01(\x04R\fleftPositionB\x14\n" +
 	"\x12_conflict_position\"n\n" +
 	"\vLackedEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +

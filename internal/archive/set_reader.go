@@ -93,6 +93,27 @@ func (r *SetReader) Locate(ctx context.Context, position ledger.Position, top le
 	})
 }
 
+// BodiesFrom returns where, by its name, the first object of bodies begins that lies wholly at or above h, in any store.
+// A store that is away is passed over. The error is ErrNotArchived if there is none.
+func (r *SetReader) BodiesFrom(ctx context.Context, h ledger.Height) (first ledger.Height, _ error) {
+	order, _ := r.candidates(anyHeight)
+	for _, c := range order {
+		if c.away {
+			continue
+		}
+		next, err := r.readers[c.name].after(ctx, h-1, Bodies)
+		if err == nil && (first == 0 || next < first) {
+			first = next
+		} else if err != nil && !Lacks(err) {
+			return 0, fmt.Errorf("store %s: %w", c.name, err)
+		}
+	}
+	if first == 0 {
+		return 0, ErrNotArchived
+	}
+	return first, nil
+}
+
 // Sealed returns the first sealed object that claims a height, and that check accepts. Two stores may call check at once.
 func (r *SetReader) Sealed(ctx context.Context, h ledger.Height, check func(*blockstore.Evidence) error) (*blockstore.Evidence, error) {
 	return fromAny(ctx, r, anyHeight, func(ctx context.Context, one *Reader) (*blockstore.Evidence, error) {

@@ -103,7 +103,7 @@ func (l *fakeLog) PositionAt(_ context.Context, t time.Time) (ledger.Position, e
 func (l *fakeLog) Read(_ context.Context, query client.Query) iter.Seq2[client.Entry, error] {
 	return func(yield func(client.Entry, error) bool) {
 		if !l.archived && query.From < l.completeFrom {
-			yield(client.Entry{}, &client.GoneError{First: l.completeFrom})
+			yield(client.Entry{}, &client.GoneError{First: l.completeFrom + 1000, Left: l.completeFrom})
 			return
 		}
 		for _, e := range l.entries[query.From:query.Before] {

@@ -39,7 +39,7 @@ func withoutBodies(answer ledger.Coder) ledger.Coder {
 		chain := *answer
 		chain.Blocks = outlines(chain.Blocks)
 		return &chain
-	case *blockstore.Evidence, *blockstore.Range:
+	case *blockstore.Evidence, *blockstore.Range, *remnant:
 		return answer
 	default:
 		panic("history: an answer that may hold entries")
@@ -81,6 +81,8 @@ func (h *History) lookUpArchived(ctx context.Context, in *incoming) (ledger.Code
 	defer cancel()
 	keepFrom := h.keepFrom()
 	switch maxBytes := int(min(in.MaxBytes, maxAnswerBytes)); {
+	case in.Kind == askRemnant:
+		return h.remnantWithArchive(ctx, in.Heights)
 	case in.Kind == askSpan && in.Heights.Low < keepFrom:
 		return h.archive.Outlines(ctx, in.Heights.Low, maxBytes)
 	case in.Kind == askHeight && keepFrom > 1:

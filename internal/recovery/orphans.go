@@ -450,9 +450,9 @@ func (o *Orphans) findFates(ctx context.Context) error {
 		return nil
 	}
 	err := o.search(ctx, from, byLeaf)
-	for gone := new(client.GoneError); errors.As(err, &gone) && gone.First > from; {
-		doubt(gone.First > o.from) // an old pending block casts no doubt on later entries
-		from = gone.First
+	for gone := new(client.GoneError); errors.As(err, &gone) && gone.Next() > from; {
+		doubt(gone.Next() > o.from) // an old pending block casts no doubt on later entries
+		from = gone.Next()
 		err = o.search(ctx, from, byLeaf)
 	}
 	if err == nil || ctx.Err() != nil || from >= o.base.End() {

@@ -79,13 +79,13 @@ func (o *Orphans) noteDeclaredLosses(ctx context.Context) error {
 					return ctx.Err()
 				}
 			}
-			if !isGone || gone.First <= at {
+			if !isGone || gone.Next() <= at {
 				if err != nil {
 					o.noteGap("a folder lacks position %d, and the log could not be read there: %v", at, err)
 				}
 				break
 			}
-			rest.From = min(gone.First, rest.Before)
+			rest.From = min(gone.Next(), rest.Before)
 			for receipted[at] {
 				at++
 			}

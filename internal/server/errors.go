@@ -62,7 +62,7 @@ func classify(err error) *api.Failure {
 		f.Reason = api.Reason_REASON_INVALID
 	case isGone:
 		f.Reason = api.Reason_REASON_GONE
-		f.FirstPosition = uint64(gone.First)
+		f.FirstPosition, f.LeftPosition = uint64(gone.First), uint64(gone.Left)
 	case errors.Is(err, errBusy), errors.Is(err, barrier.ErrFull):
 		f.Reason = api.Reason_REASON_BUSY
 	case errors.Is(err, errAbandoned):

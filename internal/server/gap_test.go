@@ -31,6 +31,31 @@ func (l gappedLog) ReadSome(ctx context.Context, from ledger.Height, maxBytes in
 	return span, err
 }
 
+// A leftLog has lost block 2 for good, in a declared range that takes in block 3.
+type leftLog struct{ server.Log }
+
+func (l leftLog) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed archive.Choice) (*ledger.Span, error) {
+	if from == 2 {
+		return nil, &history.GoneError{First: 2}
+	}
+	return l.Log.ReadSome(ctx, from, maxBytes, needed)
+}
+
+func (leftLog) FirstLeft(_ context.Context, _ *history.GoneError, _ ledger.Height, from ledger.Position) (ledger.Position, error) {
+	return from, nil
+}
+
+func TestARefusalNamesTheFirstEntryThatIsLeft(t *testing.T) {
+	n := start(t, func(config *server.Config) { config.Log = leftLog{config.Log} })
+	n.fill("a", "b", "c")
+	throughGateway, _ := n.front().client("north")
+	for _, c := range []*caller{n.grpc(), throughGateway} {
+		if _, err := streamed(c); api.FailureOf(err).GetLeftPosition() != 1 || api.FailureOf(err).GetFirstPosition() != 2 {
+			t.Errorf("a stream gives %v", api.FailureOf(err))
+		}
+	}
+}
+
 func TestAPageEndsBeforeADiscardedBlockThatSharesItsCertificate(t *testing.T) {
 	var forGood atomic.Bool
 	n := start(t, func(config *server.Config) { config.Log = gappedLog{config.Log, &forGood} })

@@ -20,7 +20,7 @@ func (c *cursor) seek(ctx context.Context, top ledger.Height) error {
 	defer cancel()
 	earlier, err := lastBefore(ctx, c.server.blocks, c.request.SinceUnixMs, top)
 	if err != nil || earlier.Height == 0 {
-		return err
+		return c.withLeft(ctx, err)
 	}
 	c.next = earlier.End()
 	if !c.request.Spans {

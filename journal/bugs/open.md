@@ -28,7 +28,6 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | A replica can drop the last sound copy | partly fixed | [Fixed but for readings of the last 10 s](archive/bug-a-busy-replica-dropped-the-last-copy.md). The rest was only reasoned about |
 | The scrub reads little of a busy log's archive | tried, and failed | [A higher rate broke a fault test's limit, and read 22 blocks of 246](archive/bug-scrub-reads-little.md) |
 | A new node uses a copied index before it has checked it | partly fixed | [The copy is checked afterwards](storage/bug-copied-index-is-unchecked.md). The rest was only reasoned about |
-| A reader can skip entries that are left | tried, and failed | [Naming an earlier start broke promise 50](storage/bug-gone-skips-what-is-left.md) |
 | One node can leave an entry out of a lookup | partly fixed | [The Go and Python clients ask a second hospital](client/bug-lookup-taken-on-trust.md#the-clients-own-node). The rest was only reasoned about |
 | Two hospitals can hide an entry from a scoped client | partly fixed | [Fixed if its own node is heard](scopes/bug-client-took-two-words-against-its-own-node.md). The rest was only reasoned about |
 | A liar can make a JSON caller's fresh read stale | no fix is possible, as shown | [The caller checks no signature, and gets the same bytes](client/bug-named-nodes-word.md) |

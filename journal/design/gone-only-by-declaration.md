@@ -18,7 +18,7 @@ That removed the searches on disk, on peers, in the archive and at a block's edg
 
 **Costs.**
 
-- A reader that follows the error skips what is left inside the range. It can still read that by position. Write off no more than is lost.
+- A reader that followed the error skipped what was left inside the range, until [it named a second position](../bugs/storage/bug-gone-skips-what-is-left.md).
 - `read --since` steps over a declared gap, whose blocks the error gives. At first it was unavailable below a gap that is not declared; [an independent check](../checks/check-gaps-and-audit.md) restored that answer.
 - With one acceptor of three stopped, "gone" took 4.8 s on real nodes, and 0.04 s with all up. Both named the same position. The read still waits for the silent peer, which may have the entry.
 

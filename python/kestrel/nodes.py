@@ -409,9 +409,11 @@ def standing_of(name, witnesses):
 
 
 def first_position(refused):
-    """Orders refusals for discarded entries by how many they claim."""
-    text = str(refused.failure.get("firstPosition", 0))
-    return int(text) if re.fullmatch(r"[0-9]{1,20}", text) else math.inf
+    """Where a refusal for discarded entries says to read on: at the first that is left, or else after the declared range."""
+    after, left = (str(refused.failure.get(name, 0)) for name in ("firstPosition", "leftPosition"))
+    if not re.fullmatch(r"[0-9]{1,20}", after):
+        return math.inf
+    return min(int(after), int(left) or math.inf) if re.fullmatch(r"[0-9]{1,20}", left) else int(after)
 
 
 def members_of(answer, sender):

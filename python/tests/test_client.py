@@ -597,6 +597,20 @@ class ClientTest(unittest.TestCase):
         del claims["n3"]
         self.assertRaises(kestrel.Unavailable, next, self.client.follow(timeout=1))
 
+    def test_one_hospital_cannot_send_a_reader_past_what_another_finds_left(self) -> None:
+        claims = {"n2": {"firstPosition": "900", "leftPosition": "3"}, "n3": {"firstPosition": "5"}}
+
+        def refuse(_, node):
+            if node.name not in claims:
+                raise TryAnother("it is down")
+            raise kestrel.Refused("REASON_GONE", "discarded", claims[node.name])
+
+        self.writer.append(b"order")
+        intercept(self.client, "ReadPage", refuse)
+        with self.assertRaises(kestrel.Refused) as caught:
+            next(self.client.follow())
+        self.assertEqual(kestrel.nodes.first_position(caught.exception), 3)
+
     def test_the_example(self):
         python = Path(__file__).resolve().parents[1]
         command = [sys.executable, "-m", "examples.append_order", "--profile", self.cluster.profile, "p17", "aspirin"]

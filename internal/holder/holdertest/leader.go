@@ -139,6 +139,11 @@ func (l *Leader) CommitFrom(_ context.Context, height ledger.Height) (*ledger.Co
 	return new(l.Span(height, min(height+1, l.Head().Height)).Commit(0)), nil
 }
 
+// FirstLeft finds nothing, since a Leader keeps none of what it has discarded.
+func (*Leader) FirstLeft(context.Context, *history.GoneError, ledger.Height, ledger.Position) (ledger.Position, error) {
+	return 0, nil
+}
+
 // AwaitSynced returns at once, since a Leader has no disk.
 func (*Leader) AwaitSynced(context.Context, ledger.Height) error { return nil }
 

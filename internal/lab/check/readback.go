@@ -34,9 +34,9 @@ func (r *Record) ReadBack(ctx context.Context, c *client.Client, log ledger.Hash
 		for e, err := range c.Read(ctx, client.Query{From: ledger.Position(h.next), Fresh: true}) {
 			var gone *client.GoneError
 			switch {
-			case errors.As(err, &gone) && uint64(gone.First) > h.next:
-				r.report.Discarded += int(uint64(gone.First) - h.next)
-				h.next, again = uint64(gone.First), true
+			case errors.As(err, &gone) && uint64(gone.Next()) > h.next:
+				r.report.Discarded += int(uint64(gone.Next()) - h.next)
+				h.next, again = uint64(gone.Next()), true
 			case err != nil:
 				return fmt.Errorf("reading the log back from position %d: %w", h.next, err)
 			default:
