@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -144,8 +145,12 @@ func (r *archiveRead) run(ctx context.Context) error {
 	for err == nil && next <= top && !r.done() {
 		var span *ledger.Span
 		if span, err = r.span(ctx, next); err == nil {
-			next = span.Certificate.Tip.Height + 1
-			err = r.print(span)
+			whole := span.Blocks
+			if lost := slices.IndexFunc(whole, func(b *ledger.Block) bool { return !b.Whole() }); lost >= 0 {
+				whole = whole[:lost]
+			}
+			next = whole[len(whole)-1].Height + 1
+			err = r.print(whole)
 		}
 	}
 	if err != nil || r.done() {
@@ -281,8 +286,8 @@ func (r *archiveRead) sequelOfPosition(ctx context.Context) string {
 	}
 }
 
-func (r *archiveRead) print(span *ledger.Span) error {
-	for _, b := range span.Blocks {
+func (r *archiveRead) print(blocks []*ledger.Block) error {
+	for _, b := range blocks {
 		if r.last != nil && r.lineage.CheckLink(r.last, &b.Header) != nil {
 			return cli.Exit(cli.ExitFork, fmt.Errorf("the log has forked: the archive's certified block %d does not follow the one before it; run an audit",
 				b.Height))

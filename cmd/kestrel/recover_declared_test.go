@@ -15,6 +15,7 @@ import (
 
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/slowtest"
+	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/tools/cli"
 )
@@ -42,6 +43,21 @@ func TestEntriesBeforeADeclaredLossOutliveTheNodeThatHadThem(t *testing.T) {
 func TestEntriesBetweenTwoDeclaredLossesOfACopiedHistoryAreKept(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
+	d := declareTwoLossesOfACopiedHistory(t)
+	o := d.options
+	d.run("", "member replace --timeout 2m n2=n3").exits(cli.ExitDone)
+	d.run("", "read --fresh --last 1 --node n3").exits(cli.ExitDone)
+	check(t, d.Down())
+	check(t, os.RemoveAll(filepath.Dir(d.node("n2").Config)))
+	kestrel(t, "", "dev", "restore", "--dir", o.Dir).exits(cli.ExitDone) // a later recovery keeps them too
+	d.up()
+	for at, want := range map[int]string{0: "first", 2: "third", 4: "fifth"} {
+		d.run("", fmt.Sprint("read --raw --limit 1 --from ", at)).exits(cli.ExitDone).prints(want + "\n")
+	}
+}
+
+// declareTwoLossesOfACopiedHistory returns a running cluster with no archive, whose one acceptor is n2.
+func declareTwoLossesOfACopiedHistory(t *testing.T) disaster {
 	o := dev.Options{Dir: t.TempDir(), Acceptors: 1, Spares: 2, DieWithParent: true}
 	d := disaster{startClusterWith(t, o), o}
 	key := d.appendAroundTwoLosses()
@@ -53,14 +69,21 @@ func TestEntriesBetweenTwoDeclaredLossesOfACopiedHistoryAreKept(t *testing.T) {
 	kestrel(t, "", "dev", "restore", "--declare-lost", "--dir", o.Dir).exits(cli.ExitDone)
 	check(t, os.RemoveAll(d.node("n3").DataDir))
 	d.up()
-	d.run("", "member replace --timeout 2m n2=n3").exits(cli.ExitDone)
-	d.run("", "read --fresh --last 1 --node n3").exits(cli.ExitDone)
-	check(t, d.Down())
-	check(t, os.RemoveAll(filepath.Dir(d.node("n2").Config)))
-	kestrel(t, "", "dev", "restore", "--dir", o.Dir).exits(cli.ExitDone) // a later recovery keeps them too
-	d.up()
+	return d
+}
+
+func TestAnArchiveThatIsAddedAfterADeclaredLossIsGivenEverySoundEntry(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	d := declareTwoLossesOfACopiedHistory(t)
+	address := "file://" + t.TempDir()
+	d.rollSettings(func(f *config.File) {
+		f.History.Archive, f.History.Copies, f.History.DeletableArchive = address, 1, new(true)
+	}, "n3", "n2")
+	d.awaitWholeStores("main")
+	d.options.Archive = address
 	for at, want := range map[int]string{0: "first", 2: "third", 4: "fifth"} {
-		d.run("", fmt.Sprint("read --raw --limit 1 --from ", at)).exits(cli.ExitDone).prints(want + "\n")
+		await(t, want+" is archived", d.archived(at, want))
 	}
 }
 

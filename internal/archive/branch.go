@@ -126,7 +126,7 @@ func (l *Linker) endBelow(ctx context.Context, height ledger.Height, last *ledge
 	}
 	below := NewReader(l.Reader.archive, l.Reader.lineage)
 	below.Accept = func(_ context.Context, p *Segment) error {
-		if below.lineage.Diverge(&p.Proposal(p.Name.High).Header, last) {
+		if below.lineage.Diverge(p.Last(), last) {
 			return damaged(Evidence, p.Name, errors.New("it is of another branch"))
 		}
 		return nil
@@ -144,7 +144,7 @@ var ErrOtherBranch = errors.New("the log has forked; run an audit")
 // KeepTo has the reader pass over every segment that is apart from the given block. No read may be under way.
 func (l *Linker) KeepTo(block *ledger.Header) {
 	l.Reader.Accept = func(ctx context.Context, p *Segment) error {
-		apart, err := l.LeftOut(ctx, &p.Proposal(max(p.Name.Low, min(p.Name.High, block.Height))).Header, block)
+		apart, err := l.LeftOut(ctx, &p.Proposal(max(p.Name.Low, min(p.Last().Height, block.Height))).Header, block)
 		if apart {
 			return damaged(Evidence, p.Name, fmt.Errorf("it is certified, and of another branch than block %d: %w", block.Height, ErrOtherBranch))
 		}

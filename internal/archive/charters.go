@@ -253,7 +253,7 @@ func (r *Reader) LearnLine(ctx context.Context, block *ledger.Header, downTo led
 func (a *Archive) visitChartersBefore(ctx context.Context, p *Segment, seen map[ledger.Hash]bool, visit func(*blockstore.Evidence) error) error {
 	hash := p.Evidence.Proposals[0].Charter
 	if p.Name.ofOutlines { // they hold no charter
-		hash = p.Proposal(p.Name.High).Charter
+		hash = p.Last().Charter
 	} else if c := p.charter(hash); c != nil {
 		hash = c.Base.Charter
 	}

@@ -138,7 +138,7 @@ func (a *Archive) lackedObject(ctx context.Context, from *Archive, kind Kind, n 
 func (a *Archive) CopyEvidence(ctx context.Context, marker ledger.Hash, lineage *ledger.Lineage, p *Segment) error {
 	err := a.CheckMarker(ctx, marker)
 	if err == nil {
-		err = a.putLine(ctx, lineage, p.Proposal(p.Name.High).Charter)
+		err = a.putLine(ctx, lineage, p.Last().Charter)
 	}
 	if err == nil {
 		_, err = a.put(ctx, Evidence, Name{Range: p.Name.Range, Era: p.Name.Era}, p)

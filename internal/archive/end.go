@@ -148,10 +148,10 @@ func (r *Reader) lastOutlined(ctx context.Context, n Name) (*ledger.Header, erro
 	}
 	span := &p.Spans[len(p.Spans)-1]
 	last := span.Blocks[len(span.Blocks)-1].Proposal
-	if last.Height != n.High {
+	if last.Height < n.High {
 		return nil, damaged(Outlines, n, ledger.ErrMalformed)
 	}
-	p.Name.Low = n.High
+	p.Name.Range = disk.Range{Low: last.Height, High: last.Height}
 	p.Evidence.Proposals = []ledger.Proposal{last}
 	if err := r.learnAncestors(ctx, p); err != nil {
 		return nil, err

@@ -123,7 +123,7 @@ func (r *Reader) KeepToEras(unlinked bool) {
 
 // checkEra requires that a segment of an earlier era lead to the base from which the log went on.
 func (r *Reader) checkEra(ctx context.Context, p *Segment) error {
-	block := &p.Proposal(p.Name.High).Header
+	block := p.Last()
 	heir := r.lineage.Heir(block.Round.Generation.Era())
 	if r.eras == nil || heir == nil || block.Tip() == heir.Base {
 		return nil

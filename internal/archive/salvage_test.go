@@ -60,7 +60,7 @@ func TestFalseOutlinesAndBodiesAreNotSalvaged(t *testing.T) {
 		p, bodies := new(Segment), bodyList{}
 		for h := ledger.Height(6); h <= 9; h++ {
 			whole := Spans{*s.log.Span(h, h)}
-			for _, l := range whole.listings() {
+			for _, l := range whole.listings(maxHeight) {
 				bodies = append(bodies, l.Body)
 				p.sizes = append(p.sizes, uint64(len(l.Body)))
 			}
@@ -147,7 +147,7 @@ func TestASegmentWhoseBodiesLackTheirOutlinesIsRefused(t *testing.T) {
 	p, err := s.reader().Find(t.Context(), 3, WithBodies)
 	check(t, err)
 	var bodies bodyList
-	for _, l := range p.Spans.listings() {
+	for _, l := range p.Spans.listings(maxHeight) {
 		bodies = append(bodies, l.Body)
 	}
 	for copied, want := range map[*Segment]error{p: nil, new(Segment): ErrDamaged} {

@@ -19,7 +19,7 @@ const (
 	bodySlackBytes = 1 << 10
 )
 
-// A Segment is consecutive committed blocks that end on a certified one. Segments may overlap.
+// A Segment is consecutive committed blocks that end on a certified one. Segments may overlap. See tail.go for the blocks before a loss.
 // A segment is stored as three objects, so that each can be read without those after it:
 //
 //	evidence   the charters of the rounds that begin in it, the proposals, the last certificate of each round and of each 256 heights
@@ -63,10 +63,10 @@ func (p *Segment) CheckBranch(own *ledger.Header) error {
 	return nil
 }
 
-// CheckChild is CheckBranch, given the node's block just above the segment.
+// CheckChild is CheckBranch, given the node's block just above the segment's last.
 func (p *Segment) CheckChild(own *ledger.Header) error {
-	if p.Proposal(p.Name.High).Hash() != own.Parent {
-		return damaged(Evidence, p.Name, fmt.Errorf("its block %d is certified and is not this node's: the log has forked; run an audit", p.Name.High))
+	if p.Last().Hash() != own.Parent {
+		return damaged(Evidence, p.Name, fmt.Errorf("its block %d is certified and is not this node's: the log has forked; run an audit", p.Last().Height))
 	}
 	return nil
 }
@@ -96,10 +96,11 @@ func (o outlinesOf) Code(c *ledger.Codec) {
 	ledger.Each(c, &o.segment.sizes, func(size *uint64) { ledger.Uint64(c, size) })
 }
 
-func (s Spans) listings() (listings []*ledger.Listing) {
+// listings returns those of the blocks up to a height.
+func (s Spans) listings(through ledger.Height) (listings []*ledger.Listing) {
 	for _, span := range s {
 		for _, b := range span.Blocks {
-			for i := range b.Packs {
+			for i := 0; i < len(b.Packs) && b.Height <= through; i++ {
 				listings = append(listings, &b.Packs[i])
 			}
 		}
@@ -128,20 +129,29 @@ func (p *Segment) encodeOutlines() []byte {
 }
 
 // Put stores whole blocks as a segment, in the archive that has the given marker and in no other place.
+// The last span may go on past them: its blocks from the first that lacks a body are the tail, which the name leaves out.
 // The charters go first and the evidence last, so that a segment which can be found is whole, and can be verified.
 func (a *Archive) Put(ctx context.Context, marker ledger.Hash, lineage *ledger.Lineage, whole Spans) (Name, error) {
 	p := &Segment{Spans: whole.outlines()}
+	through, ok := whole.wholeThrough()
+	if !ok {
+		return Name{}, fmt.Errorf("block %d lacks a body, and cannot be in a tail", through+1)
+	}
 	var bodies bodyList
-	for _, l := range whole.listings() {
+	for _, l := range whole.listings(through) {
 		bodies = append(bodies, l.Body)
 		p.sizes = append(p.sizes, uint64(len(l.Body)))
 	}
 	err := p.describe(lineage)
+	p.Name.High = through
+	if err == nil && len(p.Evidence.Proposals) > maxSegmentBlocks && p.Name.Len() <= maxSegmentBlocks {
+		err = fmt.Errorf("the tail of %v is more than a segment may hold", p.Name.Range)
+	}
 	if err == nil {
 		err = a.CheckMarker(ctx, marker)
 	}
 	if err == nil {
-		err = a.putLine(ctx, lineage, p.Proposal(p.Name.High).Charter)
+		err = a.putLine(ctx, lineage, p.Last().Charter)
 	}
 	if err == nil {
 		p.bodies, err = a.put(ctx, Bodies, p.Name, bodiesOf{p, bodies})
@@ -175,7 +185,7 @@ func (a *Archive) PutEvidence(ctx context.Context, marker ledger.Hash, lineage *
 		err = a.CheckMarker(ctx, marker)
 	}
 	if err == nil {
-		err = a.putLine(ctx, lineage, p.Proposal(p.Name.High).Charter)
+		err = a.putLine(ctx, lineage, p.Last().Charter)
 	}
 	if err != nil {
 		return p.Name, err
@@ -246,7 +256,7 @@ func (a *Archive) getEvidence(ctx context.Context, n Name) (*Segment, error) {
 		return nil, err
 	}
 	all := p.Evidence.Proposals
-	rightLength := len(all) > 0 && len(all) <= maxSegmentBlocks && len(all) == n.Len()
+	rightLength := len(all) > 0 && len(all) <= maxSegmentBlocks && len(all) >= n.Len()
 	if !rightLength || all[0].Height != n.Low || all[len(all)-1].Round.Generation.Era() != n.Era {
 		return nil, damaged(Evidence, n, errors.New("it is not of the blocks that its name says"))
 	}
@@ -291,15 +301,15 @@ func (p *Segment) checkOutlines(lineage *ledger.Lineage) error {
 	if !bytes.Equal(ledger.Marshal(&e), ledger.Marshal(&p.Evidence)) {
 		return errors.New("they are not of the blocks in the evidence")
 	}
-	listings := p.Spans.listings()
+	listings := p.Spans.listings(p.Name.High)
 	if !slices.EqualFunc(listings, p.sizes, func(l *ledger.Listing, size uint64) bool {
 		return size > 0 && size <= min(l.Bytes, ledger.MaxPackBytes)+bodySlackBytes
 	}) {
 		return errors.New("they do not give a likely size for each body")
 	}
 	for _, span := range p.Spans {
-		if len(span.Blocks) == 0 {
-			return errors.New("a span is empty")
+		if len(span.Blocks) == 0 || span.Blocks[0].Height > p.Name.High {
+			return errors.New("a span has none of the segment's own blocks")
 		}
 		if err := lineage.CheckCertificate(&span.Certificate, &span.Blocks[len(span.Blocks)-1].Header); err != nil {
 			return err
@@ -322,7 +332,7 @@ func (a *Archive) getBodies(ctx context.Context, p *Segment) error {
 }
 
 func (a *Archive) getNamedBodies(ctx context.Context, p *Segment) error {
-	listings := p.Spans.listings()
+	listings := p.Spans.listings(p.Name.High)
 	most := bodySlackBytes + 2*p.outlines.Bytes // another upload's outlines may have more certificates
 	for _, l := range listings {
 		most += l.Bytes + bodySlackBytes

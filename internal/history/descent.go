@@ -303,7 +303,7 @@ func (h *History) checkSegment(ctx context.Context, p *archive.Segment) error {
 	if p.Name.Low > top {
 		return fmt.Errorf("%w: this node has not committed block %d yet", archive.ErrNotArchived, p.Name.Low)
 	}
-	own, err := h.committed(ctx, min(p.Name.High, top))
+	own, err := h.committed(ctx, min(p.Last().Height, top))
 	if err != nil {
 		return err
 	}

@@ -122,10 +122,16 @@ func (h *History) lacksBody(span *ledger.Span, needed archive.Choice) bool {
 }
 
 // ReadFromNodes returns blocks with every body, and never from the archive.
+// If they have no certificate short of a block that is written off, the span goes on to one, and has only outlines from that block on.
 func (h *History) ReadFromNodes(ctx context.Context, from ledger.Height, maxBytes int) (*ledger.Span, error) {
 	span, err := h.outlinesFromNodes(ctx, from, maxBytes)
+	if err == nil && h.soundBlocks(span) > 0 && maxBytes > 1 { // a certificate may come sooner
+		span, err = h.outlinesFromNodes(ctx, from, 1)
+	}
 	if err != nil {
 		return nil, err
+	} else if sound := h.soundBlocks(span); sound > 0 {
+		return h.withTail(ctx, span, sound)
 	}
 	return h.withBodies(ctx, span, archive.EveryPack)
 }

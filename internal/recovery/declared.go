@@ -19,9 +19,6 @@ func (s *Survivors) lose(low, high ledger.Height) {
 // findLosses sets d.Lost to the blocks that the era must write off. Its nodes answer for all the others.
 func (s *Survivors) findLosses(ctx context.Context, d *Draft) error {
 	m := d.Membership
-	if s.archive != nil || m.HasArchive() || slices.ContainsFunc(m.Members, func(m state.Member) bool { return m.HasArchive }) {
-		s.lost = s.lost.Union(s.unsealable)
-	}
 	if !m.HasArchive() { // an earlier write-off has left these to the acceptors, and only a recovery can write off more
 		owed := m.Custody.Lost.Holes(blockstore.Range{Low: m.OwedFrom(), High: m.KeepFrom - 1})
 		missing := within(d.Damage.Missing.Union(d.Damage.Unlinked), owed)

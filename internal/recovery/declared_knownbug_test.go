@@ -1,22 +1,45 @@
 package recovery
 
 import (
+	"bytes"
 	"fmt"
-	"slices"
+	"os"
+	"path/filepath"
 	"testing"
 
+	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/internal/store/disk"
 )
 
-func TestKnownBugWithAnArchiveADeclaredLossTakesSoundBlocksWithIt(t *testing.T) {
+// Blocks 4 to 7 share a certificate, and the outline of block 6 has rotted.
+func TestKnownBugALostOutlineTakesTheBlocksUnderItsCertificateWithIt(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
-	info := l.Genesis.Founders[0].NodeInfo()
-	info.HasArchive = true
-	l.Change(l.Admission(info, l.Member(info.Enrolment.Key).Private))
-	var broken error
-	if lost, holes := declareUnderOneCertificate(t, l); !slices.Equal(lost, holes) {
-		broken = fmt.Errorf("%v are missing, and the recovery writes off %v", holes, lost)
+	for l.Head().Height < 7 {
+		l.Append("order")
 	}
-	knownbug.Expect(t, broken, "the recovery writes off")
+	snapshot := l.Checkpoint()
+	dir := sharing(t, l, 3, 7, l.Head().Height)
+	f, err := openFolder(dir, l.ID)
+	check(t, err)
+	check(t, f.sync(chain.Write{Snapshot: snapshot}))
+	check(t, f.Close())
+	segments, err := filepath.Glob(filepath.Join(dir, disk.SegmentsDir, "*"))
+	check(t, err)
+	signature := l.Block(6).Packs[0].Signature
+	for _, path := range segments {
+		data, err := os.ReadFile(path)
+		check(t, err)
+		check(t, os.WriteFile(path, bytes.ReplaceAll(data, signature[:], make([]byte, len(signature))), 0o600))
+	}
+	survivors, err := Open(t.Context(), l.Genesis, []string{dir}, nil)
+	check(t, err)
+	defer survivors.Close()
+	draft, err := survivors.Draft(t.Context(), true)
+	check(t, err)
+	if draft.Lost.Has(5) {
+		err = fmt.Errorf("block 6 is missing, and the recovery writes off %v", draft.Lost)
+	}
+	knownbug.Expect(t, err, "the recovery writes off")
 }

@@ -36,6 +36,16 @@ func declareUnderOneCertificate(t *testing.T, l *ledgertest.Log) (lost, holes bl
 	return draft.Lost, holes
 }
 
+func TestWithAnArchiveOnlyTheMissingBlocksAreDeclaredLost(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	info := l.Genesis.Founders[0].NodeInfo()
+	info.HasArchive = true
+	l.Change(l.Admission(info, l.Member(info.Enrolment.Key).Private))
+	if lost, holes := declareUnderOneCertificate(t, l); !slices.Equal(lost, holes) {
+		t.Errorf("%v are missing, and the recovery writes off %v", holes, lost)
+	}
+}
+
 func TestWithNoArchiveOnlyTheMissingBlocksAreDeclaredLost(t *testing.T) {
 	if lost, holes := declareUnderOneCertificate(t, ledgertest.New(1, 3, 0)); !slices.Equal(lost, holes) {
 		t.Errorf("%v are missing, and the recovery writes off %v", holes, lost)

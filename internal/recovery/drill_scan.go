@@ -46,6 +46,8 @@ func (c *scan) run(ctx context.Context, result *Drilled) error {
 		for _, b := range found.span.Blocks {
 			if b.Height > c.base.Height {
 				break
+			} else if !b.Whole() { // it is in a tail, and is a hole like any other
+				continue
 			} else if err := c.take(ctx, b, result); err != nil {
 				return fmt.Errorf("block %d: %w", b.Height, err)
 			}

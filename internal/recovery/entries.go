@@ -66,7 +66,9 @@ func visitBlock(b *ledger.Block, packs *packstore.Store, visit EntryVisitor) (er
 	for _, l := range b.Packs {
 		first := end
 		end += ledger.Position(l.Taken())
-		if l.Body == nil {
+		if l.Body == nil && packs == nil {
+			continue
+		} else if l.Body == nil {
 			if l.Body, err = packs.Body(&l.PackHeader); errors.Is(err, packstore.ErrMissing) {
 				continue
 			} else if err != nil {

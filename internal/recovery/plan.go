@@ -64,7 +64,7 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 		return nil, fmt.Errorf("%w: %w. Add other nodes' folders or the archive, or mend its lineage as the runbook says; or else declare those blocks lost", ErrNoBase, s.unverified)
 	}
 	s.declare(declareLost)
-	s.lost, s.unsealable = nil, nil
+	s.lost = nil
 	if err := s.gatherEvidence(); err != nil {
 		return nil, err
 	}

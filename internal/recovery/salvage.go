@@ -231,7 +231,6 @@ func (s *Survivors) read(ctx context.Context, heights blockstore.Range, room *in
 		for _, b := range span.Blocks {
 			if !b.Whole() {
 				s.lose(b.Height, b.Height)
-				s.unsealable = s.unsealable.With(blockstore.Range{Low: span.Blocks[0].Height, High: b.Height})
 			}
 		}
 		*room -= ledger.Size(span)

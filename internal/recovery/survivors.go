@@ -30,7 +30,6 @@ type Survivors struct {
 	unsearched ledger.Height     // the highest that there was no time to search for such a segment, or 0
 	withheld   withheldStart     // the highest that has been met
 	lost       blockstore.Ranges // see lose
-	unsealable blockstore.Ranges // have no certificate short of a lost block, so no segment of an archive could end with them
 
 	// Ceiling, if it is set before a draft is made, certifies the highest block that may be kept.
 	Ceiling *ledger.Certificate

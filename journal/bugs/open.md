@@ -33,8 +33,7 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | A liar can make a JSON caller's fresh read stale | no fix is possible, as shown | [The caller checks no signature, and gets the same bytes](client/bug-named-nodes-word.md) |
 | A lost segment can cost the entries after it | partly fixed | [A restore passes one lost object, and saves what it gives up](recovery/bug-lost-outline-stops-a-restore.md#what-is-left). The rest was only reasoned about |
 | `kestrel orphans` can miss a declared loss | partly fixed | [Fixed if a folder shows the loss](recovery/bug-orphans-silent-on-a-declared-loss.md). The rest was only reasoned about |
-| A declared loss can take sound blocks with it | tried, and failed | [With an archive, the blocks that were spared were never uploaded](recovery/bug-declared-loss-wrote-off-sound-entries.md#blocks-under-one-certificate) |
-| The status can call sound entries lost | partly fixed | [Fixed on a node that holds them](recovery/bug-declared-loss-wrote-off-sound-entries.md#an-archive-that-is-added-later). The rest was only reasoned about |
+| A lost outline can take sound blocks with it | partly fixed | [Lost bodies cost no other block](recovery/bug-declared-loss-wrote-off-sound-entries.md#what-a-tail-cannot-do) |
 | JSON and HL7 callers keep no evidence | partly fixed | [Fixed for Python's callers](blame/bug-python-kept-no-commits.md). The rest was only reasoned about |
 | A lost segment can hide entries before it | no fix is possible, as shown | [Two logs can leave the same archive. Earlier rounds are now linked](archive/bug-lost-segment-hid-earlier-entries.md#what-is-left) |
 | Former founders' keys can feign a quorum | no fix is possible, as shown | [The client gets the same bytes as from a true quorum](status/bug-status-was-one-nodes-word.md#why-no-fix-is-possible-for-most-founders-keys) |

@@ -79,6 +79,9 @@ func (u *Uploader) check(ctx context.Context, c *ledger.Attestation) error {
 	if err == nil && p.Proposal(c.Tip.Height).Tip() != c.Tip {
 		err = fmt.Errorf("%w: it is not of the blocks that were signed for", archive.ErrDamaged)
 	}
+	if err == nil && p.Last().Height != name.High {
+		err = fmt.Errorf("%w: it has a tail, which only blocks before a declared loss may have", archive.ErrDamaged)
+	}
 	if err == nil {
 		err = u.checkSpacing(ctx, p)
 	}
@@ -90,10 +93,10 @@ func (u *Uploader) check(ctx context.Context, c *ledger.Attestation) error {
 
 // checkBranch requires that this node has committed a segment's last block.
 func (u *Uploader) checkBranch(ctx context.Context, p *archive.Segment) error {
-	if own, err := u.config.Chain.Proposal(p.Name.High); err == nil {
+	if own, err := u.config.Chain.Proposal(p.Last().Height); err == nil {
 		return p.CheckBranch(&own.Header)
 	}
-	own, err := u.config.Chain.Ancestor(ctx, p.Name.High)
+	own, err := u.config.Chain.Ancestor(ctx, p.Last().Height)
 	if err != nil {
 		return fmt.Errorf("this node cannot yet compare %v with its own: %w", p.Name.Range, err)
 	}

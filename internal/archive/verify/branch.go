@@ -26,7 +26,7 @@ func (v *Verifier) CheckBranch(ctx context.Context, p *archive.Segment) error {
 }
 
 func (c chain) checkBranch(ctx context.Context, p *archive.Segment) error {
-	own, err := c.header(ctx, p.Name.High)
+	own, err := c.header(ctx, p.Last().Height)
 	if err != nil {
 		// The failure is not wrapped, or a header that the stores lack would make this segment pass for damaged.
 		return fmt.Errorf("this node cannot yet compare %v with its own: %s", p.Name.Range, err.Error())
@@ -36,9 +36,9 @@ func (c chain) checkBranch(ctx context.Context, p *archive.Segment) error {
 
 // checkSalvaged is checkBranch for a segment that may have the only copy of its last header. The block above names that one.
 func (c chain) checkSalvaged(ctx context.Context, p *archive.Segment) error {
-	if own, err := c.config.Proposal(p.Name.High); err == nil {
+	if own, err := c.config.Proposal(p.Last().Height); err == nil {
 		return p.CheckBranch(&own.Header)
-	} else if child, err := c.config.Ancestor(ctx, p.Name.High+1); err == nil {
+	} else if child, err := c.config.Ancestor(ctx, p.Last().Height+1); err == nil {
 		return p.CheckChild(child)
 	}
 	return c.checkBranch(ctx, p)

@@ -11,7 +11,6 @@ import (
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
 
@@ -79,7 +78,7 @@ func TestANodeStoresWhatItHoldsInTheMiddleOfAGap(t *testing.T) {
 	})
 }
 
-// Block 9 is sound, but no certificate covers it without block 10.
+// Block 9 is sound, but no certificate covers it without block 10, whose outline is lost too.
 func TestTheCertifiedBlocksBeforeADeclaredLossAreTakenFromPeers(t *testing.T) {
 	for lost, missing := range map[ledger.Height]int{9: 0, 10: 1} {
 		t.Run(fmt.Sprint(lost), func(t *testing.T) {
@@ -96,17 +95,16 @@ func TestTheCertifiedBlocksBeforeADeclaredLossAreTakenFromPeers(t *testing.T) {
 	}
 }
 
-// Here the node can read block 9 from no peer, since a span must end on a certificate.
-func TestKnownBugAnArchiveAddedAfterADeclaredLossCallsSoundEntriesLost(t *testing.T) {
+func TestBlocksWhoseCertificateLiesBeyondADeclaredLossAreStoredAndCopied(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.grow(5)
-		w.record(func(m *state.Membership) { m.Custody.Lost = run(10, 10) })
-		w.entries = run(1, 15).Minus(run(10, 10))
-		var broken error
-		if missing := w.fill(first).Missing; len(missing) > 0 {
-			broken = fmt.Errorf("nodes hold %v, and they are still missing", missing)
-		}
-		knownbug.Expect(w.T, broken, "still missing")
+		w.record(func(m *state.Membership) { m.Custody.Lost = run(12, 12) })
+		w.entries, w.outlines = run(1, 15).Minus(run(12, 12)), run(1, 15)
+		w.want("missing", w.fill(first).Missing, nil)
+		w.want("the store gives", w.gives(first, archive.WithBodies), w.entries)
+		w.entries = nil
+		w.want("missing from the copy", w.fill(second, first).Missing, nil)
+		w.want("the copy gives", w.gives(second, archive.WithBodies), run(1, 15).Minus(run(12, 12)))
 	})
 }
 

@@ -200,10 +200,15 @@ func (w *world) read(_ context.Context, from ledger.Height, _ int) (*ledger.Span
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	through := min(from+from%2, w.log.Head().Height)
-	if !w.entries.Has(from) || !w.entries.Has(through) || through < from {
+	tail := through > from && w.membership.Custody.Lost.Has(through) && w.outlines.Has(through)
+	if !w.entries.Has(from) || !w.entries.Has(through) && !tail || through < from {
 		return nil, errMissing
 	}
-	return w.log.Span(from, through), nil
+	span := w.log.Span(from, through)
+	if tail {
+		span.Blocks = []*ledger.Block{span.Blocks[0], span.Blocks[1].Outline()}
+	}
+	return span, nil
 }
 
 // evidence has the certificates that a node keeps: in a short log, only the last of each round that has ended.

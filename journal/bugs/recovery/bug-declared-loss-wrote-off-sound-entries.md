@@ -42,7 +42,7 @@ On real processes, a sound entry between two such holes could still be read afte
 **Fix, where no node has an archive.** Only the missing blocks are written off. Nodes copy the rest by their hashes, and serve them under the later certificate.
 
 **Tried with an archive.** A segment must end on a certified block, so the sound blocks were never uploaded, and the log stayed unhealthy and asked for `lost=`. A log that gains an archive after such a recovery meets that too.
-So with an archive they are still written off: `TestKnownBugWithAnArchiveADeclaredLossTakesSoundBlocksWithIt`. A segment that may hold a block with no bodies would be a new format.
+So with an archive they were still written off, until [segments had tails](#a-segment-with-a-tail).
 They are written off too if the missing block's outline is lost, since nothing can then be served up to a certificate.
 
 **Tests.** `TestWithNoArchiveOnlyTheMissingBlocksAreDeclaredLost` and `TestEntriesBetweenTwoDeclaredLossesOfACopiedHistoryAreKept`.
@@ -60,8 +60,33 @@ In one run on real processes, the survivor never called them lost. A newcomer di
 
 **What is left.** A node that lacks the blocks still calls them lost. They are still not uploaded, so the log stays unhealthy, and in that run the leaver was not released. No upload was tried: blocks with no certificate need a new format.
 The status of that run also said that only the archive could be counted on for their positions.
-`TestKnownBugAnArchiveAddedAfterADeclaredLossCallsSoundEntriesLost` shows a node that lacks them, on the archivers alone, with a stand-in for the recovered history.
+A test showed a node that lacks them, on the archivers alone, with a stand-in for the recovered history.
 `TestALaterArchiveGetsTheCertifiedBlocksBeforeADeclaredLoss` is its control: there the block before the hole has a certificate.
 
 **Since then** a gap is also filled from its bottom, so every certified block before the hole is uploaded: `TestTheCertifiedBlocksBeforeADeclaredLossAreTakenFromPeers`.
-Only the blocks between the last certificate and the hole are left, and the known bug's test now shows just those.
+That left only the blocks between the last certificate and the hole.
+
+## A segment with a tail
+
+Both bugs had one cause: a segment had to end on a certificate, and to hold every body up to it.
+
+| Option | Result |
+|---|---|
+| A segment may hold a block with no bodies, if the log has written that block off | Not built. Its name would claim blocks that it lacks, so every listing, check and drop would have to ask the log, and a reader with no cluster could not. One that forgot would count a liar's empty segment as a copy |
+| The recovery key certifies the block before each hole | Not built. Clients parse certificates, and those may not change |
+| **The name claims only the whole blocks, and the outlines run on to the certificate** | Chosen. No byte of the three objects is coded differently. All that goes by names is right as it was |
+
+A node that fills a store takes the bodies up to the first block that is written off, and the outlines from there on. Sound blocks between two holes get a segment of their own, under the same certificate.
+A reader links the last block of the tail, and not the last that the name claims: a liar could otherwise add the tail of an abandoned branch to sound blocks, and so hide the true segment. A checker of new uploads refuses any tail.
+The recovery no longer asks whether the log has an archive.
+
+**Cost.** A program of `55d34d04` takes such a segment for a false one. Its nodes keep the blocks, and its audit fails at the object.
+
+**Tests.** `TestWithAnArchiveOnlyTheMissingBlocksAreDeclaredLost`, `TestBlocksAreReadUnderACertificateBeyondALoss`, `TestATailPassesForNoCopyOfItsBlocks`, `TestBlocksWhoseCertificateLiesBeyondADeclaredLossAreStoredAndCopied`,
+and on real processes `TestAnArchiveThatIsAddedAfterADeclaredLossIsGivenEverySoundEntry`.
+
+## What a tail cannot do
+
+If the missing block's outline is lost too, the blocks back to the last certificate are still written off: `TestKnownBugALostOutlineTakesTheBlocksUnderItsCertificateWithIt`.
+Where its header is lost as well, nothing shows that those blocks were committed. Where the header survives they could be proved, but a page is outlines up to a certificate, on disks, between peers and to clients of every release.
+A page that may end in bare headers was not built.
