@@ -5,14 +5,11 @@ package main
 import (
 	"crypto/rand"
 	"encoding/hex"
-	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"example.com/kestrel/internal/dev"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/tools/cli"
 )
 
@@ -58,17 +55,9 @@ func TestOrphansNamesADeclaredLossThatAFolderShows(t *testing.T) {
 	d.orphansIn(survivor + " " + receipts).exits(cli.ExitDone)
 }
 
-func TestKnownBugOrphansMissesADeclaredLossWithNoNodesFolder(t *testing.T) {
+func TestOrphansNamesADeclaredLossWithNoNodesFolder(t *testing.T) {
 	d, _, _ := declareTheSecondEntryLost(t)
-	said := d.orphansIn(d.ProfilePath() + ".kept").stderr
-	if strings.Contains(said, "no orphans") {
-		t.Errorf("it vouches for what it has not read: %s", said)
-	}
-	var broken error
-	if !strings.Contains(said, "positions 1 to 1") {
-		broken = errors.New(said)
-	}
-	knownbug.Expect(t, broken, "Not checked: if a recovery declared entries lost")
+	d.orphansIn(d.ProfilePath()+".kept").exits(cli.ExitFailed, "positions 1 to 1")
 }
 
 // stopWithAFolderThatLacksABody returns a stopped cluster with a scoped key, and a copy of its acceptor's folder without the second entry.
@@ -91,18 +80,18 @@ func (d disaster) scopedOrphansIn(sources string) outcome {
 func TestOrphansNeedsNoWholeLogKeyAfterALosslessRecovery(t *testing.T) {
 	d, lacking := stopWithAFolderThatLacksABody(t)
 	d.restore()
-	d.scopedOrphansIn(lacking).exits(cli.ExitDone, "Nothing is listed", "Not checked: this key")
+	d.scopedOrphansIn(lacking).exits(cli.ExitDone, "no orphans")
 	d.orphansIn(lacking).exits(cli.ExitDone, "no orphans")
 }
 
-func TestAScopedKeyDoubtsADeclaredLossWhateverOtherFoldersHave(t *testing.T) {
+func TestAScopedKeyNamesADeclaredLossWhateverOtherFoldersHave(t *testing.T) {
 	d, lacking := stopWithAFolderThatLacksABody(t)
 	whole := filepath.Join(t.TempDir(), "data")
 	check(t, os.CopyFS(whole, os.DirFS(d.node("n1").DataDir)))
 	rotLargeBodies(t, filepath.Join(d.options.Dir, "*", "data"))
 	d.declare()
-	d.scopedOrphansIn(lacking+" "+whole).exits(cli.ExitFailed, "what a folder lacks")
+	d.scopedOrphansIn(lacking+" "+whole).exits(cli.ExitFailed, "positions 1 to 1")
 	check(t, d.Down())
 	d.restore() // which declares nothing more
-	d.scopedOrphansIn(lacking+" "+whole).exits(cli.ExitFailed, "what a folder lacks")
+	d.scopedOrphansIn(lacking+" "+whole).exits(cli.ExitFailed, "positions 1 to 1")
 }

@@ -64,6 +64,8 @@ const (
 	LogCopyPatientsProcedure = "/kestrel.v1.Log/CopyPatients"
 	// LogReceiptProcedure is the fully-qualified name of the Log's Receipt RPC.
 	LogReceiptProcedure = "/kestrel.v1.Log/Receipt"
+	// LogGapsProcedure is the fully-qualified name of the Log's Gaps RPC.
+	LogGapsProcedure = "/kestrel.v1.Log/Gaps"
 	// LogHeadProcedure is the fully-qualified name of the Log's Head RPC.
 	LogHeadProcedure = "/kestrel.v1.Log/Head"
 	// LogReportProcedure is the fully-qualified name of the Log's Report RPC.
@@ -128,6 +130,9 @@ type LogClient interface {
 	CopyPatients(context.Context, *CopyPatientsRequest) (*CopyPatientsResponse, error)
 	// Receipt proves which entry holds a position. Reader.
 	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
+	// Gaps says which positions the log has given up, as of a moment during the call. The answer
+	// is this node's word. Any right but monitor.
+	Gaps(context.Context, *GapsRequest) (*GapsResponse, error)
 	// Head returns the latest commit that this node knows. Any right.
 	Head(context.Context, *HeadRequest) (*HeadResponse, error)
 	// Report hands the node evidence of a fork or a lie. It checks it, raises the
@@ -230,6 +235,12 @@ func NewLogClient(httpClient connect.HTTPClient, baseURL string, opts ...connect
 			connect.WithSchema(logMethods.ByName("Receipt")),
 			connect.WithClientOptions(opts...),
 		),
+		gaps: connect.NewClient[GapsRequest, GapsResponse](
+			httpClient,
+			baseURL+LogGapsProcedure,
+			connect.WithSchema(logMethods.ByName("Gaps")),
+			connect.WithClientOptions(opts...),
+		),
 		head: connect.NewClient[HeadRequest, HeadResponse](
 			httpClient,
 			baseURL+LogHeadProcedure,
@@ -283,6 +294,7 @@ type logClient struct {
 	copyIndex    *connect.Client[CopyIndexRequest, CopyIndexResponse]
 	copyPatients *connect.Client[CopyPatientsRequest, CopyPatientsResponse]
 	receipt      *connect.Client[ReceiptRequest, ReceiptResponse]
+	gaps         *connect.Client[GapsRequest, GapsResponse]
 	head         *connect.Client[HeadRequest, HeadResponse]
 	report       *connect.Client[ReportRequest, ReportResponse]
 	lineage      *connect.Client[LineageRequest, LineageResponse]
@@ -391,6 +403,15 @@ func (c *logClient) Receipt(ctx context.Context, req *ReceiptRequest) (*ReceiptR
 	return nil, err
 }
 
+// Gaps calls kestrel.v1.Log.Gaps.
+func (c *logClient) Gaps(ctx context.Context, req *GapsRequest) (*GapsResponse, error) {
+	response, err := c.gaps.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Head calls kestrel.v1.Log.Head.
 func (c *logClient) Head(ctx context.Context, req *HeadRequest) (*HeadResponse, error) {
 	response, err := c.head.CallUnary(ctx, connect.NewRequest(req))
@@ -483,6 +504,9 @@ type LogHandler interface {
 	CopyPatients(context.Context, *CopyPatientsRequest) (*CopyPatientsResponse, error)
 	// Receipt proves which entry holds a position. Reader.
 	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
+	// Gaps says which positions the log has given up, as of a moment during the call. The answer
+	// is this node's word. Any right but monitor.
+	Gaps(context.Context, *GapsRequest) (*GapsResponse, error)
 	// Head returns the latest commit that this node knows. Any right.
 	Head(context.Context, *HeadRequest) (*HeadResponse, error)
 	// Report hands the node evidence of a fork or a lie. It checks it, raises the
@@ -581,6 +605,12 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 		connect.WithSchema(logMethods.ByName("Receipt")),
 		connect.WithHandlerOptions(opts...),
 	)
+	logGapsHandler := connect.NewUnaryHandlerSimple(
+		LogGapsProcedure,
+		svc.Gaps,
+		connect.WithSchema(logMethods.ByName("Gaps")),
+		connect.WithHandlerOptions(opts...),
+	)
 	logHeadHandler := connect.NewUnaryHandlerSimple(
 		LogHeadProcedure,
 		svc.Head,
@@ -643,6 +673,8 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 			logCopyPatientsHandler.ServeHTTP(w, r)
 		case LogReceiptProcedure:
 			logReceiptHandler.ServeHTTP(w, r)
+		case LogGapsProcedure:
+			logGapsHandler.ServeHTTP(w, r)
 		case LogHeadProcedure:
 			logHeadHandler.ServeHTTP(w, r)
 		case LogReportProcedure:
@@ -710,6 +742,10 @@ func (UnimplementedLogHandler) CopyPatients(context.Context, *CopyPatientsReques
 
 func (UnimplementedLogHandler) Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Receipt is not implemented"))
+}
+
+func (UnimplementedLogHandler) Gaps(context.Context, *GapsRequest) (*GapsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Gaps is not implemented"))
 }
 
 func (UnimplementedLogHandler) Head(context.Context, *HeadRequest) (*HeadResponse, error) {

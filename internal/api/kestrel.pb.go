@@ -3749,6 +3749,158 @@ func (*ReportResponse) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
+type GapsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GapsRequest) Reset() {
+	*x = GapsRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GapsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GapsRequest) ProtoMessage() {}
+
+func (x *GapsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GapsRequest.ProtoReflect.Descriptor instead.
+func (*GapsRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+}
+
+type GapsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The era that the node is in.
+	Era uint64 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	// The first position whose entry has neither been discarded nor expired.
+	DiscardedBefore uint64 `protobuf:"varint,2,opt,name=discarded_before,json=discardedBefore,proto3" json:"discarded_before,omitempty"`
+	// What a recovery or the operators have written off, in order. A run takes in the entries before it that it cuts off from the log.
+	Lost          []*Positions `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GapsResponse) Reset() {
+	*x = GapsResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GapsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GapsResponse) ProtoMessage() {}
+
+func (x *GapsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GapsResponse.ProtoReflect.Descriptor instead.
+func (*GapsResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *GapsResponse) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *GapsResponse) GetDiscardedBefore() uint64 {
+	if x != nil {
+		return x.DiscardedBefore
+	}
+	return 0
+}
+
+func (x *GapsResponse) GetLost() []*Positions {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+// Positions is those from one up to, and without, another.
+type Positions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Before        uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Positions) Reset() {
+	*x = Positions{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Positions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Positions) ProtoMessage() {}
+
+func (x *Positions) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Positions.ProtoReflect.Descriptor instead.
+func (*Positions) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *Positions) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Positions) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 type LineageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hash of the last charter wanted. Empty means the latest certified one.
@@ -3769,7 +3921,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3781,7 +3933,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,7 +3946,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -3846,7 +3998,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +4010,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +4023,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -3905,7 +4057,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3917,7 +4069,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3930,7 +4082,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EvidenceRequest) GetPart() *EvidencePart {
@@ -3952,7 +4104,7 @@ type EvidencePart struct {
 
 func (x *EvidencePart) Reset() {
 	*x = EvidencePart{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3964,7 +4116,7 @@ func (x *EvidencePart) String() string {
 func (*EvidencePart) ProtoMessage() {}
 
 func (x *EvidencePart) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3977,7 +4129,7 @@ func (x *EvidencePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidencePart.ProtoReflect.Descriptor instead.
 func (*EvidencePart) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *EvidencePart) GetHeights() []*HeightRun {
@@ -4006,7 +4158,7 @@ type HeightRun struct {
 
 func (x *HeightRun) Reset() {
 	*x = HeightRun{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4018,7 +4170,7 @@ func (x *HeightRun) String() string {
 func (*HeightRun) ProtoMessage() {}
 
 func (x *HeightRun) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4031,7 +4183,7 @@ func (x *HeightRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRun.ProtoReflect.Descriptor instead.
 func (*HeightRun) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HeightRun) GetLow() uint64 {
@@ -4060,7 +4212,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4072,7 +4224,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4085,7 +4237,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -4115,7 +4267,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4127,7 +4279,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4140,7 +4292,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -4176,7 +4328,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4188,7 +4340,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4201,7 +4353,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -4281,7 +4433,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4293,7 +4445,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4306,7 +4458,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Member) GetName() string {
@@ -4436,7 +4588,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4448,7 +4600,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4461,7 +4613,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 type StatusResponse struct {
@@ -4531,7 +4683,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4543,7 +4695,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4556,7 +4708,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -4803,7 +4955,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4815,7 +4967,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4828,7 +4980,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -4936,7 +5088,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4948,7 +5100,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4961,7 +5113,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StoreStatus) GetName() string {
@@ -5052,7 +5204,7 @@ type StoreAsk struct {
 
 func (x *StoreAsk) Reset() {
 	*x = StoreAsk{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5064,7 +5216,7 @@ func (x *StoreAsk) String() string {
 func (*StoreAsk) ProtoMessage() {}
 
 func (x *StoreAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5077,7 +5229,7 @@ func (x *StoreAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
 func (*StoreAsk) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *StoreAsk) GetHospital() string {
@@ -5114,7 +5266,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5126,7 +5278,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5139,7 +5291,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Peer) GetName() string {
@@ -5211,7 +5363,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5223,7 +5375,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5236,7 +5388,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -5264,7 +5416,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5276,7 +5428,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5289,7 +5441,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Seat) GetName() string {
@@ -5318,7 +5470,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5330,7 +5482,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5343,7 +5495,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -5369,7 +5521,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5381,7 +5533,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5394,7 +5546,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -5428,7 +5580,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5440,7 +5592,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5453,7 +5605,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -5471,7 +5623,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5483,7 +5635,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5496,7 +5648,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
 }
 
 type ShutOutRequest struct {
@@ -5511,7 +5663,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5523,7 +5675,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5536,7 +5688,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -5563,7 +5715,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5575,7 +5727,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5588,7 +5740,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -5609,7 +5761,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5621,7 +5773,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5634,7 +5786,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -5662,7 +5814,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5674,7 +5826,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5687,7 +5839,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -5736,7 +5888,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5748,7 +5900,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5761,7 +5913,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -6075,7 +6227,15 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aexhibit\x18\x01 \x01(\fR\aexhibit\x12\x16\n" +
 	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x16\n" +
 	"\x06anchor\x18\x03 \x01(\fR\x06anchor\"\x10\n" +
-	"\x0eReportResponse\"\x96\x01\n" +
+	"\x0eReportResponse\"\r\n" +
+	"\vGapsRequest\"v\n" +
+	"\fGapsResponse\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x12)\n" +
+	"\x10discarded_before\x18\x02 \x01(\x04R\x0fdiscardedBefore\x12)\n" +
+	"\x04lost\x18\x03 \x03(\v2\x15.kestrel.v1.PositionsR\x04lost\"7\n" +
+	"\tPositions\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\"\x96\x01\n" +
 	"\x0eLineageRequest\x12\x18\n" +
 	"\acharter\x18\x01 \x01(\fR\acharter\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
@@ -6285,7 +6445,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fSTAGE_COMMITTED\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_SWITCHED\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STAGE_DONE\x10\x052\xec\t\n" +
+	"STAGE_DONE\x10\x052\xa7\n" +
+	"\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12N\n" +
 	"\vAppendBatch\x12\x1e.kestrel.v1.AppendBatchRequest\x1a\x1f.kestrel.v1.AppendBatchResponse\x12U\n" +
@@ -6299,6 +6460,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\tCopyIndex\x12\x1c.kestrel.v1.CopyIndexRequest\x1a\x1d.kestrel.v1.CopyIndexResponse\x12Q\n" +
 	"\fCopyPatients\x12\x1f.kestrel.v1.CopyPatientsRequest\x1a .kestrel.v1.CopyPatientsResponse\x12B\n" +
 	"\aReceipt\x12\x1a.kestrel.v1.ReceiptRequest\x1a\x1b.kestrel.v1.ReceiptResponse\x129\n" +
+	"\x04Gaps\x12\x17.kestrel.v1.GapsRequest\x1a\x18.kestrel.v1.GapsResponse\x129\n" +
 	"\x04Head\x12\x17.kestrel.v1.HeadRequest\x1a\x18.kestrel.v1.HeadResponse\x12?\n" +
 	"\x06Report\x12\x19.kestrel.v1.ReportRequest\x1a\x1a.kestrel.v1.ReportResponse\x12B\n" +
 	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\x12G\n" +
@@ -6324,7 +6486,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -6374,33 +6536,36 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*HeadResponse)(nil),         // 45: kestrel.v1.HeadResponse
 	(*ReportRequest)(nil),        // 46: kestrel.v1.ReportRequest
 	(*ReportResponse)(nil),       // 47: kestrel.v1.ReportResponse
-	(*LineageRequest)(nil),       // 48: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 49: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 50: kestrel.v1.EvidenceRequest
-	(*EvidencePart)(nil),         // 51: kestrel.v1.EvidencePart
-	(*HeightRun)(nil),            // 52: kestrel.v1.HeightRun
-	(*EvidenceResponse)(nil),     // 53: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 54: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 55: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 56: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 57: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 58: kestrel.v1.StatusResponse
-	(*ArchiveStatus)(nil),        // 59: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),          // 60: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),             // 61: kestrel.v1.StoreAsk
-	(*Peer)(nil),                 // 62: kestrel.v1.Peer
-	(*Campaign)(nil),             // 63: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 64: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 65: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 66: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 67: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 68: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 69: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 70: kestrel.v1.ShutOutResponse
-	(*ActionsRequest)(nil),       // 71: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 72: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 73: kestrel.v1.Action
-	nil,                          // 74: kestrel.v1.TraceResponse.OthersEntry
+	(*GapsRequest)(nil),          // 48: kestrel.v1.GapsRequest
+	(*GapsResponse)(nil),         // 49: kestrel.v1.GapsResponse
+	(*Positions)(nil),            // 50: kestrel.v1.Positions
+	(*LineageRequest)(nil),       // 51: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 52: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 53: kestrel.v1.EvidenceRequest
+	(*EvidencePart)(nil),         // 54: kestrel.v1.EvidencePart
+	(*HeightRun)(nil),            // 55: kestrel.v1.HeightRun
+	(*EvidenceResponse)(nil),     // 56: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 57: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 58: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 59: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 60: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 61: kestrel.v1.StatusResponse
+	(*ArchiveStatus)(nil),        // 62: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),          // 63: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),             // 64: kestrel.v1.StoreAsk
+	(*Peer)(nil),                 // 65: kestrel.v1.Peer
+	(*Campaign)(nil),             // 66: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 67: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 68: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 69: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 70: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 71: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 72: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 73: kestrel.v1.ShutOutResponse
+	(*ActionsRequest)(nil),       // 74: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 75: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 76: kestrel.v1.Action
+	nil,                          // 77: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -6417,7 +6582,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 11: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 12: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 13: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	74, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	77, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 15: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	34, // 16: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 17: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -6430,68 +6595,71 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	28, // 24: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
 	36, // 25: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
 	2,  // 26: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	51, // 27: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	52, // 28: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	56, // 29: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 30: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	56, // 31: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	62, // 32: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	63, // 33: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	59, // 34: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	60, // 35: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	61, // 36: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	64, // 37: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 38: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	73, // 39: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 40: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 41: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 42: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 43: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 44: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 45: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 46: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	35, // 47: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	30, // 48: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	38, // 49: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	40, // 50: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	42, // 51: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	44, // 52: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	46, // 53: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	48, // 54: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	50, // 55: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	54, // 56: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	57, // 57: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	65, // 58: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	67, // 59: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	69, // 60: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	71, // 61: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	8,  // 62: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 63: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 64: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 65: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 66: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 67: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 68: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	37, // 69: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 70: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	39, // 71: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	41, // 72: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	43, // 73: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	45, // 74: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	47, // 75: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	49, // 76: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	53, // 77: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	55, // 78: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	58, // 79: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	66, // 80: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	68, // 81: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	70, // 82: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	72, // 83: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	62, // [62:84] is the sub-list for method output_type
-	40, // [40:62] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	50, // 27: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
+	54, // 28: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	55, // 29: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	59, // 30: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 31: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	59, // 32: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	65, // 33: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	66, // 34: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	62, // 35: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	63, // 36: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	64, // 37: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	67, // 38: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 39: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	76, // 40: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 41: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 42: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 43: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 44: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 45: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 46: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 47: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	35, // 48: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	30, // 49: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	38, // 50: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	40, // 51: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	42, // 52: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	48, // 53: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	44, // 54: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	46, // 55: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	51, // 56: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	53, // 57: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	57, // 58: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	60, // 59: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	68, // 60: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	70, // 61: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	72, // 62: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	74, // 63: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	8,  // 64: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 65: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 66: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 67: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 68: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 69: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 70: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	37, // 71: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 72: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	39, // 73: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	41, // 74: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	43, // 75: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	49, // 76: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	45, // 77: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	47, // 78: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	52, // 79: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	56, // 80: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	58, // 81: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	61, // 82: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	69, // 83: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	71, // 84: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	73, // 85: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	75, // 86: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	64, // [64:87] is the sub-list for method output_type
+	41, // [41:64] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -6503,15 +6671,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[2].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[53].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[54].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[56].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   70,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

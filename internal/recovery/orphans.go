@@ -50,7 +50,8 @@ type Orphan struct {
 // Orphans gathers the appends that were committed on the branches that a recovery gave up.
 // It calls an entry lost only if it is certified, so a liar's folder is as good a source as any.
 type Orphans struct {
-	read func(context.Context, client.Query) iter.Seq2[client.Entry, error] // nil if there is no log to ask
+	read    func(context.Context, client.Query) iter.Seq2[client.Entry, error] // nil if there is no log to ask
+	askGaps func(context.Context) (client.Gaps, error)                         // likewise
 	// scopedTo is the client's hospital, if read may leave out other hospitals' entries.
 	scopedTo string
 
@@ -73,13 +74,12 @@ type Orphans struct {
 	lacks        []lack                 // of each source by itself
 	wholeAt      map[ledger.Height]bool // where some abandoned block has given all its entries
 	keptReceipts []*Orphan              // the entries of receipts whose blocks were kept
-	unsound      []client.Query         // the positions that a folder had to keep, and cannot give
 
 	pendingFrom ledger.Position // from, for the blocks that have no certificate
 	lostPending []ledger.Header // of those that a folder names, and cannot read
 
-	gaps      []string // that no other source can fill
-	unchecked []string // see Unchecked
+	gaps            []string // that no other source can fill
+	discardedBefore ledger.Position
 }
 
 // placed is an entry's leaf hash and its position.
@@ -126,7 +126,7 @@ func NewOrphans(ctx context.Context, c *client.Client, genesis *ledger.Genesis) 
 // fromEvidence goes by the latest recovery that one node has.
 func fromEvidence(ctx context.Context, c *client.Client, genesis *ledger.Genesis) (*Orphans, error) {
 	o := NewRemains(genesis)
-	o.read = c.Read
+	o.read, o.askGaps = c.Read, c.Gaps
 	if c.Scoped() {
 		o.scopedTo = c.Hospital()
 	}
@@ -265,9 +265,6 @@ func (o *Orphans) addFolder(f *folder) error {
 		if err := o.addBlocks(f, abandoned); err != nil {
 			return err
 		}
-	}
-	if err := o.noteUnsound(f); err != nil {
-		return err
 	}
 	o.addPending(f)
 	if err := o.addSuperseded(f); err != nil {

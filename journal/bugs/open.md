@@ -32,7 +32,6 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | Two hospitals can hide an entry from a scoped client | fixed | [It joins most acceptors' answers](scopes/bug-client-took-two-words-against-its-own-node.md#with-no-word-from-its-own-node) |
 | A liar can make a JSON caller's fresh read stale | no fix is possible, as shown | [The caller checks no signature, and gets the same bytes](client/bug-named-nodes-word.md) |
 | A lost segment can cost the entries after it | partly fixed | [A restore passes one lost object, and saves what it gives up](recovery/bug-lost-outline-stops-a-restore.md#what-is-left). The rest was only reasoned about |
-| `kestrel orphans` can miss a declared loss | partly fixed | [Fixed if a folder shows the loss](recovery/bug-orphans-silent-on-a-declared-loss.md). The rest was only reasoned about |
 | A lost outline can take sound blocks with it | partly fixed | [Lost bodies cost no other block](recovery/bug-declared-loss-wrote-off-sound-entries.md#what-a-tail-cannot-do) |
 | JSON and HL7 callers keep no evidence | partly fixed | [Fixed for Python's callers](blame/bug-python-kept-no-commits.md). The rest was only reasoned about |
 | A lost segment can hide entries before it | no fix is possible, as shown | [Two logs can leave the same archive. Earlier rounds are now linked](archive/bug-lost-segment-hid-earlier-entries.md#what-is-left) |
@@ -96,7 +95,7 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | Verdict | Bugs |
 |---|---|
 | tried, and failed | [An expired number in PID-3](hl7/bug-expired-number-was-a-second-patient.md). [A reader that ends early lacks charters](blame/bug-two-readers-across-an-anchor.md) |
-| partly fixed | [Room for 160,000 writers](../design/chunks-and-bounds.md). [`kestrel orphans` doubts a lossless recovery](recovery/bug-orphans-silent-on-a-declared-loss.md#the-fix-doubted-recoveries-that-lost-nothing). [A child order that is placed again](hl7/bug-child-order-passed-its-cancellation.md). [An instance without the cursor's files](hl7/bug-mark-covered-a-skipped-order.md). [Big5 and the like must be named](../design/hl7-text-forms.md#character-sets). [The wait for the disk before a commit is used](blame/bug-power-cut-loses-evidence.md). [A slow quorum reads as none](../design/status-patience.md) |
+| partly fixed | [Room for 160,000 writers](../design/chunks-and-bounds.md). [A child order that is placed again](hl7/bug-child-order-passed-its-cancellation.md). [An instance without the cursor's files](hl7/bug-mark-covered-a-skipped-order.md). [Big5 and the like must be named](../design/hl7-text-forms.md#character-sets). [The wait for the disk before a commit is used](blame/bug-power-cut-loses-evidence.md). [A slow quorum reads as none](../design/status-patience.md) |
 | only reasoned about | [A lookup needs a second hospital](../design/one-nodes-word.md). [A merge is refused](hl7/bug-open-in-the-bridges.md). [No delivered mark covers a FHIR resource](hl7/bug-document-was-called-undelivered.md). [Plain readers are given records and notes](hl7/bug-open-in-the-bridges.md). [A call that is passed on is listed twice](scopes/bug-refused-lookup-listed-as-answered.md). [A subject with two names](../checks/check-fhir.md). [A scoped read of one's own resource needs a user](scopes/bug-one-entry-opened-a-history.md). [An uncached FHIR patient is slow](../design/fhir-bridge.md). [A recovery's 4 GiB and second copy](recovery/bug-last-resort-still-open.md). ["Gone" waits for a silent node](../design/gone-only-by-declaration.md) |
 | not tried | [A large refusal over gRPC has no proof](client/bug-empty-mark.md). [Training messages, fragments and ambiguous identifiers](../design/hl7-delivery.md). [A read from beyond the end needs a quorum](client/bug-paged-read-ends-early.md). [A cut-off gateway gives no evidence or metrics](keys/bug-released-key-reads-orders.md). The limit on one key's appends. The 5 s of `kestrel shut-out`. [Needless checks of the archive](../design/read-back-for-all.md#left) |
 

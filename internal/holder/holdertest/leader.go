@@ -139,6 +139,16 @@ func (l *Leader) CommitFrom(_ context.Context, height ledger.Height) (*ledger.Co
 	return new(l.Span(height, min(height+1, l.Head().Height)).Commit(0)), nil
 }
 
+// GapPositions gives what is discarded.
+func (l *Leader) GapPositions(context.Context) (gaps history.Gaps, _ error) {
+	l.Lock()
+	defer l.Unlock()
+	if l.Discarded > 0 {
+		gaps.DiscardedBefore = l.Block(l.Discarded).End()
+	}
+	return gaps, nil
+}
+
 // FirstLeft finds nothing, since a Leader keeps none of what it has discarded.
 func (*Leader) FirstLeft(context.Context, *history.GoneError, ledger.Height, ledger.Position) (ledger.Position, error) {
 	return 0, nil

@@ -10,7 +10,7 @@
 
 **Cost.** Each folder is read from its `KeepFrom` up, as a recovery reads it. With no archive that is the whole log.
 
-**What is left.** With no folder that lacks the block, the loss is still missed: `TestKnownBugOrphansMissesADeclaredLossWithNoNodesFolder`. To read the whole log could take days. A field in the status with the blocks that are written off would do.
+**What is left.** With no folder that lacks the block, the loss was still missed. To read the whole log could take days. A field in the status with the blocks that are written off would do.
 
 **Tests.** `TestOrphansNamesADeclaredLossThatAFolderShows` and `TestAScopedKeyReadsOnAfterARestoreAndJudgesOnlyItsOwnOrphans`.
 
@@ -22,7 +22,7 @@ A recovery signs the hash of its changes, and write-offs are among them. If each
 
 **Not chosen.** Letting one folder make up for another would hide a declared loss, if the recovery was not given the better folder. The status has `KeepFrom`, but only with an archive, and as one node's word.
 
-**Still open.** A client cannot rebuild the changes of a recovery that also enrolled or revoked a key, so after one the doubt stays: `TestKnownBugOrphansDoubtsALosslessRecoveryThatChangedKeys`.
+**What was left.** A client cannot rebuild the changes of a recovery that also enrolled or revoked a key, so after one the doubt stayed.
 
 `TestOrphansNeedsNoWholeLogKeyAfterALosslessRecovery` and `TestAnOperatorDoubtsWhatAFolderLacksOnlyAfterADeclaredLoss` show the bug. `TestAScopedKeyDoubtsADeclaredLossWhateverOtherFoldersHave` guards against too wide a fix.
 
@@ -37,3 +37,15 @@ The era's first block has the write-offs, under the recovery's hash. But it has 
 So the two open bugs above need a field in the API that gives a recovery's changes, and the blocks that are written off.
 
 **Test.** `TestNoKeyIsSilentOnWhatAFolderLacksAndTheLogHasGivenUp`.
+
+## The log now says what it has written off
+
+The call `Gaps` gives the declared ranges as positions, from the replicated state and the headers at their ends. It needs a fresh head and no right to read, and takes the word of the hospital's own node or of two hospitals.
+`kestrel orphans` names each lost run before the era's base, less the receipts at its ends. That replaces all three fixes above: no folder is read back, no key is in doubt, and nothing is `Not checked`.
+
+**Not chosen.** To give each recovery's changes too. The state has every write-off, the operators' `lost=` among them, and the era's first block may have been discarded.
+
+**Limits.** A recovery at protocol version 6 can record a loss only as a trim. The command says how far entries have been let go, and exits 0, since a log that discards says the same.
+A loss that an earlier recovery declared is named again after each later one.
+
+**Tests.** `TestOrphansNamesADeclaredLossWithNoNodesFolder`, `TestAScopedKeyNamesADeclaredLossWhateverOtherFoldersHave`, `TestOrphansNameJustWhatTheLogHasWrittenOff`, `TestGapsGivesThePositionsThatAreWrittenOff`.
