@@ -131,7 +131,7 @@ type LogClient interface {
 	// Receipt proves which entry holds a position. Reader.
 	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
 	// Gaps says which positions the log has given up, as of a moment during the call. The answer
-	// is this node's word. Any right but monitor.
+	// is this node's word. Writer, reader or operator.
 	Gaps(context.Context, *GapsRequest) (*GapsResponse, error)
 	// Head returns the latest commit that this node knows. Any right.
 	Head(context.Context, *HeadRequest) (*HeadResponse, error)
@@ -505,7 +505,7 @@ type LogHandler interface {
 	// Receipt proves which entry holds a position. Reader.
 	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
 	// Gaps says which positions the log has given up, as of a moment during the call. The answer
-	// is this node's word. Any right but monitor.
+	// is this node's word. Writer, reader or operator.
 	Gaps(context.Context, *GapsRequest) (*GapsResponse, error)
 	// Head returns the latest commit that this node knows. Any right.
 	Head(context.Context, *HeadRequest) (*HeadResponse, error)

@@ -71,7 +71,9 @@ func rule(procedure string, c *call) (uses resource, right string, has bool) {
 		return readCalls, "a reader or an operator, on its own connection", (id.Reader || id.Operator) && !c.passedOn()
 	case api.AccessKeepRecordsProcedure, api.AccessFlushRecordsProcedure:
 		return otherCalls, "a node, on its own connection", id.Node && !c.passedOn()
-	case api.LogReportProcedure, api.LogEvidenceProcedure, api.LogGapsProcedure:
+	case api.LogGapsProcedure:
+		return otherCalls, "a writer, a reader or an operator", id.Writer || id.Reader || id.Operator
+	case api.LogReportProcedure, api.LogEvidenceProcedure:
 		return otherCalls, "an auditor, a writer, a reader or an operator", id.Auditor || id.Writer || id.Reader || id.Operator || id.Node
 	case api.LogHeadProcedure, api.LogLineageProcedure, api.LogMembersProcedure, api.LogStatusProcedure,
 		"/metrics", "/healthz", "/readyz", "/safe-to-stop", healthProcedure, reflectionProcedure, alphaReflectionProcedure:
