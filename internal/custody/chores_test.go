@@ -70,6 +70,17 @@ func TestAFolderThatHasLeftItsFileSystemIsNotBegunAfresh(t *testing.T) {
 	}
 }
 
+func TestANodeThatStartsBesideAnEmptyFolderBeginsItAfreshOnlyWhereTheMarkerWas(t *testing.T) {
+	for was, want := range map[uint64]bool{0: false, 7: false, 1: true} {
+		r := newRig(t, 1, "main", "second")
+		r.Machine = New(Config{Self: key(1), Stores: r.config.Stores, Volumes: map[string]uint64{"main": was}})
+		r.look(Looked{Store: "main", Volume: 1})
+		if r.wait(3 * replacedAfter); len(r.open(Mark)) > 0 != want {
+			t.Errorf("the marker was on volume %d, and the folder is on 1: the tasks are %+v", was, r.tasks)
+		}
+	}
+}
+
 func TestALogsOnlyStoreIsNotBegunAfresh(t *testing.T) {
 	r := newRig(t, 1, "main")
 	r.change(func(m *state.Membership) { m.KeepFrom, m.Store("main").Has = 1, nil })

@@ -43,7 +43,7 @@ type Looked struct {
 	Marker ledger.Hash // zero if the place answers and has no marker
 	Err    error       // the place does not answer, or a probe whose verdict is needed got none
 	Flaw   error       // why one node's keys could destroy it; nil if it passed the probe
-	Volume uint64      // the file system at a folder's address
+	Volume uint64      // the file system at a folder's address; zero for a bucket
 	// Evidenced is the blocks that the store does not owe, and whose evidence this node has read back there.
 	Evidenced ranges.Ranges
 }

@@ -26,6 +26,9 @@ type Config struct {
 	Stores []string // the names that this node has an address for
 	Copies int      // as in its settings, or 0. It counts only for the log's first list of stores
 
+	// Volumes is the file system on which this node last found each folder's marker, before it started. See [Looked].
+	Volumes map[string]uint64
+
 	Discard bool // the operator lets entries go that no store has
 	// Deletable lets the node rely on a store that any one node's keys can destroy.
 	Deletable bool

@@ -59,12 +59,12 @@ type sight struct {
 	flaw      error
 	evidenced ranges.Ranges
 	last      ledger.Hash // the last marker that was not zero
-	volume    uint64      // where that marker was
-	unmounted bool        // the address now leads to another file system
+	volume    uint64      // where a marker last was, even before this process started
+	unmounted bool        // the address leads to another file system, or to one where this node has never found a marker
 }
 
 func newStore(n *node, name string) *store {
-	s := &store{node: n, name: name}
+	s := &store{node: n, name: name, sight: sight{volume: n.config.Volumes[name]}}
 	s.reset()
 	return s
 }
@@ -120,7 +120,7 @@ func (s *store) noteLook(look Looked) {
 		v.last, v.flaw, v.evidenced, v.volume = look.Marker, look.Flaw, look.Evidenced, look.Volume
 	}
 	if look.Err == nil {
-		v.unmounted = v.last != ledger.Hash{} && look.Volume != v.volume
+		v.unmounted = look.Volume != v.volume
 	}
 	v.at, v.err = s.now, look.Err
 	if s.archivers == nil {

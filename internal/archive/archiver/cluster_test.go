@@ -21,6 +21,8 @@ import (
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/internal/store/blockstore"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 
@@ -108,6 +110,12 @@ func (c *cluster) await(what string, done func() bool) {
 
 func (c *cluster) path(store string) string { return filepath.Join(c.dir, store) }
 
+func (c *cluster) dataDir(node int) string {
+	dir := filepath.Join(c.dir, fmt.Sprint("node", node))
+	c.must(os.MkdirAll(dir, 0o700))
+	return dir
+}
+
 func (c *cluster) open(store string) *archive.Archive {
 	a, err := archive.Open("file://"+c.path(store)+c.query, c.log.ID)
 	c.must(err)
@@ -129,7 +137,7 @@ func (c *cluster) start() {
 		config := Config{
 			Stores: archive.SetOf(stores, c.membership), Lineage: c.log.Lineage, Key: c.log.Nodes[i].Private, Logger: slog.New(slog.DiscardHandler), Chain: chain{c},
 			Deletable: !c.strict, Status: func() *paxos.Status { return c.status(i) }, Send: func(to ledger.Key, frame []byte) { go c.deliver(i, to, frame) },
-			Copies: c.copies,
+			Copies: c.copies, Folder: disk.Folder{FS: vfs.OS{}, Dir: c.dataDir(i), Log: c.log.ID},
 		}
 		if c.configure != nil {
 			c.configure(i, &config)

@@ -2,12 +2,14 @@ package archiver
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/ledger"
 )
 
 // Until a marker is recorded, each node takes whatever is at its address for the store.
@@ -40,4 +42,34 @@ func TestAnOnlyStoreThatIsLostIsFilledAgainOnceItIsMarked(t *testing.T) {
 		c.must(c.open(state.MainStore).Mark(c.Context(), marker))
 		c.await("it is whole again", func() bool { return c.whole(state.MainStore) && len(n.Problems()) == 0 })
 	}, bothVersions...)
+}
+
+// The test has one file system, so it is the nodes that cannot place the folder there.
+func TestAFolderThatIsEmptyAtTheStartIsFilledOnlyByNodesThatHaveSeenItsMarkerThere(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		c.start()
+		c.grow(4)
+		c.awaitTrimmed()
+		emptyWhileStopped := func() {
+			for _, n := range c.nodes {
+				n.stop()
+			}
+			c.must(os.RemoveAll(c.path("second")))
+			c.must(os.Mkdir(c.path("second"), 0o700))
+		}
+		marker := c.membership().Store("second").Marker
+		emptyWhileStopped()
+		c.start()
+		c.await("the wiped store is filled", func() bool { return c.membership().Store("second").Marker != marker && c.whole("second") })
+
+		emptyWhileStopped()
+		for i := range c.nodes {
+			c.must(os.Remove(filepath.Join(c.dataDir(i), volumesFile)))
+		}
+		c.start()
+		time.Sleep(time.Minute)
+		if written, err := os.ReadDir(c.path("second")); err != nil || len(written) > 0 || !c.nodes[0].says("mount it") {
+			c.Errorf("the mount point has %v (%v), and a node says %q", written, err, c.nodes[0].Problems())
+		}
+	}, ledger.Protocol9)
 }

@@ -154,6 +154,7 @@ func (s *store) look(ctx context.Context, recorded ledger.Hash) {
 	seen := s.work.Look(ctx, recorded)
 	if seen.Marker != (ledger.Hash{}) {
 		s.markFailure.Store(nil)
+		s.archiver.volumes.note(s.name, seen.Volume)
 	}
 	s.archiver.custody.step(custody.Looked{Store: s.name, Marker: seen.Marker, Err: seen.Err, Flaw: seen.Flaw, Volume: seen.Volume, Evidenced: s.work.Evidenced()})
 	if seen.Marker != s.archiver.outcome.Load().stores[s.name].Marker {
