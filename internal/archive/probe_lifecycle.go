@@ -14,11 +14,36 @@ import (
 	"github.com/minio/minio-go/v7/pkg/lifecycle"
 )
 
-// checkLifecycle fails with ErrDeletable if a rule of the bucket would delete what the log must keep, or if the rules are kept from these keys.
+// readableClasses is the storage classes that are known to answer a plain read.
+var readableClasses = []string{"STANDARD", "REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "GLACIER_IR", "INTELLIGENT_TIERING", "NEARLINE", "COLDLINE"}
+
+// A lifecycleRule is one as the store gives it. The S3 client's own type keeps only the last transition, and nothing that it does not know.
+type lifecycleRule struct {
+	ID, Status, Prefix string
+	Filter             lifecycle.Filter
+
+	Expiration                     lifecycle.Expiration
+	AllVersionsExpiration          lifecycle.AllVersionsExpiration
+	NoncurrentVersionExpiration    lifecycle.NoncurrentVersionExpiration
+	DelMarkerExpiration            lifecycle.DelMarkerExpiration
+	AbortIncompleteMultipartUpload lifecycle.AbortIncompleteMultipartUpload
+	Transition                     []transition
+	NoncurrentVersionTransition    []transition
+
+	Unknown []struct{} `xml:",any"`
+}
+
+// A transition on a date has no days.
+type transition struct {
+	StorageClass         string
+	Days, NoncurrentDays int
+}
+
+// checkLifecycle fails with ErrDeletable if a rule of the bucket would take away what the log must keep, or if the rules are kept from these keys.
 func (b *s3) checkLifecycle(ctx context.Context, expire time.Duration) error {
-	var rules *lifecycle.Configuration
-	err := b.retry(ctx, func() (err error) {
-		rules, err = b.client.GetBucketLifecycle(ctx, b.bucket)
+	var answer []byte
+	err := b.retry(ctx, func() error {
+		_, err := b.client.GetBucketLifecycle(keepingAnswer(ctx, &answer), b.bucket)
 		return err
 	})
 	switch {
@@ -29,8 +54,12 @@ func (b *s3) checkLifecycle(ctx context.Context, expire time.Duration) error {
 	case err != nil:
 		return err
 	}
-	for i := range rules.Rules {
-		if rule := &rules.Rules[i]; b.deletesTooSoon(rule, expire) {
+	var rules struct{ Rule []lifecycleRule }
+	if err := xml.Unmarshal(answer, &rules); err != nil {
+		return fmt.Errorf("its lifecycle rules: %w", err)
+	}
+	for i := range rules.Rule {
+		if rule := &rules.Rule[i]; b.deletesTooSoon(rule, expire) {
 			return deletable(fmt.Sprintf("remove its lifecycle rule %.24q", rule.ID))
 		}
 	}
@@ -45,8 +74,8 @@ func hasNoRules(err error) bool {
 }
 
 // deletesTooSoon allows a rule to delete only outlines and bodies, and only at the age that the archive's address gives.
-func (b *s3) deletesTooSoon(rule *lifecycle.Rule, expire time.Duration) bool {
-	filter := &rule.RuleFilter
+func (b *s3) deletesTooSoon(rule *lifecycleRule, expire time.Duration) bool {
+	filter := &rule.Filter
 	prefix := cmp.Or(rule.Prefix, filter.Prefix, filter.And.Prefix)
 	ages := deletionDays(rule)
 	switch {
@@ -61,7 +90,8 @@ func (b *s3) deletesTooSoon(rule *lifecycle.Rule, expire time.Duration) bool {
 }
 
 // deletionDays returns the least age at which each action of a rule deletes a version. Any node can make a version noncurrent.
-func deletionDays(rule *lifecycle.Rule) (ages []int) {
+// A move to a class that may need a restore counts as deleting. So does, at once, a rule that is not wholly understood.
+func deletionDays(rule *lifecycleRule) (ages []int) {
 	if !rule.Expiration.IsDateNull() {
 		ages = append(ages, 0)
 	}
@@ -73,6 +103,17 @@ func deletionDays(rule *lifecycle.Rule) (ages []int) {
 	}
 	if old := rule.NoncurrentVersionExpiration; old.NoncurrentDays > 0 || old.NewerNoncurrentVersions > 0 {
 		ages = append(ages, int(old.NoncurrentDays))
+	}
+	harmless := rule.Expiration.IsDeleteMarkerExpirationEnabled() || rule.DelMarkerExpiration.Days > 0 || !rule.AbortIncompleteMultipartUpload.IsDaysNull()
+	for _, move := range slices.Concat(rule.Transition, rule.NoncurrentVersionTransition) {
+		if slices.Contains(readableClasses, move.StorageClass) {
+			harmless = true
+		} else if move != (transition{}) {
+			ages = append(ages, max(move.Days, move.NoncurrentDays))
+		}
+	}
+	if len(rule.Unknown) > 0 || len(ages) == 0 && !harmless {
+		ages = append(ages, 0)
 	}
 	return ages
 }
