@@ -23,7 +23,6 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | Images of whole disks can fork the log | no fix is possible, as shown | [An image looks like a power cut. Copied files are mostly caught; for a paused leader nothing was tried](consensus/bug-old-disks-of-an-earlier-group.md#what-is-left) |
 | Copies from before the first start can fork the log | tried, and failed | [A mark made by `node init` stopped the fork, and a sound first start too](consensus/bug-old-disks-of-an-earlier-group.md#a-birthmark-from-node-init) |
 | A replica can drop the last sound copy | partly fixed | [Fixed but for readings of the last 10 s](archive/bug-a-busy-replica-dropped-the-last-copy.md). The rest was only reasoned about |
-| The scrub reads little of a busy log's archive | tried, and failed | [A higher rate broke a fault test's limit, and read 22 blocks of 246](archive/bug-scrub-reads-little.md) |
 | A new node uses a copied index before it has checked it | partly fixed | [The copy is checked afterwards](storage/bug-copied-index-is-unchecked.md). The rest was only reasoned about |
 | One node can leave an entry out of a lookup | fixed, but for a limit | [Naming another hospital's node gives it no trust](client/bug-named-node-was-trusted.md) |
 | Two hospitals can hide an entry from a scoped client | fixed | [It joins most acceptors' answers](scopes/bug-client-took-two-words-against-its-own-node.md#with-no-word-from-its-own-node) |

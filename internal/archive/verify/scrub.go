@@ -113,6 +113,7 @@ func (c *readingChore) step(ctx context.Context, w *watch) time.Duration {
 		return c.endRound(w)
 	}
 	var next ledger.Height
+	began := time.Now()
 	r, err := s.marked(ctx, w.marker, func(r *Result) error {
 		bytes, err := bounded(ctx, func(ctx context.Context) (bytes uint64, err error) {
 			next, bytes, err = s.readOne(ctx, blocks, r)
@@ -120,7 +121,7 @@ func (c *readingChore) step(ctx context.Context, w *watch) time.Duration {
 		})
 		c.debt = float64(bytes) * float64(w.acceptors)
 		if len(r.Sound) > 0 {
-			s.sample.add(bytes, r.Sound.Count())
+			s.sample.add(bytes, r.Sound.Count(), (time.Since(began)+stepPause)/time.Duration(w.acceptors))
 		}
 		return err
 	})
@@ -253,14 +254,15 @@ func (c *readingChore) noteFailure(err error) {
 type sample struct {
 	mu            sync.Mutex
 	bytes, blocks uint64
-	rate          float64 // that the acceptors share, but for the log's growth and ScrubPeriod
+	took          time.Duration // that the acceptors together would need for those, with no rests
+	rate          float64       // that the acceptors share, but for the log's growth and ScrubPeriod
 }
 
-func (s *sample) add(bytes, blocks uint64) {
+func (s *sample) add(bytes, blocks uint64, took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if bytes > 0 {
-		s.bytes, s.blocks = s.bytes+bytes, s.blocks+blocks
+		s.bytes, s.blocks, s.took = s.bytes+bytes, s.blocks+blocks, s.took+took
 	}
 }
 
@@ -275,6 +277,13 @@ func (s *sample) blockBytes() float64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return float64(s.bytes) / float64(max(s.blocks, 1))
+}
+
+// blockSeconds returns the least mean time for a block, whatever rate is allowed. Each acceptor reads one segment at a time.
+func (s *sample) blockSeconds() float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.took.Seconds() / float64(max(s.blocks, 1))
 }
 
 // scrubRate returns the bytes a second that the acceptors together read from a store of so many blocks.
@@ -292,6 +301,6 @@ func (s *Store) scrubRate(blocks uint64) float64 {
 func (s *Store) ScrubTakes() time.Duration {
 	const longest = 250 * 365 * 24 * time.Hour // a Duration holds that
 	_, has := s.config.Watched(s.name)
-	seconds := float64(has.Count()) * s.sample.blockBytes() / s.scrubRate(has.Count())
+	seconds := float64(has.Count()) * max(s.sample.blockBytes()/s.scrubRate(has.Count()), s.sample.blockSeconds())
 	return time.Duration(min(seconds, longest.Seconds()) * float64(time.Second))
 }

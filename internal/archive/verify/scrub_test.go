@@ -139,8 +139,21 @@ func TestTheScrubKeepsToItsRateAndSaysHowLongItTakes(t *testing.T) {
 	}
 }
 
+func TestAPeriodThatTheScrubCannotMeetIsNotGivenAsItsTime(t *testing.T) {
+	simulate(t, func(w *world) {
+		const segments = 40
+		w.growLarge(segments)
+		w.adjust = func(c *Config) { c.ScrubPeriod = time.Millisecond }
+		v, _ := w.start(0)
+		time.Sleep(time.Second)
+		if got, least := v[0].Store(first).ScrubTakes(), segments*stepPause/4; got < least {
+			w.Errorf("it says that a scrub takes %v, and its steps alone take over %v", got, least)
+		}
+	})
+}
+
 // The log gains 4 MiB a second, which is a thirtieth of the peak.
-func TestKnownBugTheScrubReadsLittleOfABusyLog(t *testing.T) {
+func TestLimitTheScrubReadsLittleOfABusyLog(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.start(0, 1, 2)
 		for range 64 {
@@ -151,6 +164,6 @@ func TestKnownBugTheScrubReadsLittleOfABusyLog(t *testing.T) {
 		if read := ledger.Height(w.findings(first).Sound.Count()); read < w.top()/2 {
 			broken = fmt.Errorf("the scrub has read only %d blocks of %d", read, w.top())
 		}
-		knownbug.Expect(w.T, broken, "has read only")
+		knownbug.ExpectLimit(w.T, broken, "has read only")
 	})
 }
