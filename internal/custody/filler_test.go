@@ -265,6 +265,28 @@ func TestSignaturesThatOnlyTheLeaderHasOfTrimmedBlocksHoldUpNoTrim(t *testing.T)
 	}
 }
 
+func TestAStoreLeavesOnlyWhileItsHeirIsPresentAndProtected(t *testing.T) {
+	for name, c := range map[string]struct {
+		happen func(*rig)
+		want   bool
+	}{
+		"protected":                     {func(*rig) {}, true},
+		"loosened since it was stocked": {func(r *rig) { r.look(Looked{Store: "second", Marker: markers["second"], Flaw: errDeletable}) }, false},
+		"away":                          {func(r *rig) { r.look(Looked{Store: "second", Err: errAway}) }, false},
+		"found to lack a block":         {func(r *rig) { r.find("second", blocks(7, 7)) }, false},
+	} {
+		r := newRig(t, 1, "main", "second")
+		r.change(func(m *state.Membership) {
+			m.Copies, m.Store("main").LeavingSince, m.Store("second").StockedAt = 1, 40, 40
+		})
+		c.happen(r)
+		leaves := state.Finding{Fact: state.Inherited, At: 40, Store: "main", Marker: markers["main"]}
+		if witnessed := r.verdict().Findings.Cover(leaves); witnessed != c.want || !r.membership.IsNews(leaves) {
+			t.Errorf("with an heir that is %s, the node lets the store go: %v", name, witnessed)
+		}
+	}
+}
+
 // The log knows nothing of probes, so only the witnesses can keep a store from leaving all that it has to a backup.
 func TestAStoreThatAllowsDeletesIsNotFoundStockedWhileAnotherLeaves(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -33,6 +33,7 @@ func (m *Machine) findings(listed []*store) (found state.Findings) {
 	var mended state.Findings
 	for _, s := range listed {
 		found = append(found, s.damageFindings()...)
+		found = append(found, m.leavingFindings(s)...)
 		mended = append(mended, s.vouchers.findings()...)
 	}
 	return slices.Concat(found, m.declarations(), mended)
@@ -84,6 +85,26 @@ func (s *store) damageFindings() (found state.Findings) {
 		}
 	}
 	return found
+}
+
+// leavingFindings lets a store go, counting only the heirs that this node finds present and protected now, and what it does not doubt there.
+func (m *Machine) leavingFindings(s *store) state.Findings {
+	if !s.record.Leaving() {
+		return nil
+	}
+	var heirs []state.Store
+	for _, record := range m.log.Membership.Heirs() {
+		if heir := m.store(record.Name); heir.reliable() {
+			record.Has = heir.has().Minus(heir.unlisted)
+			heirs = append(heirs, record)
+		}
+	}
+	if !m.log.Membership.MayLeave(&s.record, heirs) {
+		return nil
+	}
+	f := s.finding(state.Inherited, ranges.Range{})
+	f.At = s.record.LeavingSince
+	return state.Findings{f}
 }
 
 // sealFindings lets the members drop the headers that enough protected stores have.

@@ -201,7 +201,7 @@ func (s *store) replaced() bool { return s.sight.answered && s.sight.marker != s
 // exposed reports whether any one node could destroy the store, and the operator has not accepted that. Such a store is only a backup.
 func (s *store) exposed() bool { return s.sight.flaw != nil && !s.config.Deletable }
 
-// unfitHeir reports whether another store is leaving, and this one is only a backup. The log must not then find it stocked, or the other might go.
+// unfitHeir reports whether another store is leaving, and this one is only a backup. A stocking would then show nothing, since any node could undo it.
 func (s *store) unfitHeir() bool {
 	return s.exposed() && slices.ContainsFunc(s.log.Membership.Stores, func(other state.Store) bool { return other.Leaving() })
 }

@@ -59,6 +59,8 @@ const (
 	Stored     Fact = 10 // one hospital has put the blocks in the store and another has read them back, or the store does not owe them
 	Wanting    Fact = 11 // the store has no sound copy of the blocks
 	Stocked    Fact = 12 // the store has every object of the other stores that is no segment; it has no blocks
+
+	Inherited Fact = 19 // enough stores that are present and protected have all that this leaving one had; it has no blocks
 )
 
 // A Finding is a fact about a run of blocks.
@@ -142,7 +144,6 @@ func (r *Membership) attest(f Finding, at ledger.Height) {
 		c.Lost = c.Lost.With(f.Blocks)
 		c.Damaged = boundGaps(c.Damaged.Without(f.Blocks))
 		r.forgetDamage(f.Blocks)
-		r.dropLeavingStores()
 	default:
 		r.attestStores(f, at)
 	}

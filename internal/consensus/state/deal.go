@@ -75,7 +75,7 @@ func (r *Membership) Deal() (d Deal) {
 func (r *Membership) noteDeal(before *Membership, membersChanged bool, at Place) {
 	switch {
 	case r.ReadsBack():
-	case len(r.Stores) != len(before.Stores), at.beginsEra(), membersChanged && !r.Deal().same(before.Deal()):
+	case !slices.EqualFunc(r.Stores, before.Stores, func(a, b Store) bool { return a.Name == b.Name }), at.beginsEra(), membersChanged && !r.Deal().same(before.Deal()):
 		r.DealtAt = at.Height
 	}
 }

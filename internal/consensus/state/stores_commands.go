@@ -77,7 +77,6 @@ func (r *Membership) obeyStoreOrder(order Order, at ledger.Height) {
 	default:
 		r.Stores = append(r.Stores, Store{Name: order.Store, MarkedAt: at})
 	}
-	r.dropLeavingStores()
 }
 
 // A StoreAsk is a command on the stores that awaits another hospital's.

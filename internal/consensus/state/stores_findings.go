@@ -23,7 +23,11 @@ func (r *Membership) isNewsOfStores(f Finding) bool {
 	}
 	s := r.Store(f.Store)
 	switch {
-	case r.ReadsBack(), s == nil, f.Marker == ledger.Hash{}, f.At < s.MarkedAt:
+	case r.ReadsBack(), s == nil:
+		return false
+	case f.Fact == Inherited: // a store may leave that was never found
+		return f.Marker == s.Marker && f.At >= s.LeavingSince && r.MayLeave(s, r.Heirs())
+	case f.Marker == ledger.Hash{}, f.At < s.MarkedAt:
 		return false
 	case f.Fact == Marked:
 		return r.MayMark(s) && !slices.ContainsFunc(r.Stores, func(o Store) bool { return o.Marker == f.Marker })
@@ -77,8 +81,9 @@ func (r *Membership) attestStores(f Finding, at ledger.Height) {
 		s.Has = boundHeld(s.Has.Without(f.Blocks))
 	case Stocked:
 		s.StockedAt = f.At
+	case Inherited:
+		r.Stores = r.otherStores(s.Name)
 	}
-	r.dropLeavingStores()
 }
 
 // listStores makes the first list. What the log knew of its one archive passes to the store [MainStore].
@@ -101,21 +106,21 @@ func (r *Membership) forgetDamage(lost ranges.Range) {
 	}
 }
 
-// dropLeavingStores takes off the list each leaving store of which enough others have everything.
-// A store may only be withholding the blocks that it is found to lack, so it also stays until some heir has each of those.
-func (r *Membership) dropLeavingStores() {
-	if !slices.ContainsFunc(r.Stores, func(s Store) bool { return s.Leaving() }) {
-		return
-	}
+// Heirs returns, in a list of the caller's own, the stores that stay and that have been stocked since any other began to leave.
+func (r *Membership) Heirs() []Store {
 	heirs := slices.DeleteFunc(slices.Clone(r.Stores), func(s Store) bool { return s.Leaving() || s.StockedAt < r.stockingDue(&s) })
-	if len(heirs) < r.CopiesNeeded() {
-		return
+	return heirs
+}
+
+// MayLeave reports whether a store is leaving, and enough of some heirs have everything. The log knows nothing of probes, so it also takes the finding [Inherited].
+// A store may only be withholding the blocks that it is found to lack, so it stays until some heir has each of those too.
+func (r *Membership) MayLeave(s *Store, heirs []Store) bool {
+	if !s.Leaving() || len(heirs) < r.CopiesNeeded() {
+		return false
 	}
 	wanted := r.Trimmed().Minus(heldBy(heirs, r.CopiesNeeded()))
 	inNoHeir := r.Trimmed().Minus(heldBy(heirs, 1))
-	r.Stores = slices.DeleteFunc(slices.Clone(r.Stores), func(s Store) bool {
-		return s.Leaving() && len(wanted.Common(s.Has)) == 0 && len(inNoHeir.Common(s.Damaged)) == 0
-	})
+	return len(wanted.Common(s.Has)) == 0 && len(inNoHeir.Common(s.Damaged)) == 0
 }
 
 // boundHeld forgets the shortest runs. A block that is forgotten is only stored, or read back, once more.

@@ -59,8 +59,16 @@ func (c clerk) wantBlocks(what string, got ranges.Ranges, want ...ledger.Height)
 	}
 }
 
+// wantStores first has the log take off the list each store that it will let go.
 func (c clerk) wantStores(want ...string) {
 	c.t.Helper()
+	for _, s := range c.membership().Stores {
+		if f := c.finding(state.Inherited, s.Name, 0, 0); c.membership().IsNews(f) {
+			f.At = s.LeavingSince - 1
+			c.wantRefused(c.find(f), "adds nothing")
+			check(c.t, c.find(c.finding(state.Inherited, s.Name, 0, 0)))
+		}
+	}
 	var names []string
 	for _, s := range c.membership().Stores {
 		names = append(names, s.Name)

@@ -26,4 +26,6 @@ The simulator could not find this: it has no store that withholds an object and 
 The log knows nothing of probes, so a store that allows deletes counted as an heir. After a move to a bucket with the wrong policy, any one node could have destroyed entries that had been safe.
 This was shown in a unit test only. Acceptors now witness no stocking of such a store while another is leaving, and the leader asks for none. The status already names the flaw and its cure.
 
-A store whose policy is loosened after it has been found stocked still counts as an heir.
+That left a store whose policy was loosened after its stocking. The other went by itself with the last block's copy, which may be weeks later.
+To witness the stocking last would not do with two heirs, since one waits for the other. So leaving is now a finding of its own, `Inherited`, and each witness counts only the heirs that pass its probe at that moment.
+A probe is up to a minute old, as it is for a trim.
