@@ -2,16 +2,18 @@ package custody
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/ledger"
 )
 
 const (
 	// With fewer replicas than this the acceptors share the work, for each replica's share would fill its link.
 	enoughReplicas = 4
-	// hospitalsAcrossDeals must vouch for a block from before the present deal. One of them is honest, whichever two are not.
+	// hospitalsAcrossDeals must vouch for a block that no pair may. One of them is honest, whichever two are not.
 	hospitalsAcrossDeals = 3
 )
 
@@ -127,7 +129,7 @@ func (a *Archivers) Pairs(x, y ledger.Key) bool {
 	}
 }
 
-// PairsFrom returns the lowest block for which a pair's word is enough. The same pair may have vouched for a lower block in another
+// PairsFrom returns the lowest block for which the present pairs count. One of them may have vouched for a lower block in another
 // store, under an earlier deal. Where all the stores share their pairs, or one hospital has all the acceptors, there is no deal to guard.
 func (a *Archivers) PairsFrom() ledger.Height {
 	if a.deal.Shares() == 1 || a.deal.Sole != "" {
@@ -139,18 +141,28 @@ func (a *Archivers) PairsFrom() ledger.Height {
 // DealtAt returns the block at which these archivers' deal began.
 func (a *Archivers) DealtAt() ledger.Height { return a.membership.DealtAt }
 
-// Suffice reports whether the word of some nodes is enough for the blocks from a height up: that of a pair with the first node in it,
-// or below PairsFrom that of any three hospitals. The objects that are no segments go by the height 0.
-func (a *Archivers) Suffice(from ledger.Height, nodes ...ledger.Key) bool {
-	if from >= a.PairsFrom() {
-		return slices.ContainsFunc(nodes, func(node ledger.Key) bool { return a.Pairs(nodes[0], node) })
+// pairCovers returns the blocks for which the word of two nodes is enough: those of each deal that gives them to this store.
+func (a *Archivers) pairCovers(x, y ledger.Key) (blocks ranges.Ranges) {
+	if a.Pairs(x, y) {
+		blocks = setOf(ranges.Range{Low: a.PairsFrom(), High: math.MaxInt64})
 	}
-	return len(a.hospitalsOf(nodes)) >= hospitalsAcrossDeals
+	last, hospitals := &a.membership.LastDeal, a.hospitalsOf([]ledger.Key{x, y})
+	if a.PairsFrom() > 0 && len(hospitals) == 2 && last.Separates(a.store) && last.Gives(a.store, hospitals[0], hospitals[1]) {
+		blocks = blocks.With(ranges.Range{Low: last.From, High: a.PairsFrom() - 1})
+	}
+	return blocks
+}
+
+// Suffice reports whether the word of some nodes is enough for some blocks: that of a pair with the first node in it,
+// or below PairsFrom that of any three hospitals. The block 0 stands for the objects that are no segments.
+func (a *Archivers) Suffice(blocks ranges.Range, nodes ...ledger.Key) bool {
+	pairs := func(node ledger.Key) bool { return len(a.pairCovers(nodes[0], node).Holes(blocks)) == 0 }
+	return slices.ContainsFunc(nodes, pairs) || blocks.Low < a.PairsFrom() && len(a.hospitalsOf(nodes)) >= hospitalsAcrossDeals
 }
 
 // Adds reports whether one more node's word would bring that of some others nearer to sufficing.
-func (a *Archivers) Adds(from ledger.Height, nodes []ledger.Key, next ledger.Key) bool {
-	if from >= a.PairsFrom() {
+func (a *Archivers) Adds(blocks ranges.Range, nodes []ledger.Key, next ledger.Key) bool {
+	if blocks.Low >= a.PairsFrom() {
 		return next != nodes[0] && a.Pairs(nodes[0], next)
 	}
 	return a.Has(next) && !slices.Contains(a.hospitalsOf(nodes), a.hospitals[next])
@@ -177,11 +189,20 @@ func (a *Archivers) Order(turn uint64) []ledger.Key {
 	return append(order, rotated(a.reserves, turn)...)
 }
 
-// Checkers is Order for the next check of the blocks from a height up, which the uploader or copier and perhaps a checker have vouched for.
-// It begins half a rotation away, so that a node's uploads and checks alternate.
-func (a *Archivers) Checkers(turn uint64, from ledger.Height, vouched ...ledger.Key) []ledger.Key {
-	order := a.Order(turn + uint64(len(a.first))/2)
-	return slices.DeleteFunc(order, func(node ledger.Key) bool { return !a.Adds(from, vouched, node) })
+// Checkers is Order for the next check of some blocks, which the uploader or copier and perhaps a checker have vouched for.
+// It begins half a rotation away, so that a node's uploads and checks alternate. The nodes whose check would be the last come first.
+func (a *Archivers) Checkers(turn uint64, blocks ranges.Range, vouched ...ledger.Key) []ledger.Key {
+	var last, others []ledger.Key
+	for _, node := range a.Order(turn + uint64(len(a.first))/2) {
+		switch {
+		case !a.Adds(blocks, vouched, node):
+		case a.Suffice(blocks, append(slices.Clip(vouched), node)...):
+			last = append(last, node)
+		default:
+			others = append(others, node)
+		}
+	}
+	return append(last, others...)
 }
 
 func rotated[T any](list []T, by uint64) []T {

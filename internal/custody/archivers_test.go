@@ -106,7 +106,12 @@ func TestTwoHospitalsCannotVouchForBothStoresAcrossANewDeal(t *testing.T) {
 	}
 	r.want("before the new deal, in main", vouchFor("main", 2, 3), blocks(trimmed-9, trimmed))
 	r.want("and in second", vouchFor("second", 2, 3), nil)
-	r.change(func(m *state.Membership) { m.Members[4].Enrolment.Hospital, m.DealtAt = "h02a", dealtAt }) // it stands between the two in the ring
+	r.change(func(m *state.Membership) {
+		m.LastDeal = m.Deal()
+		m.LastDeal.From = trimmed - 7
+		m.Members[4].Enrolment.Hospital, m.DealtAt = "h02a", dealtAt // it stands between the two in the ring
+	})
+	r.want("in main, for the blocks of the last deal", vouchFor("main", 2, 3), blocks(trimmed-7, dealtAt-1))
 	r.want("under the new deal", vouchFor("second", 2, 3), blocks(dealtAt, trimmed))
 	r.want("with a third hospital", vouchFor("second", 2, 3, 5), blocks(trimmed-9, trimmed))
 }
@@ -121,7 +126,7 @@ func TestAWordOnBlocksThatAreYetToComeCountsForNothing(t *testing.T) {
 }
 
 func TestWhatIsOlderThanTheDealIsReadBackTwice(t *testing.T) {
-	for dealtAt, want := range map[ledger.Height]int{100: 1, 101: 2} {
+	for dealtAt, want := range map[ledger.Height]int{100: 1, 201: 2} {
 		r := newRig(t, 0, "main", "second")
 		r.change(func(m *state.Membership) { m.DealtAt, m.Store("main").StockedAt = dealtAt, 0 })
 		r.damage("main", blocks(100, 200))

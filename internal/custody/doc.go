@@ -5,7 +5,7 @@
 // The invariant is that no block loses its last sound copy. These rules keep it:
 //
 //  1. The log records that a store has a block only on the word of two hospitals that are dealt to that store,
-//     of which one has read the block back. A block from before that deal takes three. Each acceptor hears that word for itself.
+//     of which one has read the block back. That goes by the deal at the block, or else it takes three. Each acceptor hears that word for itself.
 //  2. A trim passes a block only when the log records it in `copies` stores that a majority of the acceptors find present and protected.
 //  3. Below KeepFrom a node's copy is a cache, unless the block is short of `copies`: in the log, or by what the node has seen itself.
 //  4. The log records that a store lacks a block only when a majority of the acceptors have each looked.

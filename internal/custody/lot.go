@@ -104,6 +104,9 @@ func (l *lot) turn() uint64 { return uint64(l.blocks.Low/lotBlocks) + uint64(l.a
 // begin reports whether some archiver is fit for the job.
 func (l *lot) begin(f *filler, wanted ranges.Ranges, at ledger.Height) bool {
 	job := Job{Kind: Stock, Store: f.name, Marker: f.record.Marker, At: at}
+	if later := wanted.Without(below(f.archivers.PairsFrom())); len(later) > 0 { // the rest may take another reader, and is left to the next attempt
+		wanted = later
+	}
 	if !l.stocks {
 		job.Kind, job.Blocks = Copy, ranges.Range{Low: wanted[0].Low, High: top(wanted)}
 	}
@@ -125,8 +128,8 @@ func (l *lot) addReaders(f *filler) {
 	for _, s := range l.shifts() {
 		nodes = append(nodes, s.node)
 	}
-	for len(l.readers) == 0 || !f.log.Membership.ReadsBack() && !f.archivers.Suffice(job.Blocks.Low, nodes...) {
-		rota := f.archivers.Checkers(l.turn(), job.Blocks.Low, nodes...)
+	for len(l.readers) == 0 || !f.log.Membership.ReadsBack() && !f.archivers.Suffice(job.Blocks, nodes...) {
+		rota := f.archivers.Checkers(l.turn(), job.Blocks, nodes...)
 		if f.archivers.Pairs(l.copier.node, l.copier.node) {
 			rota = append(rota, l.copier.node)
 		}

@@ -103,11 +103,14 @@ func (row *voucher) covers() ranges.Ranges {
 
 // byPair returns what two vouchers of one lot establish. They may be the same voucher.
 func (v *vouchers) byPair(a, b *voucher) ranges.Ranges {
-	readsBack := v.log.Membership.ReadsBack() // then every voucher is this node's own, and each witness reads for itself
-	if a.wrote && b.wrote || !readsBack && !v.archivers.Pairs(a.from, b.from) {
+	if a.wrote && b.wrote {
 		return nil
 	}
-	return a.covers().Common(b.covers()).Within(ranges.Range{Low: v.archivers.PairsFrom(), High: v.log.Height})
+	both := a.covers().Common(b.covers())
+	if v.log.Membership.ReadsBack() { // then every voucher is this node's own, and each witness reads for itself
+		return both
+	}
+	return both.Common(v.archivers.pairCovers(a.from, b.from))
 }
 
 // byThree returns what three hospitals have vouched for in one lot and under one date, if two of them have read it back.

@@ -11,7 +11,7 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 |---|---|
 | Messages that can grow | any peer message may end in tagged fields, which a reader skips if it does not know them |
 | The stores | `Membership.Stores` and `Copies`, five new facts, and four commands of two hospitals |
-| The deal of the pairs | `Membership.DealtAt`, which each block derives. See [two liars across a deal](../bugs/archive/bug-two-liars-across-a-deal.md) |
+| The deal of the pairs | `Membership.DealtAt` and `LastDeal`, which each block derives. See [two liars across a deal](../bugs/archive/bug-two-liars-across-a-deal.md) |
 | A store's leaving | the fact `Inherited`. See [a store left too soon](../bugs/archive/bug-a-store-left-too-soon.md) |
 | A pending revocation | an ask, and the deed `Enforce` |
 | Room on the disks | two tagged fields of a heartbeat |

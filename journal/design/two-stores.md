@@ -52,7 +52,7 @@ With fewer than two hospitals for each store, stores share their pairs, and the 
 
 Two things were left.
 
-- **A new deal.** Two liars could vouch for a block in one store, and in the other after their pair had moved. [A block from before the deal now takes three hospitals](../bugs/archive/bug-two-liars-across-a-deal.md).
+- **A new deal.** Two liars could vouch for a block in one store, and in the other after their pair had moved. [A pair now counts only for the blocks of its deal](../bugs/archive/bug-two-liars-across-a-deal.md).
 - **Replicas count as hospitals.** If half of the archivers' hospitals are down, a store may have no pair, though the acceptors have a majority. Trims then wait.
 
 ## Filling

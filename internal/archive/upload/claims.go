@@ -137,7 +137,7 @@ func (u *Uploader) hear(from ledger.Key, n *notice) error {
 // that has begun too many may begin more only together with another, whose word it cannot flood.
 func (u *Uploader) wants(attestation *ledger.Attestation, by ledger.Key, accompanied bool) bool {
 	if c := u.table[*attestation]; c != nil {
-		return c.pairedAt.IsZero() && u.archivers.Adds(attestation.First, c.signers(), by)
+		return c.pairedAt.IsZero() && u.archivers.Adds(c.heights(), c.signers(), by)
 	}
 	begun := 0
 	for _, c := range u.table {
@@ -159,7 +159,7 @@ func (u *Uploader) add(attestation ledger.Attestation, s signature, now time.Tim
 		u.table[attestation] = c
 	}
 	c.Signatures = append(c.Signatures, s)
-	if u.archivers.Suffice(attestation.First, c.signers()...) {
+	if u.archivers.Suffice(c.heights(), c.signers()...) {
 		c.pairedAt = now
 	} else {
 		c.check.archivers = nil // the next checker has another rota
@@ -170,14 +170,14 @@ func (u *Uploader) add(attestation ledger.Attestation, s signature, now time.Tim
 
 // recount keeps the signatures that count under new archivers. If those are too few, another check will do.
 func (u *Uploader) recount(c *claim, now time.Time) {
-	first, checks := c.Attestation.First, c.Signatures[1:]
+	blocks, checks := c.heights(), c.Signatures[1:]
 	c.Signatures = c.Signatures[:1:1]
 	for _, s := range checks {
-		if !u.archivers.Suffice(first, c.signers()...) && u.archivers.Adds(first, c.signers(), s.By) {
+		if !u.archivers.Suffice(blocks, c.signers()...) && u.archivers.Adds(blocks, c.signers(), s.By) {
 			c.Signatures = append(c.Signatures, s)
 		}
 	}
-	switch suffice := u.archivers.Suffice(first, c.signers()...); {
+	switch suffice := u.archivers.Suffice(blocks, c.signers()...); {
 	case suffice && c.pairedAt.IsZero():
 		c.pairedAt = now
 	case !suffice && !c.pairedAt.IsZero():

@@ -162,7 +162,12 @@ func TestNoTwoHospitalsSignForBothStoresAndEachNodeHasItsShare(t *testing.T) {
 	})
 }
 
-func TestABacklogFromBeforeTheDealTakesThreeHospitals(t *testing.T) {
+func TestABacklogTakesThreeHospitalsOnlyIfItsDealIsForgotten(t *testing.T) {
+	t.Run("forgotten", func(t *testing.T) { dealAnewOverABacklog(t, true) })
+	t.Run("the last", func(t *testing.T) { dealAnewOverABacklog(t, false) })
+}
+
+func dealAnewOverABacklog(t *testing.T, forgotten bool) {
 	simulateWith(t, 2, 3, 4, func(c *cluster) {
 		signatures := map[ledger.Attestation]int{}
 		c.route = func(_, _ int, n *notice) bool {
@@ -176,14 +181,22 @@ func TestABacklogFromBeforeTheDealTakesThreeHospitals(t *testing.T) {
 		c.grow(4)
 		time.Sleep(10 * time.Second) // by when pairs have signed for all
 		dealtAt := c.top() + 1
-		c.locked(func() { c.membership = new(*c.membership); c.membership.DealtAt = dealtAt })
+		c.locked(func() {
+			next := *c.membership
+			next.Members, next.DealtAt = slices.Clone(next.Members), dealtAt
+			next.Members[0].Enrolment.Hospital = next.Members[4].Enrolment.Hospital + "a" // it moves in the ring
+			if !forgotten {
+				next.LastDeal = c.membership.Deal()
+			}
+			c.membership = &next
+		})
 		time.Sleep(time.Second)
 		c.locked(func() { c.frozen = false })
 		c.grow(4)
 		c.awaitArchived()
 		c.locked(func() {
 			for a, count := range signatures {
-				if old := a.First < dealtAt; old != (count == 3) {
+				if old := a.First < dealtAt; (old && forgotten) != (count == 3) {
 					c.Errorf("the segment from block %d has %d signatures, and the deal is from %d", a.First, count, dealtAt)
 				}
 			}

@@ -3,7 +3,7 @@
 //
 // Every node cuts the committed log into the same segments, and the membership gives each segment an uploader and
 // a checker of different hospitals. Each signs a [ledger.Attestation]. A pair of signatures counts if it ends on
-// this node's own chain. Blocks from before the present deal of the pairs take a second checker.
+// this node's own chain. Blocks from before the present deal of the pairs may take a second checker.
 // Who does the work is only an agreement among honest nodes: where it fails, a stand-in
 // does the segment again.
 //

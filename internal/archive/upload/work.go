@@ -70,7 +70,7 @@ func (u *Uploader) assign(ctx context.Context, from ledger.Height, covered disk.
 	}
 	for _, c := range claims {
 		c.check.follow(u.archivers, func() []ledger.Key {
-			return u.archivers.Checkers(u.cut.at(c.Attestation.Tip.Height).number, c.Attestation.First, c.signers()...)
+			return u.archivers.Checkers(u.cut.at(c.Attestation.Tip.Height).number, c.heights(), c.signers()...)
 		}, now)
 		if !c.check.done && !c.pairedAt.IsZero() {
 			u.finish(&c.check, c.Signatures[len(c.Signatures)-1].By, c.pairedAt)

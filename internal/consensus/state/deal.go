@@ -5,13 +5,15 @@ import (
 	"crypto/sha256"
 	"iter"
 	"slices"
+
+	"example.com/kestrel/ledger"
 )
 
 // The word of two hospitals is enough for a store to have a block, and each pair counts for one store only. The pairs are dealt
 // anew when the stores or the hospitals change. The log does not record who has vouched, so it records when the deal began.
 //
-// Invariant: a pair's word counts for a block only under the deal that was in force at that block. Package custody takes
-// the word of three hospitals for the blocks below DealtAt. So two corrupt hospitals can vouch for a block in one store at most.
+// Invariant: a pair's word counts for a block only under the deal that was in force at that block. The log remembers
+// the last two, and package custody otherwise takes the word of three hospitals. So two corrupt hospitals can vouch for a block in one store at most.
 
 const (
 	// The replicas that archive are the first few in the membership, and few are of any one hospital.
@@ -46,13 +48,15 @@ func (r *Membership) Archivers() iter.Seq[*Member] {
 // A Deal gives each pair of hospitals to one store.
 // Any majority of the hospitals must still have a pair for every store, or an outage that the log survives would stop the trims.
 type Deal struct {
-	Stores    []string // in the log's order
-	Hospitals []string // of the archivers that are not leaving, sorted
-	Sole      string   // the hospital of every acceptor, if there is one
+	From      ledger.Height // the block at which it began
+	Stores    []string      // in the log's order
+	Hospitals []string      // of the archivers that are not leaving, sorted
+	Sole      string        // the hospital of every acceptor, if there is one
 }
 
 // Deal returns the present one.
 func (r *Membership) Deal() (d Deal) {
+	d.From = r.DealtAt
 	for _, s := range r.ListedStores() {
 		d.Stores = append(d.Stores, s.Name)
 	}
@@ -71,12 +75,15 @@ func (r *Membership) Deal() (d Deal) {
 	return d
 }
 
-// noteDeal raises DealtAt if a block's changes have moved some pair. An era always begins a deal, since some nodes make its first changes twice.
+// noteDeal begins a deal if a block's changes have moved some pair.
 func (r *Membership) noteDeal(before *Membership, membersChanged bool, at Place) {
+	sameStores := slices.EqualFunc(r.Stores, before.Stores, func(a, b Store) bool { return a.Name == b.Name })
 	switch {
 	case r.ReadsBack():
-	case !slices.EqualFunc(r.Stores, before.Stores, func(a, b Store) bool { return a.Name == b.Name }), at.beginsEra(), membersChanged && !r.Deal().same(before.Deal()):
-		r.DealtAt = at.Height
+	case before.ReadsBack(), at.beginsEra(): // some nodes make an era's first changes twice, so nothing may depend on what was before
+		r.DealtAt, r.LastDeal = at.Height, Deal{}
+	case !sameStores, membersChanged && !r.Deal().same(before.Deal()):
+		r.DealtAt, r.LastDeal = at.Height, before.Deal()
 	}
 }
 
@@ -88,6 +95,11 @@ func (d Deal) byHash() bool { return len(d.Hospitals) >= manyHospitals*len(d.Sto
 
 // Shares returns into how many shares the pairs can be divided. If there are more stores than that, some have the same share.
 func (d Deal) Shares() int { return max(1, min(len(d.Stores), len(d.Hospitals)/2)) }
+
+// Separates reports whether the deal has a store, and gives it pairs of its own.
+func (d Deal) Separates(store string) bool {
+	return slices.Contains(d.Stores, store) && d.Shares() == len(d.Stores) && d.Sole == ""
+}
 
 // Gives reports whether two different hospitals are dealt to a store.
 //
@@ -115,4 +127,11 @@ func (d Deal) draw(x, y string) (drawn string) {
 		}
 	}
 	return drawn
+}
+
+func (d *Deal) Code(c *ledger.Codec) {
+	ledger.Uint64(c, &d.From)
+	ledger.Each(c, &d.Stores, c.String)
+	ledger.Each(c, &d.Hospitals, c.String)
+	c.String(&d.Sole)
 }

@@ -28,7 +28,9 @@ type Membership struct {
 	Stores []Store
 	Copies uint8
 	// DealtAt is the block since which the pairs of hospitals have been dealt to the stores as they are now: see deal.go.
-	DealtAt ledger.Height
+	// LastDeal is the one before, or zero.
+	DealtAt  ledger.Height
+	LastDeal Deal
 
 	// Protocol is the log's version. UpgradeAskedBy is the hospital whose operator has asked for the next, if one has.
 	Protocol       ledger.Protocol
@@ -213,6 +215,7 @@ func (r *Membership) Code(c *ledger.Codec) {
 		ledger.Byte(c, &r.Copies)
 		ledger.List(c, &r.Linkers)
 		ledger.Uint64(c, &r.DealtAt)
+		r.LastDeal.Code(c)
 		if len(r.Stores) > MaxStores || len(r.Stores) > 0 && r.Copies == 0 {
 			c.Reject("its stores are too many, or need no copies")
 		}

@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -209,10 +210,12 @@ func TestADealLastsUntilTheStoresOrTheHospitalsChange(t *testing.T) {
 	c := twoStores(t)
 	deals := func(what string, want bool, change func()) {
 		t.Helper()
-		before := c.Head().Height
+		before, deal := c.Head().Height, c.membership().Deal()
 		change()
 		if c.restart(); (c.membership().DealtAt > before) != want {
 			t.Errorf("%s after block %d: the deal is from block %d", what, before, c.membership().DealtAt)
+		} else if want && !reflect.DeepEqual(c.membership().LastDeal, deal) {
+			t.Errorf("after %s the last deal is %+v, want %+v", what, c.membership().LastDeal, deal)
 		}
 	}
 	admit := func(name, hospital string, replica bool) {

@@ -10,13 +10,14 @@ in one store, and again in the other once their pair had moved. The nodes then d
 | Each acceptor reads for itself what is older than the deal | seven readings of a whole backlog, or of a whole new store |
 | Each acceptor notes for itself when the deal changed | a restart forgets it, so every restart would be a new deal |
 | Pairs stay enough above all that any store has | a finding that was witnessed under the old deal may be committed under the new, so all those in flight would have to be void. One liar could then stop the archive, by changing its replica's node info |
-| **The log records where the deal began, and a lower block takes three hospitals** | one more reading of those blocks |
+| The log records where the deal began, and a lower block takes three hospitals | built first. Each replacement across hospitals then has the backlog read once more. In `capped-stores` the greatest lag went from 6.9 s to 11.3, where 10 are allowed |
+| **The same, and the log keeps the deal before, whose pairs still count for its blocks** | a replacement costs no reading. A segment that spans both deals takes a pair of both, or else three hospitals |
 
 The last gives a simple invariant: a pair counts for a block only under the deal that was in force at that block. So a finding in flight, or an acceptor that lags, needs no rule of its own.
 It did need two guards. An acceptor ignores a word on blocks that it has not committed, and an uploader never uses last tick's deal with this tick's blocks.
 
 - A replacement within a hospital begins no deal, and nor does any change of members among six hospitals for each store. The steady peak reads each block back once in each store, as before.
-- A new store is filled with two readings of each byte, and not one. So is a wiped one, below the last deal. The two readers work side by side, so a lot takes no longer where the link has room.
+- A new store is filled with two readings of each byte, and not one. So is a wiped one, below the last two deals. The two readers work side by side, so a lot takes no longer where the link has room.
 - Those blocks wait while archivers of only two hospitals are up. With under four hospitals the stores share their pairs, the status says so, and nothing has changed.
 
-The simulator now lets two liars live through swaps of hospitals and added stores, and repeat their lie after each new deal. It catches the old rule as a planted bug.
+The simulator now lets two liars live through swaps of hospitals and added stores, and repeat their lie after each new deal. They also stall the uploads around a swap, since a false word is otherwise made true within a second. It catches the old rule as a planted bug.

@@ -16,7 +16,7 @@ const longestFault = 25 * time.Second
 func (w *World) scheduleFaults() {
 	for _, fault := range []func(){
 		w.rot, w.rot, w.outage, w.wipe, w.putBack, w.loosen, w.crash, w.lag, w.press, w.cutOff, w.eraseCaches,
-		w.lie, w.swap, w.changeStores, w.changeCopies, w.recoverLog, w.log.elect,
+		w.lie, w.lieAroundASwap, w.swap, w.changeStores, w.changeCopies, w.recoverLog, w.log.elect,
 	} {
 		period := []time.Duration{0, 4, 12, 40}[w.rand.IntN(4)] * time.Second
 		for at := w.upTo(period + 1); period > 0 && at < faultsFor; at += w.upTo(2 * period) {
@@ -141,7 +141,7 @@ func (w *World) eraseCaches() {
 // lie has the corrupt hospitals say that every store has some blocks, and that one lacks some others.
 // The word of two is a strike, which they may repeat for the other stores whenever they like. One alone may say anything at any time.
 func (w *World) lie() {
-	if w.log.membership.ReadsBack() {
+	if !w.faulty || w.log.membership.ReadsBack() {
 		return
 	}
 	var lacking ranges.Ranges
@@ -157,10 +157,20 @@ func (w *World) lie() {
 	w.lieAbout(w.someOf(lacking))
 }
 
+// lieAroundASwap has two liars hold the uploads up, and vouch for the backlog just before a replacement.
+func (w *World) lieAroundASwap() {
+	if w.Liars == 2 {
+		w.stalledUntil = w.now + 6*time.Second
+		w.after(time.Second, w.lie)
+		w.after(2*time.Second, w.swap)
+	}
+}
+
 // lieAgain is the liars' best move after a new deal of the pairs.
 func (w *World) lieAgain() {
 	if w.faulty && len(w.ghost.liedOf) > 0 {
 		w.note("lie across a deal", "from block %d", w.log.membership.DealtAt)
+		w.lieAbout(w.ghost.liedOf[len(w.ghost.liedOf)-1])
 		w.lieAbout(w.ghost.liedOf[w.rand.IntN(len(w.ghost.liedOf))])
 	}
 }

@@ -32,13 +32,18 @@ func (w *World) judge() {
 		return
 	}
 	owed := membership.Trimmed()
-	var once, twice, recordedOnce, recordedTwice, struck, objects ranges.Ranges
+	var once, twice, recordedOnce, recordedTwice, struck, objects, feigned ranges.Ranges
 	for _, record := range membership.ListedStores() {
 		s := w.store(record.Name)
 		once, twice = once.Union(s.sound), twice.Union(once.Common(s.sound))
 		if both := s.sound.Common(record.Has); !record.Leaving() && record.Marker == s.marker {
 			recordedOnce, recordedTwice = recordedOnce.Union(both), recordedTwice.Union(recordedOnce.Common(both))
 		}
+		onTheirWord := record.Has.Common(s.struck).Common(w.ghost.liedOf)
+		if again := onTheirWord.Common(feigned); len(again) > 0 {
+			w.fail("a last copy is at risk: two hospitals have vouched for %v in two stores", again)
+		}
+		feigned = feigned.Union(onTheirWord)
 		struck, objects = struck.Union(s.struck), objects.Union(s.objects)
 	}
 	if membership.CopiesNeeded() == 1 {

@@ -135,7 +135,7 @@ func (n *node) hearSignatures(s *store, marker ledger.Hash, blocks ranges.Ranges
 	if n.now >= n.laggingUntil && n.viewHeight < blocks[0].High {
 		n.tick(true)
 	}
-	if !custody.NewArchivers(n.view, n.log.leader.key, s.name).Suffice(blocks[0].Low, signers...) {
+	if !custody.NewArchivers(n.view, n.log.leader.key, s.name).Suffice(blocks[0], signers...) {
 		return
 	}
 	if known := n.attested[s.name]; known.Marker == marker {

@@ -20,7 +20,7 @@ var plantedBugs = []struct{ name, file, old, new, breach string }{
 	{"a trim rests on one store", "custody/verdict.go", "ranges.InAtLeast(membership.CopiesNeeded(), sets)", "ranges.InAtLeast(1, sets)", lossOfSafety},
 	{"a store is dropped before the others have its blocks", "consensus/state/stores_findings.go", "len(wanted.Common(s.Has)) == 0", "len(wanted) >= 0", lossOfSafety},
 	{"a store is dropped before the others are stocked", "consensus/state/stores_findings.go", " || s.StockedAt < r.stockingDue(&s)", "", lossOfSafety},
-	{"one worker's word is enough", "custody/vouchers.go", " || !readsBack && !v.archivers.Pairs(a.from, b.from)", "", lossOfSafety},
+	{"one worker's word is enough", "custody/vouchers.go", "both.Common(v.archivers.pairCovers(a.from, b.from))", "both", lossOfSafety},
 	{"a leaver goes with the last copy", "custody/verdict.go", "case n > 0:", "case n < 0:", lossOfSafety},
 	{"a drop reads nothing before the switch", "custody/verdict.go", "owed.Minus(listed[0].chores.readings()).Union(v.spared)", "v.spared", lossOfSafety},
 	{"no node rescues what it alone holds", "custody/chores.go", "\tc.rescue(others)\n", "", lossOfLiveness},

@@ -75,19 +75,19 @@ func (w *World) upload() {
 		archivers := custody.NewArchivers(membership, w.log.leader.key, s.name)
 		able := func(n *node) bool { return n.up() && n.reaches(s) }
 		uploader := pick(w, w.nodes, able)
-		if len(blocks) == 0 || uploader == nil {
+		if len(blocks) == 0 || uploader == nil || w.faulty && w.now < w.stalledUntil {
 			continue
 		}
 		blocks = ranges.Ranges{blocks[0].Bottom(uploadBlocks)}
 		signers := []ledger.Key{uploader.key}
-		for !archivers.Suffice(blocks[0].Low, signers...) {
-			checker := pick(w, w.nodes, func(n *node) bool { return able(n) && archivers.Adds(blocks[0].Low, signers, n.key) })
+		for !archivers.Suffice(blocks[0], signers...) {
+			checker := pick(w, w.nodes, func(n *node) bool { return able(n) && archivers.Adds(blocks[0], signers, n.key) })
 			if checker == nil {
 				break
 			}
 			signers = append(signers, checker.key)
 		}
-		if archivers.Suffice(blocks[0].Low, signers...) {
+		if archivers.Suffice(blocks[0], signers...) {
 			s.put(blocks)
 			w.attest(s, blocks, signers...)
 		}

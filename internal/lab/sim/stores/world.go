@@ -60,6 +60,7 @@ type World struct {
 	ghost  ghost
 
 	faulty, loaded bool
+	stalledUntil   time.Duration // the uploads wait until then
 	err            error
 
 	// Counts says how often each thing has happened, so that a test can tell that the runs reach it.
