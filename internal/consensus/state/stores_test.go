@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -59,8 +60,16 @@ func (c clerk) wantBlocks(what string, got ranges.Ranges, want ...ledger.Height)
 	}
 }
 
+// wantStores first has the log take off the list each store that it will let go.
 func (c clerk) wantStores(want ...string) {
 	c.t.Helper()
+	for _, s := range c.membership().Stores {
+		if f := c.finding(state.Inherited, s.Name, 0, 0); c.membership().IsNews(f) {
+			f.At = s.LeavingSince - 1
+			c.wantRefused(c.find(f), "adds nothing")
+			check(c.t, c.find(c.finding(state.Inherited, s.Name, 0, 0)))
+		}
+	}
 	var names []string
 	for _, s := range c.membership().Stores {
 		names = append(names, s.Name)
@@ -201,10 +210,12 @@ func TestADealLastsUntilTheStoresOrTheHospitalsChange(t *testing.T) {
 	c := twoStores(t)
 	deals := func(what string, want bool, change func()) {
 		t.Helper()
-		before := c.Head().Height
+		before, deal := c.Head().Height, c.membership().Deal()
 		change()
 		if c.restart(); (c.membership().DealtAt > before) != want {
 			t.Errorf("%s after block %d: the deal is from block %d", what, before, c.membership().DealtAt)
+		} else if want && !reflect.DeepEqual(c.membership().LastDeal, deal) {
+			t.Errorf("after %s the last deal is %+v, want %+v", what, c.membership().LastDeal, deal)
 		}
 	}
 	admit := func(name, hospital string, replica bool) {
