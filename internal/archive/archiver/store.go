@@ -28,7 +28,7 @@ const (
 	// behindAfter is the lag at which a store's spare work is held back. A segment is open for half of that.
 	behindAfter = 5 * time.Second
 	// caughtUpWithin is the lag just after a segment is recorded, if the next has waited for no more than one of the filling.
-	caughtUpWithin = 3500 * time.Millisecond
+	caughtUpWithin = 4 * time.Second
 	// behindLasts is longer than a segment is open, since the lag falls by that much each time that one is stored.
 	behindLasts = 2500 * time.Millisecond
 )
