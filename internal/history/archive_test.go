@@ -40,7 +40,7 @@ func (f *fakeArchiver) MayDrop(due blockstore.Ranges, _ bool) blockstore.Ranges 
 }
 
 // archived returns the settings of a node whose archive has the blocks up to a height, in segments of ten.
-// From version 7, the log declares the gaps that the address names.
+// The log declares the gaps that the address names.
 func (c *historyCluster) archived(address string, through ledger.Height) Config {
 	a, err := archive.Open(address, c.log.ID)
 	c.must(err)
@@ -50,7 +50,7 @@ func (c *historyCluster) archived(address string, through ledger.Height) Config 
 		_, err := a.Put(c.Context(), marker, c.log.Lineage, archive.Spans{*c.log.Span(h-9, h-5), *c.log.Span(h-4, h)})
 		c.must(err)
 	}
-	if c.log.Protocol >= ledger.Protocol7 && through > 0 {
+	if through > 0 {
 		c.log.State.Membership.Archive = marker
 		c.record(func(custody *state.Custody) {
 			custody.Lost = a.AllWrittenOff(c.log.Lineage)

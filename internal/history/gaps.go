@@ -22,7 +22,7 @@ type Positions struct{ From, Before ledger.Position }
 // GapPositions fails if the header just above a gap cannot be had.
 func (h *History) GapPositions(ctx context.Context) (gaps Gaps, _ error) {
 	lost := h.declaredLost()
-	if discarded := h.declaredGaps(ctx).Minus(lost); len(discarded) > 0 {
+	if discarded := h.declaredGaps().Minus(lost); len(discarded) > 0 {
 		above := discarded[len(discarded)-1].High + 1
 		if run, ok := lost.Around(above); ok { // its header may be lost
 			above = run.High + 1

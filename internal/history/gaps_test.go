@@ -3,8 +3,6 @@ package history
 import (
 	"slices"
 	"testing"
-
-	"example.com/kestrel/ledger"
 )
 
 func TestGapsGivesThePositionsThatAreDiscarded(t *testing.T) {
@@ -18,7 +16,7 @@ func TestGapsGivesThePositionsThatAreDiscarded(t *testing.T) {
 }
 
 func TestGapsGivesThePositionsThatAreWrittenOff(t *testing.T) {
-	simulateAt(t, ledger.FirstProtocol, 130, func(c *historyCluster) {
+	simulate(t, 130, func(c *historyCluster) {
 		gaps, err := c.start(0, c.gapped("?lost=11-20&lost=81-90", 20, 90)).follow(1, 130).GapPositions(c.Context())
 		want := []Positions{{c.log.Block(11).First, c.log.Block(21).First}, {c.log.Block(81).First, c.log.Block(91).First}}
 		if c.must(err); gaps.DiscardedBefore != 0 || !slices.Equal(gaps.Lost, want) {

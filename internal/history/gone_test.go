@@ -2,7 +2,6 @@ package history
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -53,23 +52,15 @@ func TestAMissingEntryOutsideADeclaredGapIsUnavailable(t *testing.T) {
 	})
 }
 
-// Blocks are a millisecond apart, and a tenth of the time is allowed for clocks.
-func TestTheDeclaredGapsAreWhatIsWrittenOffOrOldEnoughToExpire(t *testing.T) {
+func TestANodesSettingsDeclareNoGapEvenBeforeAnOldLogIsLifted(t *testing.T) {
 	simulateAt(t, ledger.FirstProtocol, 50, func(c *historyCluster) {
 		config := c.archived("file://"+c.TempDir()+"?expire=10h&lost=30-35", 0)
-		time.Sleep(time.Until(time.UnixMilli(int64(c.log.Block(1).Time)).Add(9*time.Hour - time.Second)))
+		c.log.State.Membership.Archive = ledger.Hash{1}
+		time.Sleep(time.Until(time.UnixMilli(int64(c.log.Block(50).Time)).Add(10 * time.Hour)))
 		n := c.start(0, config).follow(1, 50)
 		c.keepFrom.Store(41)
-		expires := func(h ledger.Height) time.Time {
-			return time.UnixMilli(int64(c.log.Block(h).Time)).Add(9*time.Hour + time.Microsecond)
-		}
-		time.Sleep(time.Until(expires(20)))
-		if got, want := n.declaredGaps(c.Context()), (blockstore.Ranges{{Low: 1, High: 20}, {Low: 30, High: 35}}); !slices.Equal(got, want) {
-			c.Errorf("the gaps are %v, want %v", got, want)
-		}
-		time.Sleep(time.Until(expires(50)))
-		if got, want := n.declaredGaps(c.Context()), (blockstore.Ranges{{Low: 1, High: 40}}); !slices.Equal(got, want) {
-			c.Errorf("the gaps are %v, want %v", got, want)
+		if gaps := n.declaredGaps(); len(gaps) > 0 {
+			c.Errorf("the gaps are %v", gaps)
 		}
 	})
 }

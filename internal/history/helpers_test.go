@@ -64,9 +64,9 @@ func simulate(t *testing.T, height int, test func(c *historyCluster)) {
 	simulateAt(t, ledger.LatestProtocol, height, test)
 }
 
-// simulateEach is simulate at each protocol version.
+// simulateEach is simulate at each protocol version that a running log can have.
 func simulateEach(t *testing.T, height int, test func(c *historyCluster)) {
-	for protocol := ledger.FirstProtocol; protocol <= ledger.LatestProtocol; protocol++ {
+	for protocol := ledger.LeastLiveProtocol; protocol <= ledger.LatestProtocol; protocol++ {
 		t.Log("at protocol version", protocol)
 		simulateAt(t, protocol, height, test)
 	}

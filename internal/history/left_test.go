@@ -58,7 +58,7 @@ func TestGoneNamesNothingIfNothingIsLeft(t *testing.T) {
 }
 
 func TestGoneNamesTheFirstEntryThatIsLeftInTheArchive(t *testing.T) {
-	simulateAt(t, ledger.FirstProtocol, 130, func(c *historyCluster) {
+	simulate(t, 130, func(c *historyCluster) {
 		c.start(0, c.gapped("?lost=11-30", 20)).follow(121, 130).wantLeft(15, 21)
 	})
 }

@@ -27,14 +27,14 @@ func (h *History) Read(ctx context.Context, from ledger.Height, maxBytes int) (*
 // A span must end at a certificate, so its last blocks may lack theirs if one of those is discarded. Its first never does.
 func (h *History) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed archive.Choice) (*ledger.Span, error) {
 	outlines, err := h.readAnywhere(ctx, from, maxBytes, needed)
-	if err != nil && (h.archive == nil || !h.failedInGap(ctx, from, err)) { // no node has the first block, so a shorter page would fare no better
+	if err != nil && (h.archive == nil || !h.failedInGap(from, err)) { // no node has the first block, so a shorter page would fare no better
 		return nil, h.explain(ctx, from, err)
 	}
 	var span *ledger.Span
 	if err == nil {
 		span, err = h.fillShortOfLoss(ctx, outlines, maxBytes, needed)
 	}
-	if ctx.Err() != nil || !h.failedInGap(ctx, from, err) {
+	if ctx.Err() != nil || !h.failedInGap(from, err) {
 		return span, h.explain(ctx, from, err)
 	} else if outlines != nil && !h.lacksBody(&ledger.Span{Blocks: outlines.Blocks[1:]}, needed) && h.archive == nil {
 		return nil, h.explain(ctx, from, err) // only the first block can be to blame

@@ -23,7 +23,7 @@ func (r *restock) restockOutlines(ctx context.Context) time.Duration {
 		return follow.IdleRest
 	}
 	hole := holes[len(holes)-1].Top(restockBlocks)
-	if r.tooOld(hole.High) || r.declaredGaps(ctx).Has(hole.High) {
+	if r.tooOld(hole.High) || r.declaredGaps().Has(hole.High) {
 		r.stock.raise(hole.High + 1)
 		return 0
 	}

@@ -16,7 +16,7 @@ import (
 // The rule: a member owes the headers from EvidenceFrom, and no others. Only the log raises that, once enough stores have
 // the headers below. So what a newcomer copies does not depend on the log's age, nor on how the archive is today.
 
-// evidenceFrom returns the lowest height whose header this node owes. It is 1 before protocol version 7.
+// evidenceFrom returns the lowest height whose header this node owes.
 func (h *History) evidenceFrom() ledger.Height {
 	return h.config.Status().Membership.Custody.EvidenceFrom
 }

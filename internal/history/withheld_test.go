@@ -41,7 +41,7 @@ func overPipes(handler http.HandlerFunc) archive.Dial {
 func TestEntriesThatHaveRottedInTheStoreAreGoneOnceTheyAreWrittenOff(t *testing.T) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
-	simulateAt(t, ledger.Protocol7, 40, func(c *historyCluster) {
+	simulate(t, 40, func(c *historyCluster) {
 		backend := s3mem.New()
 		c.must(backend.CreateBucket("orders"))
 		store, rotten := gofakes3.New(backend).Server(), regexp.MustCompile(`/bodies/.*/020-`)

@@ -18,6 +18,7 @@ So an earlier hello is refused only while the node's own log may be below 8 too.
 
 **What stays.** The state's branches for 6 and 7, which replay old blocks, and those of a recovery, which may start from an old disk.
 So does the one line that keeps replicas from shedding below 7: a test of the rota alone needs it.
+`internal/history` has no such branch. Until the lift a node's own settings declare no gap, so a read there is only to be tried again.
 If most acceptors of an older running cluster are upgraded by mistake, they lift the log, and the rest stay out until they are upgraded too. Nothing is lost.
 
 **Bugs that this closes.**
