@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 

@@ -43,4 +43,4 @@ At 10,000 a second for 60 s, with full retentions and one replacement, the store
 With each store's link capped at 29 MB/s, which is 2.5 times the log, those were 2.2 bytes, 2.2 s and 3.0 s.
 
 The scrub's floor on a busy log was halved to 256 KiB/s, and acceptors now begin it in turn. At the 3 MB/s of the simulated stories it had put the count between 2.5 and 2.7.
-The story `wiped-and-added` once had a lag of 13.4 s in the store that was whole, where earlier runs had 8.3. It restarts every uploader while a store is filled, so its bound is now the 30 s of health, and not 10.
+The story `wiped-and-added` once had a lag of 13.4 s in the store that was whole, where earlier runs had 8.3. It restarts every uploader while a store is filled, so its bound was loosened to the 30 s of health. It is 10 again, now that [the filling begins slowly](uploads-to-each-store.md#a-refill-under-that-cap).

@@ -65,7 +65,7 @@ A year of the peak is 7.9 billion blocks, or 7.7 million lots of 1,024. Nothing 
 | Each acceptor, as the old checks did | seven times the asks, and seven views of whose turn it is |
 | **The leader** | one table. A bad leader can stall the filling, as it can any finding. It cannot forge one, since each acceptor hears both workers itself |
 
-- The window is two lots for each archiver, from 16 to 64. Each lot is a finding of its own, so a word that only the leader has heard holds up no other. The log takes 64 a second, which is 260 times the peak's blocks.
+- The window [grows](uploads-to-each-store.md#a-refill-under-that-cap) to two lots for each archiver, from 16 to 64. Each lot is a finding of its own, so a word that only the leader has heard holds up no other. The log takes 64 a second, which is 260 times the peak's blocks.
 - A turn passes on silence, or after four times what jobs have lately taken. That allowance doubles for a lot each time, since the store may be slow for all. No archiver gets more than its share of the window.
 - Lots that no store has go round by a cursor, four at a time, so that a large loss starves neither the rest nor its own lower end.
 - A false report of damage costs each acceptor one segment, and its sender ten seconds of silence.

@@ -42,8 +42,26 @@ Three replacements of two acceptors in a minute raised it to 2.5 to 2.8, before 
 The third step did nothing by itself. A newcomer counted the lag from when it first saw a block, so the node that read most was the one that did not know. And two slow checks had an upload done again, on a link that was full.
 Scrubs that waited all went on at the same moment.
 
-**Not met: a refill under that cap.** A story wiped one of two capped stores. Its uploads took 80 s to catch up. One lot of 33 MB had not been filled after 180 s, and the other store's lag once reached 11.6 s.
-About 1 MB/s is spare there, each segment puts the store behind again, and a lot counts only once all of it is copied and read back. The story was not kept, and the case was not tried at the peak's scale.
+### A refill under that cap
+
+At first this was not met. A story wiped one of two capped stores. Its uploads took 80 s to catch up. One lot of 33 MB had not been filled after 180 s, and the other store's lag once reached 11.6 s.
+About 1 MB/s is spare there, each segment puts the store behind again, and a lot counts only once all of it is copied and read back. A trace of the lag and of each link, second by second, showed two faults.
+
+- **The filling waited for what hardly came.** At that cap the lag is a sawtooth from under 3 s to about 5, so the store nearly always counted as behind. Each transfer then also rested for up to 10 s.
+- **Nothing bounded its bursts.** A source that had not been behind for a minute gave a whole lot at once, to each of up to 16 workers. That accounts for the other store's lag.
+
+Filling now goes on at the foot of each tooth, with no rests. A task begins with one segment, and doubles its step only while steps take under a second. The leader's window begins at two lots, and grows only while no store is behind.
+
+`capped-refill` has 11 s of log to fill. Writing it and reading it back take 44 s of what the link has left, or about 53 beside the scrub. Each row is one run.
+
+| | Written after, s | Its large lot recorded after, s | Greatest lag, s |
+|---|--:|--:|--:|
+| before | over 56, when half was | not in 120 | 7.6 |
+| going on under a lag of 3.5 s; the lot had two readers, since its first blocks were from before the deal | 45 | not in 94, when it was stopped | 6.9 |
+| **under 4 s, and a lot is cut where the deal began** | 34 | 62 | 6.9 |
+
+The story caps the wiped store only once its uploads have caught up, which on that link takes four times the outage. The steps and the window were not measured apart, and none of this was tried at the peak's scale.
+The slow start costs an ample link little: in the seeded simulator a new store got 564 lots in its first 30 s, with two readers for each, where it had got 736 with one.
 
 ## Rot comes in runs
 

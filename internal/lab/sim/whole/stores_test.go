@@ -131,8 +131,8 @@ func (c *cluster) wipe(s *store) {
 	c.await(archived, "the wiped store to be begun afresh", func() bool { return c.storeStatus(s).Marker != marker })
 }
 
-// Uploads and checks leave half of the log's rate, and a filling writes each byte and reads it back once or twice.
-// So a second of the log takes at least four to six. The wiped store is capped only once its uploads have caught up, to keep the story short.
+// Uploads and checks leave half of the log's rate, and a filling writes each byte and reads it back.
+// So a second of the log takes at least four. The wiped store is capped only once its uploads have caught up, to keep the story short.
 func refillCappedStore(c *cluster) {
 	const mostForEachSecond = 8
 	main, second := c.stores[0], c.stores[1]
@@ -146,19 +146,6 @@ func refillCappedStore(c *cluster) {
 	c.capStores()
 	defer c.watchLag(mostLag, second)()
 	began := c.now()
-	c.tasks.Go(func() { //TRACE
-		for c.ctx.Err() == nil { //TRACE
-			_, m0 := main.Processor.Served() //TRACE
-			_, s0 := second.Processor.Served() //TRACE
-			time.Sleep(time.Second) //TRACE
-			_, m1 := main.Processor.Served() //TRACE
-			_, s1 := second.Processor.Served() //TRACE
-			if st, err := c.operator.Status(c.ctx); err == nil && st.Archive != nil { //TRACE
-				a, b := st.Archive.Store(main.Name), st.Archive.Store(second.Name) //TRACE
-				fmt.Printf("%3.0f main %.1f %3d%% second %.1f %3d%% lacks %d hole %d objs %d\n", (c.now() - began).Seconds(), a.LagSeconds, (m1-m0)*100/storeRate, b.LagSeconds, (s1-s0)*100/storeRate, b.LackingBlocks, second.soundBlocks().Holes(wiped).Count(), len(second.objects("bodies"))) //TRACE
-			} //TRACE
-		} //TRACE
-	}) //TRACE
 	c.awaitFor(mostForEachSecond*owed, archived, "the store to be filled", func() bool { return c.storeStatus(second).LackingBlocks == 0 })
 	c.t.Logf("%v of the log took %v", owed, c.now()-began)
 	second.judgeHas(wiped)
