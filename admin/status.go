@@ -98,10 +98,17 @@ type Member struct {
 	Standing    string     `json:"standing"`            // "serving", "leaving", "withdrawing" or "released"
 	Successor   string     `json:"successor,omitempty"` // who took over its roles
 	Heartbeat   *Heartbeat `json:"heartbeat,omitempty"` // nil if the node that answered does not hear from it
+	Heard       *Heard     `json:"heard,omitempty"`     // nil if word of it comes only through other replicas, or not at all
 
 	// Its program's version, and the latest protocol version that the program has, as the member last said.
 	Version  string          `json:"version"`
 	Protocol ledger.Protocol `json:"protocol"`
+}
+
+// Heard says how old the status's word on a member is, and whose it is.
+type Heard struct {
+	By         string  `json:"by,omitempty"` // the node that relayed it; empty if the member answered this client itself
+	AgeSeconds float64 `json:"age_s"`
 }
 
 // A Heartbeat is what a member last said of itself.

@@ -10,6 +10,7 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/health"
 	"example.com/kestrel/ledger"
@@ -27,16 +28,18 @@ type report struct {
 
 // reports are the answers to one call for the status.
 type reports struct {
-	client   *statusReader
-	answered func() // is called at each
-	all      []*report
+	client    *statusReader
+	answered  func() // is called at each
+	all       []*report
+	unreached map[string]bool // by name: the call failed, or was given up on
+	lastTry   bool            // no later gathering will wait for a witness
 }
 
 // health returns the answers so far, to be judged.
 func (rs *reports) health() *health.Reports {
 	d := rs.client.nodes
 	judged := &health.Reports{
-		Lineage:         rs.client.verifier.lineage,
+		Lineage: rs.client.verifier.lineage, Unreached: rs.unreached,
 		EnoughHospitals: d.enoughHospitals, AcceptorHospitals: d.acceptorHospitals, MostAcceptors: d.mostAcceptors, AreAcceptors: d.areAcceptors,
 	}
 	for _, r := range rs.all {
@@ -45,24 +48,33 @@ func (rs *reports) health() *health.Reports {
 	return judged
 }
 
-// gatherStatus returns the best view, less whatever the others do not bear out.
-func (c *statusReader) gatherStatus(ctx context.Context, answered func()) (*api.StatusResponse, error) {
+// gatherStatus returns the best view, less whatever the others do not bear out. If all is well and thorough is set, it asks the members with no seat too.
+func (c *statusReader) gatherStatus(ctx context.Context, answered func(), thorough bool) (*health.Verdict, error) {
+	began := time.Now()
 	rs := &reports{client: c, answered: answered}
 	if err := rs.gather(ctx); err != nil {
 		return nil, err
 	}
 	if copied := rs.copyForkedLines(ctx) || rs.proveFresh(ctx); copied {
-		rs = &reports{client: c, answered: answered} // the answers have grown old meanwhile
+		rs = &reports{client: c, answered: answered, lastTry: true} // the answers have grown old meanwhile
 		if err := rs.gather(ctx); err != nil {
 			return nil, err
 		}
 		rs.proveFresh(ctx)
+	} else if verdict, _ := rs.health().Judge(); verdict.AwaitsWitness && await.Sleep(ctx, witnessDelay-time.Since(began)) {
+		again := &reports{client: c, answered: answered, lastTry: true}
+		if again.gather(ctx) == nil && !again.proveFresh(ctx) && ctx.Err() == nil {
+			rs = again
+		}
 	}
 	rs.checkForks(ctx)
 	status, _ := rs.health().Judge()
 	claimed := slices.ContainsFunc(rs.all, func(r *report) bool { return r.value.GetFresh() })
 	if claimed && !status.Fresh && !status.Fork && ctx.Err() != nil && !rs.health().MostAnswered() { // the caller's timeout is no proof of a lost quorum
 		return nil, ended(ctx, errors.New("a node says that it has a quorum, and there was no time to confirm that: allow longer"))
+	}
+	if thorough && status.Healthy {
+		rs.askRelayed(ctx, status)
 	}
 	return status, nil
 }
@@ -130,7 +142,7 @@ func (rs *reports) checkForks(ctx context.Context) {
 
 func (c *statusReader) newReport(ctx context.Context, v view) *report {
 	e := &v.node.info.Enrolment
-	r := &report{view: v, Report: health.Report{Name: v.node.name(), From: &enrol.Identity{Key: e.Key, Hospital: e.Hospital}, Status: v.value}}
+	r := &report{view: v, Report: health.Report{Name: v.node.name(), From: &enrol.Identity{Key: e.Key, Hospital: e.Hospital}, Status: v.value, At: time.Now()}}
 	var head ledger.Commit
 	if v.err == nil && !c.nodes.areAcceptors(v.value.GetAcceptors()) && ledger.Unmarshal(v.value.GetCommit(), &head) == nil && len(head.Proposals) > 0 {
 		c.discovery.learnCharter(ctx, v.node.link(), head.Proposals[len(head.Proposals)-1].Charter)
@@ -203,16 +215,16 @@ func lackedBlocks(lineage *ledger.Lineage, exhibit []byte) (blocks []ledger.Head
 }
 
 // namedStatus returns the status of the node that the caller has named. That is its word, unless it only repeats an acceptor's cry of a fork.
-func (c *statusReader) namedStatus(ctx context.Context) (*api.StatusResponse, error) {
+func (c *statusReader) namedStatus(ctx context.Context) (*health.Verdict, error) {
 	views, err := c.views(ctx)
 	if err != nil {
 		return nil, err
 	}
 	s := views[0].value
 	if n := views[0].node; s.GetFork() && relayed(n.view.Load()) && c.askProofOfFork(ctx, n, 0) != nil {
-		return &api.StatusResponse{Node: s.GetNode(), Problems: []string{"an acceptor has told " + s.GetNode() + " of a fork, and has shown no proof"}}, nil
+		s = &api.StatusResponse{Node: s.GetNode(), Problems: []string{"an acceptor has told " + s.GetNode() + " of a fork, and has shown no proof"}}
 	}
-	return s, nil
+	return health.OneWord(s), nil
 }
 
 // vetStatus gives a status the name in its node's certificate, and takes out whatever could steer a terminal.

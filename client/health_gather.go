@@ -20,15 +20,16 @@ func (rs *reports) gather(ctx context.Context) error {
 	giveUp := time.NewTimer(attemptTimeout) // unless some node shows a sign of life
 	defer giveUp.Stop()
 	answers := make(chan *report)
-	asked := map[string]bool{}
+	asked := map[string]string{} // names, by address
+	rs.unreached = map[string]bool{}
 	waiting := 0
 	var proving atomic.Int32 // nodes that have said that the log has forked, and whose reports have yet to come
 	ask := func(suits filter) {
 		for _, n := range c.nodes.best(suits) {
-			if asked[n.address] {
+			if asked[n.address] != "" {
 				continue
 			}
-			asked[n.address] = true
+			asked[n.address] = n.name()
 			waiting++
 			go func() {
 				status, err := askStatus(asking, n)
@@ -64,8 +65,10 @@ func (rs *reports) gather(ctx context.Context) error {
 		case <-asking.Done():
 		}
 		if r == nil {
+			rs.giveUpOn(asked)
 			break
 		} else if r.err != nil {
+			rs.unreached[r.Name] = true
 			continue
 		}
 		if r.value.GetFork() {
@@ -81,10 +84,11 @@ func (rs *reports) gather(ctx context.Context) error {
 		ask(func(n *node) bool { // the client may not know yet of a new seat
 			return slices.Contains(r.value.GetAcceptors(), n.name()) || slices.Contains(r.value.GetMatchmakers(), n.name())
 		})
-		if _, settled := rs.health().Judge(); settled && proving.Load() == 0 {
+		verdict, settled := rs.health().Judge()
+		if settled && proving.Load() == 0 {
 			return nil
 		}
-		enough = rs.grace(r.took)
+		enough = rs.grace(r.took, verdict.AwaitsWitness && proving.Load() == 0)
 	}
 	if len(rs.all) > 0 {
 		return nil
@@ -94,6 +98,13 @@ func (rs *reports) gather(ctx context.Context) error {
 		rs.all = append(rs.all, c.newReport(ctx, v))
 	}
 	return v.err
+}
+
+// giveUpOn counts as unreached each node that was asked. That bears only on those that have not answered.
+func (rs *reports) giveUpOn(asked map[string]string) {
+	for _, name := range asked {
+		rs.unreached[name] = true
+	}
 }
 
 // askWhoIsSeated has two members list the others, and signals after each. A status can take a second,
@@ -113,12 +124,14 @@ func (c *statusReader) askWhoIsSeated(ctx context.Context) <-chan struct{} {
 }
 
 // grace says when to stop waiting for the other nodes. No one node can hurry the client, and a leader's claim is given every chance.
-// An accusation with no proof waits for all the others too.
-func (rs *reports) grace(took time.Duration) <-chan time.Time {
+// An accusation with no proof waits for all the others too. But if the leader misses a member sooner than the others do, all are asked again.
+func (rs *reports) grace(took time.Duration, awaitsWitness bool) <-chan time.Time {
 	claimed := slices.ContainsFunc(rs.all, func(r *report) bool {
 		return r.value.GetFresh() && (health.Leads(r.value) || r.value.GetHealthy()) || len(r.value.GetConvicted()) > 0 && !r.ProvedFork
 	})
 	switch {
+	case awaitsWitness && !rs.lastTry && rs.health().MostAnswered():
+		return time.After(witnessDelay)
 	case claimed || !rs.health().Agreed(func(*api.StatusResponse) bool { return true }):
 		return nil
 	case slices.ContainsFunc(rs.all, func(r *report) bool { return r.value.GetFork() }):

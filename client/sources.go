@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/ask"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/ledger"
@@ -309,19 +310,32 @@ func (r *reader) failOver(ctx context.Context, failure error) error {
 		r.refused.add(f.node, failure)
 		if believed := r.refused.believed(r.client.core); believed != nil {
 			return believed
+		} else if r.client.named(f.node) {
+			return r.bearOut(ctx, failure)
 		}
 		r.lastFailure = r.refused.doubt()
 	} else {
 		r.lastFailure = r.client.nodes.blame(f.node, failure)
 	}
-	c := r.client
-	suits := func(n *node) bool { return r.refused.lacks(n) && c.servesReads(n) }
-	source := c.ends.pickByEndAmong(ctx, r.refused.candidates(c.nodes, c.nodes.best), suits, false)
+	source := r.client.ends.pickByEnd(ctx, func(n *node) bool { return r.refused.lacks(n) && r.client.servesReads(n) }, false)
 	if source.err != nil {
 		return noting(source.err, r.lastFailure)
 	}
 	r.move(ctx, source.node)
 	return nil
+}
+
+// bearOut ends a read that the named node has refused: with the refusal if another hospital's node gives it too, and otherwise as unavailable.
+func (r *reader) bearOut(ctx context.Context, refusal error) error {
+	c := r.client
+	asked := pageRequest{from: r.next, stop: r.stop, origin: r.query.Origin, key: r.query.Key, scoped: c.Scoped(), outlined: r.filtered()}
+	return pick(ctx, c.nodes, c.servesReads, func(ctx context.Context, n *node) (*api.ReadResponse, error) {
+		if c.named(n) {
+			return nil, refusal
+		}
+		page, err := n.link().ReadPage(ctx, asked.wire())
+		return page, callError(err)
+	}).err
 }
 
 // spread has a late read take chunks from several nodes, and reports whether it does. Other

@@ -120,9 +120,17 @@ func (r refusals) believed(c *core) error {
 	return r.agreed(c)
 }
 
-// candidates returns the nodes that may still be asked. Once the named node has refused and is not believed, those are all the others.
+// ofNamed returns the refusal of the node that the caller has named, or nil.
+func (r refusals) ofNamed(c *core) refusals {
+	if i := slices.IndexFunc(r, func(a answer[struct{}]) bool { return c.named(a.node) }); i >= 0 {
+		return r[i : i+1]
+	}
+	return nil
+}
+
+// candidates returns the nodes that may still be asked. If the named node has refused and is not believed, the others may bear it out.
 func (r refusals) candidates(d *directory, usual nodeLister) nodeLister {
-	if len(r) > 0 && r.believed(d.client) == nil {
+	if r.ofNamed(d.client) != nil && r.believed(d.client) == nil {
 		return d.bestOfAll
 	}
 	return usual

@@ -34,15 +34,19 @@ func statusCommand() *cobra.Command {
 		Long: `Say whether the cluster is healthy, what to do if not, and who its members are.
 It exits with 1 if the cluster is not healthy, with 75 if no quorum answers, and with 3 after a fork.
 Routine work exits with 0. So does any answer of a quorum with --json, whose "healthy" gives the verdict.
-With --wait it exits with 0 only when the cluster is healthy, and with 75 at --timeout.
+With --wait it asks the replicas too, and exits with 0 only when the cluster is healthy, and with 75 at --timeout.
 After a recovery, an operator's first status also repeats that operator's revocations.`,
 		Args: cobra.NoArgs,
 	}
 	wait := cmd.Flags().Bool("wait", false, "return once the cluster is healthy, or at --timeout")
 	var last *admin.Status
 	withClient(cmd, func(c *client.Client, _ []string) error {
+		ask := c.Status
+		if *wait {
+			ask = c.ThoroughStatus
+		}
 		for repeated := false; ; {
-			status, err := c.Status(cmd.Context())
+			status, err := ask(cmd.Context())
 			if err != nil {
 				return err
 			}
@@ -217,9 +221,10 @@ func describeMembers(s *admin.Status) string {
 
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tHOSPITAL\tADDRESS\tROLES\tBLOCKS BEHIND\tPROTOCOL\tVERSION")
+	fmt.Fprintln(table, "NODE\tHOSPITAL\tADDRESS\tROLES\tBLOCKS BEHIND\tHEARD\tPROTOCOL\tVERSION")
 	for _, m := range members[:min(len(members), maxStatusRows)] {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\n", m.Name, m.Hospital, m.Address, describeRoles(s, m), describeLag(s, m), m.Protocol, cmp.Or(m.Version, "-"))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\n",
+			m.Name, m.Hospital, m.Address, describeRoles(s, m), describeLag(s, m), describeHeard(s, m), m.Protocol, cmp.Or(m.Version, "-"))
 	}
 	_ = table.Flush() // a strings.Builder cannot fail
 	var hidden []string
@@ -255,7 +260,29 @@ func describeRoles(s *admin.Status, m admin.Member) string {
 	return strings.Join(roles, ", ")
 }
 
+// describeHeard says how old a member's line is, and whose word it is if not the member's own.
+func describeHeard(s *admin.Status, m admin.Member) string {
+	switch {
+	case m.Heard != nil && m.Heard.By == "":
+		return fmt.Sprintf("%.1f s ago", m.Heard.AgeSeconds)
+	case m.Heard != nil:
+		return fmt.Sprintf("%.1f s ago, by %s", m.Heard.AgeSeconds, m.Heard.By)
+	case (m.Replica || m.GatewayOnly) && s.Fresh && !slices.Contains(s.SilentReplicas, m.Name):
+		return "lately, by relay"
+	}
+	return "-"
+}
+
+// describeLag calls no member down that has answered this client.
 func describeLag(s *admin.Status, m admin.Member) string {
+	lag := describeLeadersWord(s, m)
+	if lag == "DOWN" && m.Heard != nil && m.Heard.By == "" {
+		return "UP, BUT NOT HEARD"
+	}
+	return lag
+}
+
+func describeLeadersWord(s *admin.Status, m admin.Member) string {
 	switch {
 	case m.GatewayOnly && slices.Contains(s.SilentReplicas, m.Name):
 		return "DOWN"

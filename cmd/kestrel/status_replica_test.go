@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"strings"
 	"testing"
 	"time"
@@ -27,9 +26,8 @@ func TestTheStatusIsNotHealthyWhileAReplicaHasALastingFault(t *testing.T) {
 	for ctx := deadline(t); !strings.Contains(c.run("", "status --node n4").stdout, problem); time.Sleep(200 * time.Millisecond) {
 		check(t, ctx.Err())
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-	defer cancel()
-	for ; ; time.Sleep(200 * time.Millisecond) {
+	c.run("", "status --wait --timeout 5s").exits(cli.ExitLater)
+	for ctx := deadline(t); ; time.Sleep(200 * time.Millisecond) {
 		status := c.run("", "status")
 		if strings.Contains(status.stdout, "kestrel status --node n4 says why") {
 			if status.code == cli.ExitDone {

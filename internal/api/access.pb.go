@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// A Trouble is what has kept a node from its work for half a minute.
+// A Trouble is what keeps a node from its work.
 type Trouble int32
 
 const (

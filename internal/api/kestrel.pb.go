@@ -2744,6 +2744,7 @@ type LookupRequest struct {
 	// Set it to learn whether a read would give all of the key's entries.
 	OwedOnly bool `protobuf:"varint,12,opt,name=owed_only,json=owedOnly,proto3" json:"owed_only,omitempty"`
 	// The last_block of the page before. If a recovery has given that up, the call fails with REASON_ABANDONED: begin the lookup again.
+	// So does a call that has neither this nor as_of, if its from is beyond where any recovery went on from.
 	AfterBlock    string `protobuf:"bytes,13,opt,name=after_block,json=afterBlock,proto3" json:"after_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2951,7 +2952,7 @@ type LookupResponse struct {
 	Receipts []string `protobuf:"bytes,7,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// In order, for the entries that are in no selection.
 	Briefs []*Brief `protobuf:"bytes,8,rep,name=briefs,proto3" json:"briefs,omitempty"`
-	// Names a block of the log that this page is of. It is empty on the last page.
+	// Names a block of the log that this page is of. Keep the last page's too, if you will ask for later entries.
 	LastBlock     string `protobuf:"bytes,9,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4418,7 +4419,9 @@ func (x *Member) GetScoped() bool {
 }
 
 type StatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Give only this node's name and its own trouble, from memory. It commits nothing, and asks no other node.
+	Own           bool `protobuf:"varint,1,opt,name=own,proto3" json:"own,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4451,6 +4454,13 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *StatusRequest) GetOwn() bool {
+	if x != nil {
+		return x.Own
+	}
+	return false
 }
 
 type StatusResponse struct {
@@ -4513,7 +4523,9 @@ type StatusResponse struct {
 	// Appends are refused, since most acceptors' disks are full. Before protocol version 9 this and the next are of the node's own disk.
 	DisksFull bool `protobuf:"varint,72,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
 	// About how long it is until then, while nothing can be dropped. 0 if there is no telling, or no end in sight.
-	DisksFullInS  uint64 `protobuf:"varint,73,opt,name=disks_full_in_s,json=disksFullInS,proto3" json:"disks_full_in_s,omitempty"`
+	DisksFullInS uint64 `protobuf:"varint,73,opt,name=disks_full_in_s,json=disksFullInS,proto3" json:"disks_full_in_s,omitempty"`
+	// What members have told this node that they cannot do. Each is among the problems too.
+	Troubles      []*MemberTrouble `protobuf:"bytes,90,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4765,6 +4777,75 @@ func (x *StatusResponse) GetDisksFullInS() uint64 {
 	return 0
 }
 
+func (x *StatusResponse) GetTroubles() []*MemberTrouble {
+	if x != nil {
+		return x.Troubles
+	}
+	return nil
+}
+
+type MemberTrouble struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// It reads on from the name.
+	Text string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	// How long ago the member last said so.
+	AgeMs         uint64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberTrouble) Reset() {
+	*x = MemberTrouble{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberTrouble) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberTrouble) ProtoMessage() {}
+
+func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberTrouble.ProtoReflect.Descriptor instead.
+func (*MemberTrouble) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *MemberTrouble) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MemberTrouble) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *MemberTrouble) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 type ArchiveStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The age of the oldest entry that is not yet archived and checked, or 0 if none is waiting.
@@ -4792,7 +4873,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4804,7 +4885,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4817,7 +4898,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -4925,7 +5006,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4937,7 +5018,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4950,7 +5031,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *StoreStatus) GetName() string {
@@ -5041,7 +5122,7 @@ type StoreAsk struct {
 
 func (x *StoreAsk) Reset() {
 	*x = StoreAsk{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5053,7 +5134,7 @@ func (x *StoreAsk) String() string {
 func (*StoreAsk) ProtoMessage() {}
 
 func (x *StoreAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5066,7 +5147,7 @@ func (x *StoreAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
 func (*StoreAsk) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *StoreAsk) GetHospital() string {
@@ -5095,15 +5176,17 @@ type Peer struct {
 	Current bool `protobuf:"varint,6,opt,name=current,proto3" json:"current,omitempty"`
 	// Its disk, with the archive, holds all that it should.
 	Whole bool `protobuf:"varint,7,opt,name=whole,proto3" json:"whole,omitempty"`
-	// The leader has seen it make no headway, for half a minute, with catching up or with copying history.
-	Stuck         bool `protobuf:"varint,8,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// The leader has seen it make no headway, for half a minute, with catching up or with copying history. Or it says that its disk lags or hangs.
+	Stuck bool `protobuf:"varint,8,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// How long ago the node that answered last heard from it.
+	AgeMs         uint64 `protobuf:"varint,9,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5115,7 +5198,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5128,7 +5211,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Peer) GetName() string {
@@ -5187,6 +5270,13 @@ func (x *Peer) GetStuck() bool {
 	return false
 }
 
+func (x *Peer) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 // A Campaign is what an operator needs in order to vouch for a disk.
 type Campaign struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5200,7 +5290,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5212,7 +5302,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5225,7 +5315,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -5253,7 +5343,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5265,7 +5355,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5278,7 +5368,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Seat) GetName() string {
@@ -5307,7 +5397,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5319,7 +5409,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5332,7 +5422,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -5358,7 +5448,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5370,7 +5460,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5383,7 +5473,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -5417,7 +5507,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5429,7 +5519,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5442,7 +5532,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -5460,7 +5550,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5472,7 +5562,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5485,7 +5575,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
 }
 
 type ShutOutRequest struct {
@@ -5500,7 +5590,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5512,7 +5602,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5525,7 +5615,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -5552,7 +5642,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5564,7 +5654,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5577,7 +5667,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -5598,7 +5688,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5610,7 +5700,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5623,7 +5713,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -5651,7 +5741,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5663,7 +5753,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5676,7 +5766,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -5725,7 +5815,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5737,7 +5827,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5750,7 +5840,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -6114,8 +6204,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06voting\x18\x10 \x01(\bR\x06voting\x12\x18\n" +
 	"\aversion\x18\x11 \x01(\tR\aversion\x12\x1a\n" +
 	"\bprotocol\x18\x12 \x01(\rR\bprotocol\x12\x16\n" +
-	"\x06scoped\x18\x13 \x01(\bR\x06scoped\"\x0f\n" +
-	"\rStatusRequest\"\xf7\a\n" +
+	"\x06scoped\x18\x13 \x01(\bR\x06scoped\"!\n" +
+	"\rStatusRequest\x12\x10\n" +
+	"\x03own\x18\x01 \x01(\bR\x03own\"\xae\b\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -6152,9 +6243,14 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"unanswered\x12\x1d\n" +
 	"\n" +
 	"disks_full\x18H \x01(\bR\tdisksFull\x12%\n" +
-	"\x0fdisks_full_in_s\x18I \x01(\x04R\fdisksFullInSB\f\n" +
+	"\x0fdisks_full_in_s\x18I \x01(\x04R\fdisksFullInS\x125\n" +
+	"\btroubles\x18Z \x03(\v2\x19.kestrel.v1.MemberTroubleR\btroublesB\f\n" +
 	"\n" +
-	"_tolerates\"\xa6\x03\n" +
+	"_tolerates\"N\n" +
+	"\rMemberTrouble\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12\x15\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\xa6\x03\n" +
 	"\rArchiveStatus\x12\x15\n" +
 	"\x06lag_ms\x18\x01 \x01(\x04R\x05lagMs\x12(\n" +
 	"\x10keep_from_height\x18\x02 \x01(\x04R\x0ekeepFromHeight\x12\x18\n" +
@@ -6187,7 +6283,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\ascrub_s\x18\v \x01(\x04R\x06scrubS\"@\n" +
 	"\bStoreAsk\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\tR\acommand\"\xd8\x01\n" +
+	"\acommand\x18\x02 \x01(\tR\acommand\"\xef\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05alive\x18\x02 \x01(\bR\x05alive\x12\x1c\n" +
@@ -6197,7 +6293,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\rholds_through\x18\x05 \x01(\x04R\fholdsThrough\x12\x18\n" +
 	"\acurrent\x18\x06 \x01(\bR\acurrent\x12\x14\n" +
 	"\x05whole\x18\a \x01(\bR\x05whole\x12\x14\n" +
-	"\x05stuck\x18\b \x01(\bR\x05stuck\"N\n" +
+	"\x05stuck\x18\b \x01(\bR\x05stuck\x12\x15\n" +
+	"\x06age_ms\x18\t \x01(\x04R\x05ageMs\"N\n" +
 	"\bCampaign\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\fR\x05round\x12,\n" +
 	"\brecalled\x18\x02 \x03(\v2\x10.kestrel.v1.SeatR\brecalled\".\n" +
@@ -6312,7 +6409,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -6373,22 +6470,23 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*Member)(nil),               // 56: kestrel.v1.Member
 	(*StatusRequest)(nil),        // 57: kestrel.v1.StatusRequest
 	(*StatusResponse)(nil),       // 58: kestrel.v1.StatusResponse
-	(*ArchiveStatus)(nil),        // 59: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),          // 60: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),             // 61: kestrel.v1.StoreAsk
-	(*Peer)(nil),                 // 62: kestrel.v1.Peer
-	(*Campaign)(nil),             // 63: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 64: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 65: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 66: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 67: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 68: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 69: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 70: kestrel.v1.ShutOutResponse
-	(*ActionsRequest)(nil),       // 71: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 72: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 73: kestrel.v1.Action
-	nil,                          // 74: kestrel.v1.TraceResponse.OthersEntry
+	(*MemberTrouble)(nil),        // 59: kestrel.v1.MemberTrouble
+	(*ArchiveStatus)(nil),        // 60: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),          // 61: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),             // 62: kestrel.v1.StoreAsk
+	(*Peer)(nil),                 // 63: kestrel.v1.Peer
+	(*Campaign)(nil),             // 64: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 65: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 66: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 67: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 68: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 69: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 70: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 71: kestrel.v1.ShutOutResponse
+	(*ActionsRequest)(nil),       // 72: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 73: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 74: kestrel.v1.Action
+	nil,                          // 75: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -6405,7 +6503,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 11: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 12: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 13: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	74, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	75, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 15: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	34, // 16: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 17: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -6423,63 +6521,64 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	56, // 29: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
 	3,  // 30: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
 	56, // 31: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	62, // 32: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	63, // 33: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	59, // 34: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	60, // 35: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	61, // 36: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	64, // 37: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 38: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	73, // 39: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 40: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 41: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 42: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 43: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 44: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 45: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 46: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	35, // 47: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	30, // 48: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	38, // 49: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	40, // 50: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	42, // 51: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	44, // 52: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	46, // 53: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	48, // 54: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	50, // 55: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	54, // 56: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	57, // 57: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	65, // 58: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	67, // 59: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	69, // 60: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	71, // 61: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	8,  // 62: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 63: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 64: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 65: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 66: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 67: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 68: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	37, // 69: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 70: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	39, // 71: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	41, // 72: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	43, // 73: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	45, // 74: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	47, // 75: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	49, // 76: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	53, // 77: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	55, // 78: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	58, // 79: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	66, // 80: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	68, // 81: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	70, // 82: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	72, // 83: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	62, // [62:84] is the sub-list for method output_type
-	40, // [40:62] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	63, // 32: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	64, // 33: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	60, // 34: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	59, // 35: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
+	61, // 36: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	62, // 37: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	65, // 38: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 39: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	74, // 40: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 41: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 42: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 43: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 44: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 45: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 46: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 47: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	35, // 48: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	30, // 49: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	38, // 50: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	40, // 51: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	42, // 52: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	44, // 53: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	46, // 54: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	48, // 55: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	50, // 56: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	54, // 57: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	57, // 58: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	66, // 59: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	68, // 60: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	70, // 61: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	72, // 62: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	8,  // 63: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 64: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 65: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 66: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 67: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 68: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 69: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	37, // 70: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 71: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	39, // 72: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	41, // 73: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	43, // 74: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	45, // 75: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	47, // 76: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	49, // 77: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	53, // 78: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	55, // 79: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	58, // 80: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	67, // 81: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	69, // 82: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	71, // 83: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	73, // 84: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	63, // [63:85] is the sub-list for method output_type
+	41, // [41:63] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -6492,14 +6591,14 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[53].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[54].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[55].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   70,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

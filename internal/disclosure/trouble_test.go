@@ -1,12 +1,11 @@
 package disclosure
 
 import (
-	"errors"
 	"syscall"
 	"testing"
 	"time"
 
-	"example.com/kestrel/internal/lab/knownbug"
+	"example.com/kestrel/internal/pace"
 )
 
 func TestEveryKeeperKnowsOfATroubleWhileItLasts(t *testing.T) {
@@ -15,7 +14,7 @@ func TestEveryKeeperKnowsOfATroubleWhileItLasts(t *testing.T) {
 		want := func(trouble string) {
 			t.Helper()
 			for _, keeper := range []string{"n1", "n2", "n3"} {
-				if got := w.node(keeper).TroubleOf(n.config.Credentials.Key); got != trouble {
+				if got, _ := w.node(keeper).TroubleOf(n.config.Credentials.Key); got != trouble {
 					t.Errorf("%s says that n6 %q, want %q", keeper, got, trouble)
 				}
 			}
@@ -36,16 +35,19 @@ func TestEveryKeeperKnowsOfATroubleWhileItLasts(t *testing.T) {
 	})
 }
 
-// The status is healthy unless a keeper knows of a trouble.
-func TestKnownBugTheStatusIsHealthyAtTheStartOfAReplicasFault(t *testing.T) {
-	var broken error
+// The status is healthy unless a keeper knows of a trouble. The time is simulated.
+func TestANodeTellsOfATroubleAtOnce(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.node("n6")
+		key := n.config.Credentials.Key
 		n.lacksEntries.Store(true)
-		time.Sleep(25 * time.Second)
-		if w.node("n1").TroubleOf(n.config.Credentials.Key) == "" {
-			broken = errors.New("after 25 s the keeper knows of no trouble")
+		if own, age := n.TroubleOf(key); own != LacksEntries || age != 0 {
+			t.Errorf("the node itself says %q, as of %v ago", own, age)
+		}
+		const wait = pace.SlowestRetry + 100*time.Millisecond
+		time.Sleep(wait)
+		if told, age := w.node("n1").TroubleOf(key); told != LacksEntries || age <= 0 || age > wait {
+			t.Errorf("the keeper says %q, as of %v ago", told, age)
 		}
 	})
-	knownbug.Expect(t, broken, "knows of no trouble")
 }

@@ -11,7 +11,8 @@ import (
 
 // advise says what an operator can do about a status. docs/operate/runbook.md has the whole procedures.
 // It also reports whether all that is unhealthy is work that the cluster is getting on with.
-func advise(s *admin.Status, view *api.StatusResponse) (advice []string, working bool) {
+func advise(s *admin.Status, verdict *Verdict) (advice []string, working bool) {
+	view := verdict.StatusResponse
 	metEra := slices.ContainsFunc(s.Problems, func(problem string) bool { return strings.HasPrefix(problem, api.OtherEraWarning) })
 	if s.Fork && metEra {
 		return []string{
@@ -36,7 +37,7 @@ func advise(s *admin.Status, view *api.StatusResponse) (advice []string, working
 	if s.Healthy || s.Leader != s.Node { // only the leader knows who is down
 		return advice, false
 	}
-	advice = slices.Concat(advice, adviseRoom(s), adviseMembers(s), adviseVouch(view))
+	advice = slices.Concat(advice, adviseRoom(s), adviseMembers(s, verdict.faulty), adviseVouch(view))
 	if len(advice) > 0 {
 		return advice, false
 	} else if !view.GetRoutine() {
@@ -45,32 +46,35 @@ func advise(s *admin.Status, view *api.StatusResponse) (advice []string, working
 	return []string{"Wait: every member that is needed is up, and is getting on. Stop no node until the cluster is healthy."}, true
 }
 
-// adviseMembers has a cure for each member that should have a role, and is down, barred or stuck.
-func adviseMembers(s *admin.Status) (advice []string) {
+// adviseMembers has a cure for each member that should have a role, and is down, barred or stuck. It replaces only the faulty.
+func adviseMembers(s *admin.Status, faulty map[string]bool) (advice []string) {
 	plan := newPlan(s)
 	for _, m := range s.Members {
-		var cure string
+		answered := m.Heard != nil && m.Heard.By == ""
+		var look string
 		switch {
 		case !m.Acceptor && !m.Matchmaker:
 			continue
 		case m.Barred:
-			cure = fmt.Sprintf("The key of %s is barred, so ", m.Name)
+			look = "Ask again whether the key of " + m.Name + " is barred"
+		case (m.Heartbeat == nil || !m.Heartbeat.Alive) && answered:
+			look = fmt.Sprintf("Look at why %s does not hear %s, which is up", s.Node, m.Name)
 		case m.Heartbeat == nil || !m.Heartbeat.Alive:
-			cure = fmt.Sprintf("Start %s, or ", m.Name)
+			look = "Start " + m.Name
 		case m.Heartbeat.Stuck:
-			cure = fmt.Sprintf("Look at the log, the disk and the link of %s, or ", m.Name)
+			look = "Look at the log, the disk and the link of " + m.Name
 		default:
 			continue
 		}
-		switch spare := plan.replace(m); {
-		case spare != "":
-			cure += fmt.Sprintf("replace it: kestrel member replace %s=%s", m.Name, spare)
-		case len(plan.spares) > 0:
-			cure += "enrol and start another hospital's spare to replace it: each that is up would give its hospital most of the seats."
+		switch {
+		case !faulty[m.Name]:
+			advice = append(advice, fmt.Sprintf("%s. Do not replace %s on this status: it has only the word of %s.", look, m.Name, s.Node))
+			continue
+		case m.Barred:
+			advice = append(advice, fmt.Sprintf("The key of %s is barred, so %s", m.Name, plan.advise(m)))
 		default:
-			cure += "enrol and start a spare to replace it."
+			advice = append(advice, look+", or "+plan.advise(m))
 		}
-		advice = append(advice, cure)
 		for _, old := range s.Members {
 			alive := old.Heartbeat != nil && old.Heartbeat.Alive
 			if old.Successor == m.Name && old.Standing == "leaving" && !old.Barred && alive {
@@ -79,6 +83,17 @@ func adviseMembers(s *admin.Status) (advice []string) {
 		}
 	}
 	return advice
+}
+
+// advise uses up a spare for a member, and says how to replace that member.
+func (p *plan) advise(m admin.Member) string {
+	switch spare := p.replace(m); {
+	case spare != "":
+		return fmt.Sprintf("replace it: kestrel member replace %s=%s", m.Name, spare)
+	case len(p.spares) > 0:
+		return "enrol and start another hospital's spare to replace it: each that is up would give its hospital most of the seats."
+	}
+	return "enrol and start a spare to replace it."
 }
 
 func adviseVouch(view *api.StatusResponse) []string {

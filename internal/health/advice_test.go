@@ -25,7 +25,9 @@ func TestTheStatusSaysToWaitOnlyForRoutineWorkThatCanFinish(t *testing.T) {
 			Peers:   []*api.Peer{{Name: "new", Alive: true}},
 		}
 		c.change(view)
-		status := Describe(view)
+		verdict := OneWord(view)
+		verdict.faulty["new"] = true
+		status := verdict.Describe()
 		if len(status.Advice) != 1 || !strings.HasPrefix(status.Advice[0], c.advice) || status.Working != (c.advice == "Wait") {
 			t.Errorf("when %s, the advice is %q, and working is %v", name, status.Advice, status.Working)
 		}

@@ -5,7 +5,8 @@
 //   - that there is a quorum from most acceptors, of two hospitals, or from a block that follows its own nonce;
 //   - that the log has forked only from a proof; and who is convicted only from a proof that two hospitals say is still to be dealt with;
 //   - that a node leads only if another hospital's node names it, with the same groups, and its acceptors are the charter's;
-//   - that the cluster is healthy from such a leader or from two hospitals, and only if two are fresh and every seated member has answered for itself.
+//   - that the cluster is healthy from such a leader or from two hospitals, and only if two are fresh and every seated member has answered for itself;
+//   - that a member should be replaced only from that member, or from two hospitals that have seen its fault themselves (members.go).
 //
 // Followers repeat their leader's verdict, so only their own answers can check it. Those also bound how many more failures it can take.
 //
@@ -17,6 +18,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -32,6 +34,7 @@ type Report struct {
 	From   *enrol.Identity
 	Status *api.StatusResponse
 	Proofs ledger.Verdict
+	At     time.Time // when it came
 
 	ProvedFresh bool
 	ProvedFork  bool // in the latest era that the client knows
@@ -43,8 +46,9 @@ type Report struct {
 
 // Reports are the answers to one call for the status, and what the client's latest charter says of who gave them.
 type Reports struct {
-	All     []*Report
-	Lineage *ledger.Lineage
+	All       []*Report
+	Lineage   *ledger.Lineage
+	Unreached map[string]bool // the names of those that the client has asked, and that have not answered
 
 	EnoughHospitals   func() int                   // that must agree
 	AcceptorHospitals func([]*enrol.Identity) int  // counts the hospitals of the acceptors among the nodes
@@ -118,7 +122,7 @@ func (rs *Reports) merit(r *Report) []uint64 {
 }
 
 // Judge returns the best report, less what is not borne out. It is settled if that is a leader's, convicts no one, and all of it stands.
-func (rs *Reports) Judge() (_ *api.StatusResponse, settled bool) {
+func (rs *Reports) Judge() (_ *Verdict, settled bool) {
 	best := slices.MaxFunc(rs.All, func(a, b *Report) int { return slices.Compare(rs.merit(a), rs.merit(b)) })
 	s := proto.CloneOf(best.Status)
 	s.Fresh = rs.Fresh(best)
@@ -144,7 +148,11 @@ func (rs *Reports) Judge() (_ *api.StatusResponse, settled bool) {
 			s.Problems = append(s.Problems, r.Name+" says that the log has forked, and has shown no proof of that in this era")
 		}
 	}
-	return s, settled
+	verdict := newVerdict(s)
+	open := rs.judgeClaims(verdict)
+	rs.takeOwnWords(verdict)
+	rs.addTroubles(verdict)
+	return verdict, settled && !open
 }
 
 // canVote reports whether a node, by its own word, has neither halted nor restarted since it got its seats, and is not cut off from the leader.

@@ -38,7 +38,7 @@ func TestNodesThatAnotherEraHasHaltedAreNotCalledDown(t *testing.T) {
 			},
 		}
 		verdict, _ := reports.Judge()
-		if advice := Describe(verdict).Advice; !strings.Contains(advice[len(advice)-1], c.advice) {
+		if advice := verdict.Describe().Advice; !strings.Contains(advice[len(advice)-1], c.advice) {
 			t.Errorf("when %s, the advice is %q", name, advice)
 		}
 	}

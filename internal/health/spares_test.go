@@ -28,7 +28,11 @@ func TestTheStatusAdvisesNoSpareThatWouldGiveAHospitalMostSeats(t *testing.T) {
 				view.Spares = append(view.Spares, name)
 			}
 		}
-		advice := Describe(view).Advice
+		verdict := OneWord(view)
+		for _, p := range view.Peers {
+			verdict.faulty[p.Name] = !p.Alive
+		}
+		advice := verdict.Describe().Advice
 		for i, want := range c.advice {
 			if len(advice) != len(c.advice) || !strings.Contains(advice[i], want) {
 				t.Errorf("with seats %s and spares %s, the advice is %q, want %q", c.seats, c.spares, advice, want)

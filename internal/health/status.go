@@ -2,6 +2,7 @@ package health
 
 import (
 	"strings"
+	"time"
 	"unicode"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -11,8 +12,12 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// Describe turns a status into its public form, with advice.
-func Describe(s *api.StatusResponse) *admin.Status {
+// Describe turns one node's status into its public form.
+func Describe(s *api.StatusResponse) *admin.Status { return OneWord(s).Describe() }
+
+// Describe turns a verdict into its public form, with advice.
+func (v *Verdict) Describe() *admin.Status {
+	s := v.StatusResponse
 	list := func(names []string) []string { return append([]string{}, names...) } // never null in JSON
 	status := &admin.Status{
 		Node: s.GetNode(), Fresh: s.GetFresh(), Healthy: s.GetHealthy(), Problems: list(s.GetProblems()), Tolerates: -1,
@@ -45,14 +50,25 @@ func Describe(s *api.StatusResponse) *admin.Status {
 			Standing:  strings.ToLower(strings.TrimPrefix(m.GetStanding().String(), "STANDING_")),
 			Successor: m.GetSuccessor(), Heartbeat: heartbeats[m.GetName()],
 			Scoped: m.GetScoped(), Version: m.GetVersion(), Protocol: ledger.Protocol(m.GetProtocol()),
+			Heard: v.heard(m.GetName()),
 		})
 	}
 	status.Archive = describeArchive(s.GetArchive())
 	if s.Tolerates != nil {
 		status.Tolerates = int(s.GetTolerates())
 	}
-	status.Advice, status.Working = advise(status, s)
+	status.Advice, status.Working = advise(status, v)
 	return status
+}
+
+// heard says who last heard from a member: this client if it has, and otherwise the node whose status this is.
+func (v *Verdict) heard(name string) *admin.Heard {
+	if at, answered := v.answeredAt[name]; answered {
+		return &admin.Heard{AgeSeconds: time.Since(at).Seconds()}
+	} else if p := peerNamed(v.StatusResponse, name); p != nil {
+		return &admin.Heard{By: v.GetNode(), AgeSeconds: float64(p.GetAgeMs())/1000 + time.Since(v.answeredAt[v.GetNode()]).Seconds()}
+	}
+	return nil
 }
 
 // MakePrintable takes out of a message whatever could steer a terminal.

@@ -162,7 +162,11 @@ func (f forwarder) Members(ctx context.Context, req *api.MembersRequest) (*api.M
 
 // Status needs the leader's verdict on this moment, which the relay would bring too late.
 func (f forwarder) Status(ctx context.Context, req *api.StatusRequest) (*api.StatusResponse, error) {
-	if !f.relayed() {
+	if req.Own {
+		res := &api.StatusResponse{Node: f.credentials.Name}
+		f.statuses.addOwnTrouble(res)
+		return res, nil
+	} else if !f.relayed() {
 		res, err := f.statuses.Status(ctx, req)
 		if err == nil {
 			f.statuses.addTroubles(res)
@@ -181,6 +185,7 @@ func (f forwarder) Status(ctx context.Context, req *api.StatusRequest) (*api.Sta
 	res.Node = f.credentials.Name
 	res.Campaign = nil
 	res.Problems = append(res.Problems, ownProblems(f.node.Status())...)
+	f.statuses.addOwnTrouble(res)
 	return res, nil
 }
 

@@ -163,7 +163,8 @@ func (s *statusServer) describe(status *paxos.Status) *api.StatusResponse {
 			res.Peers = append(res.Peers, &api.Peer{
 				Name: m.Name(), Alive: p.Alive, Committed: uint64(p.Committed),
 				HoldsFrom: uint64(p.Holding.From), HoldsThrough: uint64(p.Holding.Through),
-				Current: status.Current(m.Key()), Whole: status.Whole(m.Key()), Stuck: p.Stuck,
+				Current: status.Current(m.Key()), Whole: status.Whole(m.Key()), AgeMs: uint64(p.Age.Milliseconds()),
+				Stuck: p.Stuck || p.Unfit && m.Key() == status.Seat.Node,
 			})
 		}
 	}

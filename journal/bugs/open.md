@@ -40,11 +40,11 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | A lost segment can hide entries before it | no fix is possible, as shown | [Two logs can leave the same archive. Earlier rounds are now linked](archive/bug-lost-segment-hid-earlier-entries.md#what-is-left) |
 | Former founders' keys can feign a quorum | no fix is possible, as shown | [The client gets the same bytes as from a true quorum](status/bug-status-was-one-nodes-word.md#why-no-fix-is-possible-for-most-founders-keys) |
 | A machine that is resumed twice is convicted | tried, and failed | [Convicting only with a fork let liars go free](blame/bug-restored-node-named.md#what-cannot-be-closed) |
-| The status can miss a cut link | partly fixed | [Fixed if both ends report it](status/bug-status-missed-a-cut-between-followers.md). The rest was not tried |
+| The status can miss a cut link | fixed | [One end's word is enough](status/bug-status-missed-a-cut-between-followers.md#one-ends-word) |
 | The last copy of the sets of patients is believed | only reasoned about | [Another fix caused it. A hash in the log needs a new format](scopes/bug-last-copy-of-the-sets.md#what-is-left) |
 | A revocation can take the last sound copy | fixed | [By a second store](keys/bug-revocation-took-a-replicas-last-copy.md) |
-| The status can blame a sound node | only reasoned about | [A second hospital would repeat the leader](status/bug-status-was-one-nodes-word.md) |
-| The status is healthy for the first 30 s of a replica's fault | tried, and failed | [Telling at once left 1 s. It was not kept, since its cost under load was not measured](storage/bug-healthy-beside-a-replicas-problems.md#telling-at-once) |
+| The status can blame a sound node | fixed | [Advice takes the node's word, or two hospitals'](status/bug-status-blamed-a-sound-node.md) |
+| The status is healthy for the first 30 s of a replica's fault | fixed | [It tells at once, and `--wait` asks it](storage/bug-healthy-beside-a-replicas-problems.md#telling-at-once) |
 
 ## One key can do too much
 

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/kestrel/internal/consensus/paxos"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
 
@@ -78,7 +76,7 @@ func TestWhatOneMemberSaysOfItsLinksCostsOnlyItsOwnSeat(t *testing.T) {
 	liar := s.followers()[0]
 	s.Run(paxos.CutAfter)
 	liar.unanswered(s.Members()...)
-	s.wantTolerance(3, true)
+	s.wantTolerance(2, false)
 
 	for _, m := range s.Members() { // it answers no pings either
 		if m != liar {
@@ -121,16 +119,10 @@ func TestACutLinkToAMatchmakerCounts(t *testing.T) {
 	}
 }
 
-// One end's word is not taken, or a liar could have any link called cut.
-func TestKnownBugALiarHidesACutLinkOfItsOwn(t *testing.T) {
+func TestALiarCannotHideACutLinkOfItsOwn(t *testing.T) {
 	s := tell(t, Options{Acceptors: 3})
 	liar, honest := s.followers()[0], s.followers()[1]
 	s.Run(paxos.CutAfter)
 	honest.unanswered(liar)
-	s.Run(time.Second)
-	var broken error
-	if s.Leader().Status().Tolerates() == 1 {
-		broken = errors.New("it can still take one failure")
-	}
-	knownbug.Expect(t, broken, "one failure")
+	s.wantTolerance(0, false)
 }

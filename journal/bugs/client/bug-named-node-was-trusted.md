@@ -9,7 +9,7 @@
 |---|---|
 | a lookup, or a scoped read | that node is asked first, and then others, as if none were named |
 | a filtered read | the client checks the outlines |
-| "these entries are gone" | a second hospital must agree. If it has the entries, the read goes on there |
+| "these entries are gone" | a second hospital must agree. If it has the entries, the call fails as unavailable. To read on there would hide the named node's fault from whoever examines it |
 | a writer's last entry, and the records of access | two hospitals |
 | "your resend conflicts", with no receipt | the outcome is unknown, since a tied packer has no second node to ask |
 

@@ -35,3 +35,4 @@ The status, and operators' commands. These causes recur:
 - [The status was the quickest node's word](bug-status-was-one-nodes-word.md)
 - [With `--node`, one node could call an operator's command done, and keep it](bug-named-node-keeps-a-command.md)
 - [The status was never healthy once a replica was a matchmaker](bug-replica-as-matchmaker.md)
+- [A leader could have the status advise replacing a sound node](bug-status-blamed-a-sound-node.md)

@@ -15,7 +15,14 @@ No message has a new field, and nothing but the status acts on the list. A leade
 While a member is silent, each acceptor has room for three problems of its own, and not four. A matchmaker that is no acceptor answers four pings a second from each acceptor.
 
 **Limits.** A cut shows after about 7 s. It is hidden again for 6 s after a change of leader, or after either end restarts, and for longer where long round trips stretch the timeouts.
-The list holds about 225 bytes of names. Links beyond that are not counted, and nor is one whose end lies or runs an older build (`TestKnownBugALiarHidesACutLinkOfItsOwn`).
+The list holds about 225 bytes of names. Links beyond that are not counted.
+
+## One end's word
+
+At first a link between acceptors counted only if both ends named it, so that a liar could not have links called cut. But a liar could then hide one of its own, and the log took one failure fewer than the status said.
+The caution bought nothing. The count leaves out one end of each link, and every link that a liar names has the liar at one end. So it costs its own seat and no other, as its silence would.
+
+One end's word is now enough (`TestALiarCannotHideACutLinkOfItsOwn`). In `TestWhatOneMemberSaysOfItsLinksCostsOnlyItsOwnSeat`, a member that names everyone used to cost nothing, and now costs exactly one seat.
 
 ## The count took exponential time
 

@@ -19,7 +19,7 @@ the proof of any node that has said so, for up to 5 s (`TestALiveBranchCannotOut
 **The cost.** A healthy status waits for the slowest seated member, for up to 5 s. From where a member's client port cannot be reached, the status is not healthy, and says why;
 `--node` still gives one node's word.
 
-**What is left.** A lying leader could still hide that a member lacks history, which is [now fixed](bug-leader-hid-a-short-copy.md). The list of problems, the table of members and the advice are the word of the node that the last line names (`TestKnownBugALeaderCanHaveTheStatusBlameASoundNode`).
+**What is left.** A lying leader could still hide that a member lacks history, which is [now fixed](bug-leader-hid-a-short-copy.md). The list of problems, the table of members and the advice were the word of the node that the last line names, which is [now fixed too](bug-status-blamed-a-sound-node.md).
 A second hospital's agreement would add nothing, since followers repeat their leader. Nor does a member's answer to the client show that it answers the leader.
 
 **A second wait.** Just after a replacement the client learnt of the newcomer only from the first status, and asked it then. That took a second in place of half of one,

@@ -9,14 +9,25 @@
 **Fix.** A replica tells them in the same way, of the faults that count against an acceptor: a problem with the archive, entries that it cannot copy, or a hung disk.
 A warning, such as of a certificate that will expire, counts for neither. To count those would have kept a log unhealthy for weeks.
 
-**Cost.** The status says so only after half a minute (`TestKnownBugTheStatusIsHealthyAtTheStartOfAReplicasFault`), which leaves a replica time to get over a fault of the cluster. Until one hospital mends or stops its replica, `status --wait` holds up every hospital's rolling upgrade.
+**Cost.** Until one hospital mends or stops its replica, `status --wait` holds up every hospital's rolling upgrade.
 
 **Test.** `TestTheStatusIsNotHealthyWhileAReplicaHasALastingFault`.
 
 ## Telling at once
 
-**Tried.** `troubleAfter` was set to 0. The expected failure then no longer showed, and `TestEveryKeeperKnowsOfATroubleWhileItLasts` still passed. So did the test above, on real processes, in 1.9 s.
-In simulated time a keeper knew of a fault after 1 s, since a node looks once a second. A fault of 2 s was reported for 1.9 s.
+A node used to wait half a minute before it told, to leave it time to get over a fault of the cluster. For that long the status was wrong, and a roll could go on.
+To tell at once had been tried, and left 1 s, since a node looks once a second. It was not kept then, because it only shortened the wrong answer.
 
-**Not kept.** It shortens the wrong answer and does not end it. It also lets any passing trouble of a replica, a scoped node or a node's records make the whole log unhealthy.
-What that does to rolling upgrades and to the fault tests under load was not measured. Nothing that was run speaks against the change, so it is worth a full run of those.
+| Option | Verdict |
+|---|---|
+| Look more often | Shortens the window, and wakes a thousand idle nodes to do it |
+| Have every status ask every replica | A monitor that polls would make a thousand connections each time |
+| **Tell at once, show the age, and have `--wait` ask** | Chosen. The plain status says how old its word is. The one that gates a roll has no window |
+
+A replica's usual status is passed on to an acceptor, commits a block and lists every member. A thousand of those would be a million rows.
+So `--wait` sends `own`, which a node answers from memory. It asks only once all else is healthy, and asks all at once, so silent ones cost one timeout of 2 s between them.
+It takes the addresses that two hospitals list, so a leader can neither hide a replica nor send the client elsewhere. A trouble that two hospitals were told of counts even if the leader leaves it out.
+
+**Cost.** A passing trouble makes the log unhealthy for as long as it lasts. A replica that does not answer counts for nothing, as before: it may be behind its hospital's firewall.
+
+**Tests.** `TestANodeTellsOfATroubleAtOnce`, `TestAThoroughStatusAsksAThousandReplicasAtOnce`, `TestALeaderCannotHideATroubleThatTwoHospitalsWereToldOf`.

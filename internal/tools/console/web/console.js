@@ -55,7 +55,7 @@ function condition(s, m) {
   }
   if (s.fresh && m.gateway_only) return s.silent_replicas.includes(m.name) ? ["bad", "down"] : ["good", "up"];
   if (!m.heartbeat && (s.node !== s.leader || m.gateway_only || m.replica)) return ["", "unknown"];
-  if (!m.heartbeat?.alive) return ["bad", "down"];
+  if (!m.heartbeat?.alive) return m.heard && !m.heard.by ? ["bad", "up, but not heard"] : ["bad", "down"];
   if (s.spares.includes(m.name)) return ["good", "idle"];
   if (m.heartbeat.stuck) return ["bad", "stuck"];
   if (!m.heartbeat.current) return ["warn", "restarted"];

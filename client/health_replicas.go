@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/health"
+)
+
+// A relayed member is a replica, a scoped node or a gateway-only node, at the address that a status gives.
+type relayedMember struct{ name, address string }
+
+// relayedMembers lists those that serve, by the statuses of two hospitals. So no one node can hide one, or send the client elsewhere.
+func (rs *reports) relayedMembers() (members []relayedMember) {
+	d := rs.client.nodes
+	listers := map[relayedMember][]*enrol.Identity{}
+	for _, r := range rs.all {
+		for _, m := range r.value.GetMembers() {
+			if relayed(m) && m.GetStanding() == api.Standing_STANDING_SERVING && !m.GetBarred() && m.GetClientAddress() != "" {
+				member := relayedMember{m.GetName(), m.GetClientAddress()}
+				listers[member] = append(listers[member], r.From)
+			}
+		}
+	}
+	for member, nodes := range listers {
+		if d.acceptorHospitals(nodes) >= d.enoughHospitals() {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// askRelayed asks each member with no seat about itself, all at once. So any number of silent ones cost one timeout.
+// A node answers from memory. One that does not answer counts for nothing: the log does not need it, and it may be behind its hospital's firewall.
+func (rs *reports) askRelayed(ctx context.Context, verdict *health.Verdict) {
+	timeout := asideTimeout
+	for _, r := range rs.all {
+		if r.value.GetFresh() {
+			timeout = max(timeout, min(2*r.took, attemptTimeout))
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx) // which closes the connections
+	defer cancel()
+	quiet := time.AfterFunc(timeout, cancel)
+	defer quiet.Stop()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, m := range rs.relayedMembers() {
+		calls.Go(func() {
+			own, err := rs.client.newLink(ctx, m.address, m.name).Status(ctx, &api.StatusRequest{Own: true})
+			if err != nil {
+				return
+			}
+			health.MakePrintable(own.ProtoReflect())
+			mu.Lock()
+			defer mu.Unlock()
+			verdict.TakeAnswer(m.name, own, time.Now())
+			rs.answered()
+			quiet.Reset(timeout) // a thousand handshakes can take a small machine longer than that
+		})
+	}
+	calls.Wait()
+}
