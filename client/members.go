@@ -100,6 +100,12 @@ func (d *directory) seat(charter *ledger.Charter) {
 	d.review()
 }
 
+func (d *directory) latestCharter() *ledger.Charter {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.charter
+}
+
 // enoughHospitals returns how many must agree: two, unless the whole cluster is one hospital's.
 func (d *directory) enoughHospitals() int {
 	d.mu.Lock()

@@ -90,7 +90,7 @@ docs/use/hl7.md has the fields and the acknowledgements.`,
 	flags.DurationVar(&f.out.RetryEvery, "retry-every", hl7.DefaultRetryEvery, "how often to try the messages that the listener has not taken")
 	flags.StringVar(&f.metrics, "metrics", "", "serve Prometheus metrics at this `HOST:PORT`")
 	f.addFlags(cmd)
-	return withClient(cmd, func(c *client.Client, _ []string) error { return f.run(cmd, c) })
+	return withBridgeClient(cmd, func(c *client.Client, _ []string) error { return f.run(cmd, c) })
 }
 
 func (f *bridgeFlags) check(cmd *cobra.Command) error {

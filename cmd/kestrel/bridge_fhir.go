@@ -50,7 +50,7 @@ docs/use/fhir.md has the requests and the answers.`,
 	flags.StringVar(&f.bridge.BaseURL, "base-url", "", "the `URL` at which clients reach /fhir through a proxy (default: from each request)")
 	flags.StringVar(&f.metrics, "metrics", "", "serve Prometheus metrics at this `HOST:PORT`")
 	f.addFlags(cmd)
-	return withClient(cmd, func(c *client.Client, _ []string) error { return f.run(cmd, c) })
+	return withBridgeClient(cmd, func(c *client.Client, _ []string) error { return f.run(cmd, c) })
 }
 
 func (f *fhirFlags) check() error {

@@ -73,7 +73,16 @@ func warnOfExpiry(cmd *cobra.Command, profile *client.Profile) {
 // withClient makes cmd a client command: it adds their flags, connects before
 // run, and gives run's error its exit code.
 func withClient(cmd *cobra.Command, run func(c *client.Client, args []string) error) *cobra.Command {
-	var flags clientFlags
+	return withOptions(cmd, client.Options{}, run)
+}
+
+// withBridgeClient is withClient for a command whose own callers keep no evidence.
+func withBridgeClient(cmd *cobra.Command, run func(c *client.Client, args []string) error) *cobra.Command {
+	return withOptions(cmd, client.Options{Covered: true}, run)
+}
+
+func withOptions(cmd *cobra.Command, options client.Options, run func(c *client.Client, args []string) error) *cobra.Command {
+	flags := clientFlags{options: options}
 	flags.add(cmd)
 	evidence := cmd.Flags().String("evidence", "", "add the evidence for all that is verified to this bundle `FILE`, and require the log that it shows")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {

@@ -208,6 +208,9 @@ const (
 	Confirm_CONFIRM_AS_KNOWN Confirm = 1
 	// Wait up to half a second for heads that are as high as the headers seen.
 	Confirm_CONFIRM_SOON Confirm = 2
+	// Send a head of another hospital than the caller's, as soon as one is as high as the headers seen. A node of another hospital
+	// waits up to half a second for its own disk. A node of the caller's asks an acceptor, and sends only heads and a descent.
+	Confirm_CONFIRM_ELSEWHERE Confirm = 3
 )
 
 // Enum value maps for Confirm.
@@ -216,11 +219,13 @@ var (
 		0: "CONFIRM_UNSPECIFIED",
 		1: "CONFIRM_AS_KNOWN",
 		2: "CONFIRM_SOON",
+		3: "CONFIRM_ELSEWHERE",
 	}
 	Confirm_value = map[string]int32{
 		"CONFIRM_UNSPECIFIED": 0,
 		"CONFIRM_AS_KNOWN":    1,
 		"CONFIRM_SOON":        2,
+		"CONFIRM_ELSEWHERE":   3,
 	}
 )
 
@@ -1938,7 +1943,9 @@ type ReadRequest struct {
 	AfterBlock string `protobuf:"bytes,11,opt,name=after_block,json=afterBlock,proto3" json:"after_block,omitempty"`
 	// With spans, and in place of origin, key and selections: send every block's outline, and the entries that this picks.
 	// The outlines show whether any is left out. A node of protocol version 6 ignores it, and sends every entry.
-	Outlined      *Filter `protobuf:"bytes,12,opt,name=outlined,proto3" json:"outlined,omitempty"`
+	Outlined *Filter `protobuf:"bytes,12,opt,name=outlined,proto3" json:"outlined,omitempty"`
+	// If set, 32 random bytes. The read is then fresh, and its first response has the proof. A node of an earlier release gives none.
+	Nonce         []byte `protobuf:"bytes,20,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2057,6 +2064,13 @@ func (x *ReadRequest) GetOutlined() *Filter {
 	return nil
 }
 
+func (x *ReadRequest) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
 // A Filter picks the entries from one hospital, or with one key's hash, or both. An empty field picks any.
 type Filter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2139,7 +2153,9 @@ type ReadResponse struct {
 	// With outlined: the entries that are picked, unless the span has their packs' bodies.
 	Proved *ProvedEntries `protobuf:"bytes,12,opt,name=proved,proto3" json:"proved,omitempty"`
 	// Set if the caller is scoped: its hospital. The response leaves out the entries that this hospital is not owed.
-	Scope         *string `protobuf:"bytes,13,opt,name=scope,proto3,oneof" json:"scope,omitempty"`
+	Scope *string `protobuf:"bytes,13,opt,name=scope,proto3,oneof" json:"scope,omitempty"`
+	// In the first response, if the request had a nonce. End is at least the end of its commit.
+	Fresh         *NonceProof `protobuf:"bytes,20,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2256,6 +2272,13 @@ func (x *ReadResponse) GetScope() string {
 		return *x.Scope
 	}
 	return ""
+}
+
+func (x *ReadResponse) GetFresh() *NonceProof {
+	if x != nil {
+		return x.Fresh
+	}
+	return nil
 }
 
 // A Selection is the entries of a span that were picked, in order, each with its proof.
@@ -3477,6 +3500,61 @@ func (x *ReceiptResponse) GetReceipt() string {
 	return ""
 }
 
+// A NonceProof shows that a block was made after a nonce was drawn.
+type NonceProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded ledger.Commit.
+	Commit []byte `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	// An encoded ledger.NoncePath, from the nonce to the commit's first block.
+	NoncePath     []byte `protobuf:"bytes,2,opt,name=nonce_path,json=noncePath,proto3" json:"nonce_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NonceProof) Reset() {
+	*x = NonceProof{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NonceProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NonceProof) ProtoMessage() {}
+
+func (x *NonceProof) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NonceProof.ProtoReflect.Descriptor instead.
+func (*NonceProof) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *NonceProof) GetCommit() []byte {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *NonceProof) GetNoncePath() []byte {
+	if x != nil {
+		return x.NoncePath
+	}
+	return nil
+}
+
 type HeadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in ReadRequest, and on the node's word. A nonce does the same with proof.
@@ -3492,7 +3570,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3582,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3595,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -3570,7 +3648,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3660,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3673,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -3654,7 +3732,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3666,7 +3744,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3679,7 +3757,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -3711,7 +3789,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3801,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +3814,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 type LineageRequest struct {
@@ -3759,7 +3837,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +3849,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +3862,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -3836,7 +3914,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3848,7 +3926,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3861,7 +3939,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -3895,7 +3973,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3907,7 +3985,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,7 +3998,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *EvidenceRequest) GetPart() *EvidencePart {
@@ -3942,7 +4020,7 @@ type EvidencePart struct {
 
 func (x *EvidencePart) Reset() {
 	*x = EvidencePart{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3954,7 +4032,7 @@ func (x *EvidencePart) String() string {
 func (*EvidencePart) ProtoMessage() {}
 
 func (x *EvidencePart) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3967,7 +4045,7 @@ func (x *EvidencePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidencePart.ProtoReflect.Descriptor instead.
 func (*EvidencePart) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *EvidencePart) GetHeights() []*HeightRun {
@@ -3996,7 +4074,7 @@ type HeightRun struct {
 
 func (x *HeightRun) Reset() {
 	*x = HeightRun{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4008,7 +4086,7 @@ func (x *HeightRun) String() string {
 func (*HeightRun) ProtoMessage() {}
 
 func (x *HeightRun) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4021,7 +4099,7 @@ func (x *HeightRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRun.ProtoReflect.Descriptor instead.
 func (*HeightRun) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *HeightRun) GetLow() uint64 {
@@ -4050,7 +4128,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4062,7 +4140,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4075,7 +4153,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -4105,7 +4183,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4117,7 +4195,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4130,7 +4208,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -4166,7 +4244,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4178,7 +4256,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +4269,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -4271,7 +4349,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4283,7 +4361,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4296,7 +4374,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Member) GetName() string {
@@ -4428,7 +4506,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4440,7 +4518,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4453,7 +4531,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *StatusRequest) GetOwn() bool {
@@ -4532,7 +4610,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4544,7 +4622,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4557,7 +4635,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -4797,7 +4875,7 @@ type MemberTrouble struct {
 
 func (x *MemberTrouble) Reset() {
 	*x = MemberTrouble{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4809,7 +4887,7 @@ func (x *MemberTrouble) String() string {
 func (*MemberTrouble) ProtoMessage() {}
 
 func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4822,7 +4900,7 @@ func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTrouble.ProtoReflect.Descriptor instead.
 func (*MemberTrouble) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *MemberTrouble) GetName() string {
@@ -4873,7 +4951,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4885,7 +4963,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4898,7 +4976,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -5006,7 +5084,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5018,7 +5096,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5031,7 +5109,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *StoreStatus) GetName() string {
@@ -5122,7 +5200,7 @@ type StoreAsk struct {
 
 func (x *StoreAsk) Reset() {
 	*x = StoreAsk{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5134,7 +5212,7 @@ func (x *StoreAsk) String() string {
 func (*StoreAsk) ProtoMessage() {}
 
 func (x *StoreAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5147,7 +5225,7 @@ func (x *StoreAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
 func (*StoreAsk) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StoreAsk) GetHospital() string {
@@ -5186,7 +5264,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5198,7 +5276,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5211,7 +5289,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Peer) GetName() string {
@@ -5290,7 +5368,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5302,7 +5380,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5315,7 +5393,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -5343,7 +5421,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5355,7 +5433,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5368,7 +5446,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Seat) GetName() string {
@@ -5397,7 +5475,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5409,7 +5487,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5422,7 +5500,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -5448,7 +5526,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5460,7 +5538,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5473,7 +5551,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -5507,7 +5585,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5519,7 +5597,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5532,7 +5610,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -5550,7 +5628,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5562,7 +5640,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5575,7 +5653,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
 }
 
 type ShutOutRequest struct {
@@ -5590,7 +5668,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5602,7 +5680,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5615,7 +5693,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -5642,7 +5720,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5654,7 +5732,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5667,7 +5745,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -5688,7 +5766,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5700,7 +5778,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5713,7 +5791,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -5741,7 +5819,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5753,7 +5831,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5766,7 +5844,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -5815,7 +5893,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5827,7 +5905,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5840,7 +5918,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -6003,7 +6081,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\vconflicting\x18\x04 \x03(\x04R\vconflicting\x1a9\n" +
 	"\vOthersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xce\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe4\x02\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
@@ -6020,10 +6098,11 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"selections\x12\x1f\n" +
 	"\vafter_block\x18\v \x01(\tR\n" +
 	"afterBlock\x12.\n" +
-	"\boutlined\x18\f \x01(\v2\x12.kestrel.v1.FilterR\boutlined\"2\n" +
+	"\boutlined\x18\f \x01(\v2\x12.kestrel.v1.FilterR\boutlined\x12\x14\n" +
+	"\x05nonce\x18\x14 \x01(\fR\x05nonce\"2\n" +
 	"\x06Filter\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\x89\x03\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xb7\x03\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x10\n" +
@@ -6037,7 +6116,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"last_block\x18\v \x01(\tR\tlastBlock\x121\n" +
 	"\x06proved\x18\f \x01(\v2\x19.kestrel.v1.ProvedEntriesR\x06proved\x12\x19\n" +
-	"\x05scope\x18\r \x01(\tH\x00R\x05scope\x88\x01\x01B\b\n" +
+	"\x05scope\x18\r \x01(\tH\x00R\x05scope\x88\x01\x01\x12,\n" +
+	"\x05fresh\x18\x14 \x01(\v2\x16.kestrel.v1.NonceProofR\x05freshB\b\n" +
 	"\x06_scopeJ\x04\b\n" +
 	"\x10\vR\bera_from\"S\n" +
 	"\tSelection\x12\x16\n" +
@@ -6135,7 +6215,12 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fwith_lineage\x18\x02 \x01(\bR\vwithLineage\"+\n" +
 	"\x0fReceiptResponse\x12\x18\n" +
-	"\areceipt\x18\x01 \x01(\tR\areceipt\"|\n" +
+	"\areceipt\x18\x01 \x01(\tR\areceipt\"C\n" +
+	"\n" +
+	"NonceProof\x12\x16\n" +
+	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1d\n" +
+	"\n" +
+	"nonce_path\x18\x02 \x01(\fR\tnoncePath\"|\n" +
 	"\vHeadRequest\x12\x14\n" +
 	"\x05fresh\x18\x01 \x01(\bR\x05fresh\x12\x12\n" +
 	"\x04seen\x18\x02 \x03(\fR\x04seen\x12\x14\n" +
@@ -6352,11 +6437,12 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06Briefs\x12\x16\n" +
 	"\x12BRIEFS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eBRIEFS_ORIGINS\x10\x01\x12\x12\n" +
-	"\x0eBRIEFS_DIGESTS\x10\x02*J\n" +
+	"\x0eBRIEFS_DIGESTS\x10\x02*a\n" +
 	"\aConfirm\x12\x17\n" +
 	"\x13CONFIRM_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CONFIRM_AS_KNOWN\x10\x01\x12\x10\n" +
-	"\fCONFIRM_SOON\x10\x02*\x81\x01\n" +
+	"\fCONFIRM_SOON\x10\x02\x12\x15\n" +
+	"\x11CONFIRM_ELSEWHERE\x10\x03*\x81\x01\n" +
 	"\bStanding\x12\x18\n" +
 	"\x14STANDING_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STANDING_SERVING\x10\x01\x12\x14\n" +
@@ -6409,7 +6495,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -6455,38 +6541,39 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*CopyPatientsResponse)(nil), // 41: kestrel.v1.CopyPatientsResponse
 	(*ReceiptRequest)(nil),       // 42: kestrel.v1.ReceiptRequest
 	(*ReceiptResponse)(nil),      // 43: kestrel.v1.ReceiptResponse
-	(*HeadRequest)(nil),          // 44: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 45: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 46: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 47: kestrel.v1.ReportResponse
-	(*LineageRequest)(nil),       // 48: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 49: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 50: kestrel.v1.EvidenceRequest
-	(*EvidencePart)(nil),         // 51: kestrel.v1.EvidencePart
-	(*HeightRun)(nil),            // 52: kestrel.v1.HeightRun
-	(*EvidenceResponse)(nil),     // 53: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 54: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 55: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 56: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 57: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 58: kestrel.v1.StatusResponse
-	(*MemberTrouble)(nil),        // 59: kestrel.v1.MemberTrouble
-	(*ArchiveStatus)(nil),        // 60: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),          // 61: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),             // 62: kestrel.v1.StoreAsk
-	(*Peer)(nil),                 // 63: kestrel.v1.Peer
-	(*Campaign)(nil),             // 64: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 65: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 66: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 67: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 68: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 69: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 70: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 71: kestrel.v1.ShutOutResponse
-	(*ActionsRequest)(nil),       // 72: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 73: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 74: kestrel.v1.Action
-	nil,                          // 75: kestrel.v1.TraceResponse.OthersEntry
+	(*NonceProof)(nil),           // 44: kestrel.v1.NonceProof
+	(*HeadRequest)(nil),          // 45: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 46: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 47: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 48: kestrel.v1.ReportResponse
+	(*LineageRequest)(nil),       // 49: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 50: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 51: kestrel.v1.EvidenceRequest
+	(*EvidencePart)(nil),         // 52: kestrel.v1.EvidencePart
+	(*HeightRun)(nil),            // 53: kestrel.v1.HeightRun
+	(*EvidenceResponse)(nil),     // 54: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 55: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 56: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 57: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 58: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 59: kestrel.v1.StatusResponse
+	(*MemberTrouble)(nil),        // 60: kestrel.v1.MemberTrouble
+	(*ArchiveStatus)(nil),        // 61: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),          // 62: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),             // 63: kestrel.v1.StoreAsk
+	(*Peer)(nil),                 // 64: kestrel.v1.Peer
+	(*Campaign)(nil),             // 65: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 66: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 67: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 68: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 69: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 70: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 71: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 72: kestrel.v1.ShutOutResponse
+	(*ActionsRequest)(nil),       // 73: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 74: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 75: kestrel.v1.Action
+	nil,                          // 76: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -6503,82 +6590,83 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 11: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 12: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 13: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	75, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	76, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 15: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	34, // 16: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 17: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
 	32, // 18: kestrel.v1.ReadResponse.proved:type_name -> kestrel.v1.ProvedEntries
-	29, // 19: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
-	31, // 20: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
-	33, // 21: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
-	1,  // 22: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
-	34, // 23: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
-	28, // 24: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
-	36, // 25: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
-	2,  // 26: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	51, // 27: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	52, // 28: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	56, // 29: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 30: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	56, // 31: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	63, // 32: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	64, // 33: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	60, // 34: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	59, // 35: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
-	61, // 36: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	62, // 37: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	65, // 38: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 39: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	74, // 40: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 41: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 42: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 43: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 44: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 45: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 46: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 47: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	35, // 48: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	30, // 49: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	38, // 50: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	40, // 51: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	42, // 52: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	44, // 53: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	46, // 54: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	48, // 55: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	50, // 56: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	54, // 57: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	57, // 58: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	66, // 59: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	68, // 60: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	70, // 61: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	72, // 62: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	8,  // 63: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 64: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 65: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 66: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 67: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 68: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 69: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	37, // 70: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 71: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	39, // 72: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	41, // 73: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	43, // 74: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	45, // 75: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	47, // 76: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	49, // 77: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	53, // 78: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	55, // 79: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	58, // 80: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	67, // 81: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	69, // 82: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	71, // 83: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	73, // 84: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	63, // [63:85] is the sub-list for method output_type
-	41, // [41:63] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	44, // 19: kestrel.v1.ReadResponse.fresh:type_name -> kestrel.v1.NonceProof
+	29, // 20: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
+	31, // 21: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
+	33, // 22: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
+	1,  // 23: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
+	34, // 24: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
+	28, // 25: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
+	36, // 26: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
+	2,  // 27: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	52, // 28: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	53, // 29: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	57, // 30: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 31: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	57, // 32: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	64, // 33: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	65, // 34: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	61, // 35: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	60, // 36: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
+	62, // 37: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	63, // 38: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	66, // 39: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 40: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	75, // 41: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 42: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 43: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 44: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 45: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 46: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 47: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 48: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	35, // 49: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	30, // 50: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	38, // 51: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	40, // 52: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	42, // 53: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	45, // 54: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	47, // 55: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	49, // 56: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	51, // 57: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	55, // 58: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	58, // 59: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	67, // 60: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	69, // 61: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	71, // 62: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	73, // 63: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	8,  // 64: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 65: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 66: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 67: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 68: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 69: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 70: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	37, // 71: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 72: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	39, // 73: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	41, // 74: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	43, // 75: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	46, // 76: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	48, // 77: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	50, // 78: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	54, // 79: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	56, // 80: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	59, // 81: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	68, // 82: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	70, // 83: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	72, // 84: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	74, // 85: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	64, // [64:86] is the sub-list for method output_type
+	42, // [42:64] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -6590,15 +6678,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[2].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[53].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[55].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[54].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[56].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   71,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -28,6 +28,7 @@ type signedHeads struct {
 	mu        sync.Mutex
 	own       *ledger.Head
 	other     *ledger.Head   // the highest of another hospital's that is known to be in this node's log
+	second    *ledger.Head   // the same, of a third hospital
 	ahead     []*ledger.Head // unchecked, and one for each sender at most
 	proddedAt time.Time
 	prods     int
@@ -69,14 +70,23 @@ func (w *Detector) checkHeads() {
 	if s.other != nil && w.Barred(s.other.Node.Key) {
 		s.other = nil
 	}
+	higher := func(h, than *ledger.Head) bool { return than == nil || h.Tip.Height > than.Tip.Height }
 	s.ahead = slices.DeleteFunc(s.ahead, func(h *ledger.Head) bool {
 		if h.Tip.Height > committed {
 			return false
 		}
-		if s.other == nil || h.Tip.Height > s.other.Tip.Height {
-			if own := w.header(h.Tip.Height); own != nil && own.Tip() == h.Tip && w.config.Lineage.CheckHead(h) == nil {
-				s.other = h
-			}
+		sameHospital := s.other != nil && h.Node.Hospital == s.other.Node.Hospital
+		if !higher(h, s.other) && (sameHospital || !higher(h, s.second)) {
+			return true
+		}
+		switch own := w.header(h.Tip.Height); {
+		case own == nil || own.Tip() != h.Tip || w.config.Lineage.CheckHead(h) != nil:
+		case !higher(h, s.other):
+			s.second = h
+		case sameHospital:
+			s.other = h
+		default:
+			s.second, s.other = s.other, h
 		}
 		return true
 	})
@@ -87,6 +97,17 @@ func (w *Detector) otherHead() *ledger.Head {
 	defer w.signed.mu.Unlock()
 	w.checkHeads()
 	return w.signed.other
+}
+
+// Gossiped returns the highest signed heads of up to two other hospitals that are in this node's log. It does not wait.
+func (w *Detector) Gossiped() []*ledger.Head {
+	w.signed.mu.Lock()
+	defer w.signed.mu.Unlock()
+	w.checkHeads()
+	era := w.era()
+	return slices.DeleteFunc([]*ledger.Head{w.signed.other, w.signed.second}, func(h *ledger.Head) bool {
+		return h == nil || h.Tip.Round.Generation.Era() != era || w.Barred(h.Node.Key)
+	})
 }
 
 // Heads returns up to two signed heads, of different hospitals, that are in this node's log.

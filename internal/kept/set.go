@@ -3,6 +3,7 @@
 // A corrupt leader can have a block certified, show it to one client or node, and let the log go on without it.
 // Whoever was shown the block then holds the only evidence. So a [Set] keeps each commit until nodes of two hospitals
 // have confirmed it (confirm.go), or its holder's own chain has it, and keeps the highest for ever. A [Folder] puts the set on disk.
+// A [Cover] lets a holder wait for a second hospital before it answers a caller that keeps nothing.
 package kept
 
 import (

@@ -50,7 +50,7 @@ func (n *node) frontNamed(name string, adjust ...func(*server.Config)) *front {
 	n.change(n.leader.Admission(state.NodeInfo{Enrolment: *credentials.Enrolment, GatewayOnly: true}, credentials.PrivateKey))
 	listener, err := new(net.ListenConfig).Listen(n.Context(), "tcp", "127.0.0.1:0")
 	n.must(err)
-	f := &front{node: n, address: "https://" + listener.Addr().String(), credentials: credentials}
+	f := &front{node: n, calm: calm{n}, address: "https://" + listener.Addr().String(), credentials: credentials}
 	config := server.Config{
 		Credentials: credentials, Lineage: n.leader.Lineage, Holder: n.holder.Holder, Node: f, ForkDetector: f, GatewayOnly: true,
 		Logger: slog.New(slog.DiscardHandler), Monitor: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),

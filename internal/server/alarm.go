@@ -26,6 +26,7 @@ type ForkDetector interface {
 	Compare(seen []ledger.Header) (exhibit []byte)
 	Holds(*ledger.Header) bool
 	Heads(ctx context.Context, atLeast ledger.Height) []*ledger.Head
+	Gossiped() []*ledger.Head
 	Descent(heights, known []ledger.Height) (headers []*ledger.Header, whole bool)
 	Report(exhibit []byte, proofs ledger.Verdict) error
 }

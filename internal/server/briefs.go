@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/index"
+	"example.com/kestrel/ledger"
 )
 
 // answerHits adds a brief for each hit that the caller and the index allow, and reads the other entries from the log.
@@ -21,6 +22,7 @@ func (s *lookupServer) answerHits(ctx context.Context, req *api.LookupRequest, e
 	}
 	var unread []index.Hit
 	var briefs []*api.Brief
+	var briefed ledger.Height // the highest block that a brief tells of
 	size := 0
 	for _, hit := range hits {
 		if size > pageBytes {
@@ -40,12 +42,18 @@ func (s *lookupServer) answerHits(ctx context.Context, req *api.LookupRequest, e
 				brief.Digest = b.Digest
 			}
 			briefs = append(briefs, brief)
+			briefed = hit.Height
 			size += proto.Size(brief)
 		}
 		known = known[1:]
 	}
 	if err := s.readHits(ctx, req, newFilter(req.Origin, req.Key), unread, res); err != nil {
 		return err
+	}
+	if len(briefs) > 0 {
+		if err := s.reads.commits.cover.awaitOwnAt(ctx, briefed); err != nil {
+			return err
+		}
 	}
 	res.Briefs = slices.DeleteFunc(briefs, func(b *api.Brief) bool { return b.Position < res.CompleteFrom || b.Position >= res.Next })
 	return nil

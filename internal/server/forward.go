@@ -105,6 +105,9 @@ func (s *rights) askUpstreamOfKey(ctx context.Context) error {
 }
 
 func (f forwarder) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {
+	if f.commits.cover.fetchesFor(ctx, req) && !f.halted() {
+		return f.commits.cover.fetch(ctx, req)
+	}
 	cutOff := len(req.Nonce) > 0 && f.staysCutOff(ctx)
 	needsUpstream := f.gatewayOnly || cutOff || isFresh(req) && f.relayed()
 	if !needsUpstream || f.halted() {
@@ -225,6 +228,9 @@ func (f forwarder) ReadPage(ctx context.Context, req *api.ReadRequest) (res *api
 			}
 			return page, cmp.Or(read.checkPage(page), f.commits.bearOutAfter(ctx, a, read.ReadRequest))
 		})
+		if err == nil {
+			res.Fresh = read.proof
+		}
 		dropEarly(res, req.SinceUnixMs)
 		cutPage(res)
 		return err
@@ -309,6 +315,7 @@ func (f forwarder) passRead(ctx context.Context, read passedRead, client *connec
 		}
 		sentAt = time.Now()
 		page.End = max(page.End, read.end)
+		page.Fresh, read.proof = read.proof, nil
 		if err := inPieces(client.Send)(page); err != nil {
 			return err
 		}

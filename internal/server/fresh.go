@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -106,24 +107,33 @@ func (s *freshness) passNonce(ctx context.Context, nonce ledger.Nonce) (*barrier
 func (s *freshness) askFresh(ctx context.Context) (*ledger.Header, error) {
 	var nonce ledger.Nonce
 	rand.Read(nonce[:])
-	return forward(ctx, s.upstream, upstreamTimeout, func(ctx context.Context, a *acceptor) (*ledger.Header, error) {
+	proof, err := s.askProof(ctx, nonce)
+	if err != nil {
+		return nil, err
+	}
+	return lastOf(&proof.Commit), nil
+}
+
+// askProof is askFresh for a given nonce.
+func (s *freshness) askProof(ctx context.Context, nonce ledger.Nonce) (*barrier.Proof, error) {
+	return forward(ctx, s.upstream, upstreamTimeout, func(ctx context.Context, a *acceptor) (*barrier.Proof, error) {
 		res, err := a.Head(ctx, &api.HeadRequest{Nonce: nonce[:]})
 		if err != nil {
 			return nil, err
 		}
-		commit, err := freshCommit(res, nonce)
+		proof, err := freshProof(res, nonce)
 		if err != nil {
 			return nil, err
 		}
 		if s.gatewayOnly {
-			return lastOf(commit), s.commits.keepFrom(ctx, a, commit)
+			return proof, s.commits.keepFrom(ctx, a, &proof.Commit)
 		}
-		return lastOf(commit), s.commits.keepInTime(ctx, commit)
+		return proof, s.commits.keepInTime(ctx, &proof.Commit)
 	})
 }
 
-// freshCommit returns a response's commit, if that follows the nonce. It checks no signature.
-func freshCommit(res *api.HeadResponse, nonce ledger.Nonce) (*ledger.Commit, error) {
+// freshProof returns a response's commit and path, if those follow the nonce. It checks no signature.
+func freshProof(res *api.HeadResponse, nonce ledger.Nonce) (*barrier.Proof, error) {
 	var p barrier.Proof
 	if err := errors.Join(ledger.Unmarshal(res.GetCommit(), &p.Commit), ledger.Unmarshal(res.GetNoncePath(), &p.Path)); err != nil {
 		return nil, err
@@ -131,7 +141,7 @@ func freshCommit(res *api.HeadResponse, nonce ledger.Nonce) (*ledger.Commit, err
 	if len(p.Commit.Proposals) == 0 || !p.Commit.Proposals[0].Follows(nonce, p.Path) {
 		return nil, errors.New("its head is not proved fresh")
 	}
-	return &p.Commit, nil
+	return &p, nil
 }
 
 func lastOf(commit *ledger.Commit) *ledger.Header {
@@ -153,14 +163,15 @@ func (s *commitKeeper) keepInTime(ctx context.Context, commit *ledger.Commit) er
 	}
 }
 
-// provedHead is [api.LogClient.Head] for a call that is passed on. A caller that gives no nonce takes
-// this node's word that the head is fresh, so the node adds a nonce of its own.
+// provedHead is [api.LogClient.Head] for a call that is passed on. The caller may take this node's word that the head is fresh.
+// So the node checks the caller's nonce, or adds one of its own.
 func provedHead(from api.LogClient, ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) { //nolint:revive // as in a method expression
-	if !req.Fresh || len(req.Nonce) > 0 {
+	if !isFresh(req) || len(req.Nonce) != 0 && len(req.Nonce) != len(ledger.Nonce{}) { // the acceptor refuses a bad nonce
 		return from.Head(ctx, req)
 	}
 	var nonce ledger.Nonce
 	rand.Read(nonce[:])
+	copy(nonce[:], req.Nonce)
 	proved := proto.CloneOf(req)
 	proved.Nonce = nonce[:]
 	res, err := from.Head(ctx, proved)
@@ -169,31 +180,43 @@ func provedHead(from api.LogClient, ctx context.Context, req *api.HeadRequest) (
 	} else if len(req.Seen) > 0 && len(res.Exhibit) > 0 {
 		return &api.HeadResponse{Exhibit: res.Exhibit}, nil
 	}
-	commit, err := freshCommit(res, nonce)
+	proof, err := freshProof(res, nonce)
 	if err != nil {
 		return nil, err
 	}
-	res.NoncePath = nil
-	res.NextPosition = uint64(lastOf(commit).End())
+	if len(req.Nonce) == 0 {
+		res.NoncePath = nil
+	}
+	res.NextPosition = uint64(lastOf(&proof.Commit).End())
 	return res, nil
 }
 
 // A passedRead is a read that a node with no log passes on.
 type passedRead struct {
 	*api.ReadRequest
-	end uint64 // the log is proved to be at least this long; 0 unless the read is fresh
+	end   uint64          // the log is proved to be at least this long; 0 unless the read is fresh
+	proof *api.NonceProof // of that, if the caller gave a nonce
 }
 
 // pinRead proves how long the log is, if the read is to be fresh. That leaves the upstream no say in where the read begins or ends.
 func (s *freshness) pinRead(ctx context.Context, req *api.ReadRequest) (passedRead, error) {
-	if !req.Fresh {
+	if !req.Fresh && len(req.Nonce) == 0 {
 		return passedRead{ReadRequest: req}, nil
 	}
-	fresh, err := s.askFresh(ctx)
+	given, err := nonceOf(req)
 	if err != nil {
 		return passedRead{}, err
 	}
-	r := passedRead{proto.CloneOf(req), uint64(fresh.End())}
+	var own ledger.Nonce
+	rand.Read(own[:])
+	proof, err := s.askProof(ctx, *cmp.Or(given, &own))
+	if err != nil {
+		return passedRead{}, err
+	}
+	r := passedRead{ReadRequest: withoutNonce(req), end: uint64(lastOf(&proof.Commit).End())}
+	if given != nil {
+		r.proof = nonceProof(proof)
+	}
 	if r.Last > 0 && r.From == 0 && r.SinceUnixMs == 0 { // any other mixture is for the upstream to refuse
 		r.From = r.end - min(r.end, r.Last)
 		if !r.Follow && (r.Limit == 0 || r.Limit > r.Last) {

@@ -80,7 +80,8 @@ func (s *freshness) outrunsRelay(req *api.ReadRequest) bool {
 
 // betterPassed reports whether such a read is small, and one of which the client checks everything.
 func (s *freshness) betterPassed(ctx context.Context, req *api.ReadRequest) bool {
-	plain := req.Spans && req.Selections && !req.Fresh && req.Last == 0 && req.SinceUnixMs == 0 && req.AfterBlock == "" && req.Origin == "" && req.Key == ""
+	plain := req.Spans && req.Selections && !req.Fresh && len(req.Nonce) == 0 &&
+		req.Last == 0 && req.SinceUnixMs == 0 && req.AfterBlock == "" && req.Origin == "" && req.Key == ""
 	return plain && req.Limit <= maxPassedEntries && s.outrunsRelay(req) && !s.credentials.Scoped && !caller(ctx).Scoped
 }
 

@@ -49,6 +49,7 @@ type node struct {
 	requested atomic.Pointer[ledger.AdminRequest] // the last
 	vouches   atomic.Int64
 	peers     atomic.Pointer[map[ledger.Key]paxos.PeerStatus]
+	aloneFrom atomic.Pointer[ledger.Tip]          // the last block that another hospital is known to have
 	onStatus  atomic.Pointer[func(*paxos.Status)] // changes each status
 }
 
@@ -284,5 +285,23 @@ func (calm) Compare([]ledger.Header) []byte      { return nil }
 func (calm) Holds(*ledger.Header) bool           { return true }
 func (calm) Report([]byte, ledger.Verdict) error { return nil }
 
-func (calm) Heads(context.Context, ledger.Height) []*ledger.Head   { return nil }
-func (calm) Descent(_, _ []ledger.Height) ([]*ledger.Header, bool) { return nil, true }
+// Gossiped has a third hospital keep up with the leader, unless the test says that the node is alone.
+func (c calm) Gossiped() []*ledger.Head {
+	tip := c.n.Status().Committed.Tip()
+	if alone := c.n.aloneFrom.Load(); alone != nil {
+		tip = *alone
+	}
+	l := c.n.leader
+	return []*ledger.Head{ledger.Head{Node: l.Nodes[2].Enrolment, Tip: tip}.Sign(l.ID, l.Nodes[2].Private)}
+}
+
+func (c calm) Heads(context.Context, ledger.Height) []*ledger.Head { return c.Gossiped() }
+
+func (c calm) Descent(heights, _ []ledger.Height) (headers []*ledger.Header, _ bool) {
+	c.n.lead(func(l *holdertest.Leader) {
+		for _, height := range forkdetector.Way(heights) {
+			headers = append(headers, &l.Block(height).Header)
+		}
+	})
+	return headers, true
+}

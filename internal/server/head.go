@@ -40,7 +40,9 @@ func (s *headServer) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadR
 		}
 		stops := s.addHeads(ctx, req, res, commit, seen)
 		whole = s.addDescent(res, stops)
-		if s.anySealed(stops, seen) {
+		if req.Confirm == api.Confirm_CONFIRM_ELSEWHERE { // a cover needs no old headers
+			whole = true
+		} else if s.anySealed(stops, seen) {
 			exhibit, err := s.addSealedDescent(ctx, res, commit, stops, seen)
 			whole = true
 			if exhibit != nil || err != nil {
@@ -52,7 +54,7 @@ func (s *headServer) Head(ctx context.Context, req *api.HeadRequest) (*api.HeadR
 		if req.Confirm == api.Confirm_CONFIRM_UNSPECIFIED { // or else the descent is to every header seen already
 			s.addGap(ctx, res, commit, seen)
 		}
-		if isFresh(req) || req.Confirm == api.Confirm_CONFIRM_SOON { // it may only now have reached their heights
+		if isFresh(req) || req.Confirm >= api.Confirm_CONFIRM_SOON { // it may only now have reached their heights
 			if exhibit := s.compare(seen); exhibit != nil {
 				res = &api.HeadResponse{Exhibit: exhibit}
 				whole = true
@@ -117,6 +119,9 @@ func (s *headServer) addHeads(ctx context.Context, req *api.HeadRequest, res *ap
 	if req.Confirm == api.Confirm_CONFIRM_UNSPECIFIED {
 		theirs = []ledger.Height{highest}
 	} else {
+		if req.Confirm == api.Confirm_CONFIRM_ELSEWHERE {
+			s.awaitSyncedHead(ctx, highest)
+		}
 		if req.Confirm != api.Confirm_CONFIRM_SOON {
 			highest = 0
 		}

@@ -21,6 +21,12 @@ type jsonPage struct {
 	Era       uint64      `json:"era,string"`
 	LastBlock string      `json:"last_block"`
 	Scope     *string     `json:"scope,omitempty"`
+	Fresh     *jsonProof  `json:"fresh,omitempty"`
+}
+
+type jsonProof struct {
+	Commit    []byte `json:"commit"`
+	NoncePath []byte `json:"nonce_path"`
 }
 
 type jsonEntry struct {
@@ -37,7 +43,10 @@ type jsonEntry struct {
 
 // marshalPage takes a page that has entries, and so no selection.
 func marshalPage(p *api.ReadResponse) ([]byte, error) {
-	page := jsonPage{p.From, p.Next, p.End, make([]jsonEntry, len(p.Entries)), notNull(p.Span), notNull(p.Before), p.Leaving, p.Era, p.LastBlock, p.Scope}
+	page := jsonPage{p.From, p.Next, p.End, make([]jsonEntry, len(p.Entries)), notNull(p.Span), notNull(p.Before), p.Leaving, p.Era, p.LastBlock, p.Scope, nil}
+	if p.Fresh != nil {
+		page.Fresh = &jsonProof{notNull(p.Fresh.Commit), notNull(p.Fresh.NoncePath)}
+	}
 	for i, e := range p.Entries {
 		page.Entries[i] = jsonEntry{e.Position, e.Origin, e.Writer, e.Sequence, e.Key, notNull(e.Payload), e.System, e.UnchangedSince, e.UnixMs}
 	}

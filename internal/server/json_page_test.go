@@ -47,7 +47,9 @@ func fillScalars(message proto.Message) {
 
 func TestAPageInJSONIsWhatProtojsonWouldWrite(t *testing.T) {
 	full := &api.ReadResponse{Entries: []*api.Entry{{}, {}}}
+	full.Fresh = new(api.NonceProof)
 	fillScalars(full)
+	fillScalars(full.Fresh)
 	fillScalars(full.Entries[0])
 	for _, page := range []*api.ReadResponse{full, {Entries: []*api.Entry{{}}}} {
 		var got, want any

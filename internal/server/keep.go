@@ -34,6 +34,7 @@ var errNotInLog = errors.New("it sent a certified block that cannot be in this n
 type commitKeeper struct {
 	*host
 	activity *activity
+	cover    *coverer
 
 	kept       *kept.Set
 	earlier    kept.Ancestors

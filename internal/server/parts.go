@@ -35,7 +35,7 @@ func assemble(config *Config) *server {
 	quotas := &quotas{host: host, noisy: cmp.Or(config.Noisy, new(budget.Noisy))}
 	quotas.usages = cmp.Or(config.usages, newUsages(cmp.Or(config.MemoryBytes, budget.DefaultMemoryBytes)))
 	quotas.meters = newMeters(config.Rates, quotas.noisy)
-	commits := &commitKeeper{host: host, activity: activity, kept: cmp.Or(config.Kept, kept.New())}
+	commits := &commitKeeper{host: host, activity: activity, cover: newCoverer(host, config.Hurrier), kept: cmp.Or(config.Kept, kept.New())}
 	commits.keptFolder = kept.Open(commits.kept, config.KeptDir, host.lineage.ID())
 	rights := &rights{host: host, activity: activity, shutOuts: cmp.Or(config.ShutOuts, new(budget.ShutOuts))}
 	rights.renewals = loadRenewals(config.Folder, config.Logger)

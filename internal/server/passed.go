@@ -150,7 +150,11 @@ func (s *commitKeeper) takePage(ctx context.Context, from api.LogClient, req *ap
 	if err := cmp.Or(checkSince(req, res), s.keepAll(ctx, from, res), namePassedBlock(req, res)); err != nil {
 		return err
 	}
-	return asAsked(req, res, caller(ctx).Scoped)
+	selection := res.Selection
+	if err := asAsked(req, res, caller(ctx).Scoped); err != nil || req.Spans {
+		return err
+	}
+	return s.cover.awaitDecoded(ctx, selection)
 }
 
 // checkSince requires that a read from some time on passes over only entries that are earlier.
@@ -229,6 +233,9 @@ func (s *commitKeeper) provedLookup(from api.LogClient, ctx context.Context, req
 	res.Entries = nil
 	for i := 0; i < len(res.Selections) && err == nil; i++ {
 		res.Entries, err = want.proved(res.Entries, res.Selections[i])
+	}
+	if err == nil {
+		err = s.cover.awaitDecoded(ctx, res.Selections...)
 	}
 	res.Selections = nil
 	return res, err

@@ -31,12 +31,12 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | A reader can skip entries that are left | tried, and failed | [Naming an earlier start broke promise 50](storage/bug-gone-skips-what-is-left.md) |
 | One node can leave an entry out of a lookup | fixed, but for a limit | [Naming another hospital's node gives it no trust](client/bug-named-node-was-trusted.md) |
 | Two hospitals can hide an entry from a scoped client | fixed | [It joins most acceptors' answers](scopes/bug-client-took-two-words-against-its-own-node.md#with-no-word-from-its-own-node) |
-| A liar can make a JSON caller's fresh read stale | no fix is possible, as shown | [The caller checks no signature, and gets the same bytes](client/bug-named-nodes-word.md) |
+| A liar can make a JSON caller's fresh read stale | fixed, but for a limit | [A read takes a nonce, and the caller's node checks it](client/bug-named-nodes-word.md#a-nonce-in-a-read) |
 | A lost segment can cost the entries after it | partly fixed | [A restore passes one lost object, and saves what it gives up](recovery/bug-lost-outline-stops-a-restore.md#what-is-left). The rest was only reasoned about |
 | `kestrel orphans` can miss a declared loss | partly fixed | [Fixed if a folder shows the loss](recovery/bug-orphans-silent-on-a-declared-loss.md). The rest was only reasoned about |
 | A declared loss can take sound blocks with it | tried, and failed | [With an archive, the blocks that were spared were never uploaded](recovery/bug-declared-loss-wrote-off-sound-entries.md#blocks-under-one-certificate) |
 | The status can call sound entries lost | partly fixed | [Fixed on a node that holds them](recovery/bug-declared-loss-wrote-off-sound-entries.md#an-archive-that-is-added-later). The rest was only reasoned about |
-| JSON and HL7 callers keep no evidence | partly fixed | [Fixed for Python's callers](blame/bug-python-kept-no-commits.md). The rest was only reasoned about |
+| JSON and HL7 callers keep no evidence | fixed | [They wait for a second hospital's disk](../design/covered-answers.md) |
 | A lost segment can hide entries before it | no fix is possible, as shown | [Two logs can leave the same archive. Earlier rounds are now linked](archive/bug-lost-segment-hid-earlier-entries.md#what-is-left) |
 | Former founders' keys can feign a quorum | no fix is possible, as shown | [The client gets the same bytes as from a true quorum](status/bug-status-was-one-nodes-word.md#why-no-fix-is-possible-for-most-founders-keys) |
 | A machine that is resumed twice is convicted | tried, and failed | [Convicting only with a fork let liars go free](blame/bug-restored-node-named.md#what-cannot-be-closed) |

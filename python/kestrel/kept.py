@@ -125,6 +125,9 @@ class Kept:
                 if len(asked) < MAX_ASKED:
                     return
 
+    def is_saving(self) -> bool:
+        return not self._failing
+
     def _bundle(self) -> bytes:
         commits = {**self._waiting, self._highest.certificate.tip.hash: self._highest}.values()
         return b"".join([*map(write_charter, sorted(self._charters.values(), key=lambda c: tuple(c.round))), *map(write_commit, commits)])

@@ -14,6 +14,7 @@ import re
 import ssl
 import threading
 import time
+from collections.abc import Callable
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from enum import Enum
@@ -90,6 +91,7 @@ class Nodes:
         self._known = {a: Node(a) for a in profile.remembered()[:MAX_LISTED] + profile.addresses}
         self._barred = set()  # names
         self.lacked: Lacked = Lacked()
+        self.syncs: Callable[[], bool] = lambda: False  # the client saves each commit, so no append need wait for a second hospital
         self._discovered_at = -math.inf
         self.first_timeout: float = FIRST_TIMEOUT_SECONDS  # longer while even the nearest node is far
         self._lock = threading.Lock()  # guards _known, and each node's idle connections
@@ -225,8 +227,8 @@ class Nodes:
             if method != "Members" and self._is_own(node) and self._standing(node) is Standing.GONE:
                 raise TryAnother("the acceptors do not list it as a member")
             connection.sock.settimeout(seconds)
-            connection.request("POST", f"/kestrel.v1.Log/{method}", json.dumps(request).encode(),
-                               {"Content-Type": "application/json"})
+            headers = {"Content-Type": "application/json", "Kestrel-Syncs": str(int(self.syncs()))}
+            connection.request("POST", f"/kestrel.v1.Log/{method}", json.dumps(request).encode(), headers)
             connection.sock.due = time.monotonic() + 2 * seconds
             connection.sock.deadline = getattr(self._thread, "deadline", math.inf)
             with connection.getresponse() as response:

@@ -23,8 +23,8 @@ func init() {
 		Rate:    noLoad,
 		Play:    playStaleUpstream,
 		WithoutFix: []plant.Edit{
-			{File: server + "fresh.go", Old: "if !req.Fresh || len(req.Nonce) > 0 {", New: "if true {"},
-			{File: server + "fresh.go", Old: "if !req.Fresh {", New: "if true {"},
+			{File: server + "fresh.go", Old: "if !isFresh(req) ||", New: "if true ||"},
+			{File: server + "fresh.go", Old: "if !req.Fresh && len(req.Nonce) == 0 {", New: "if true {"},
 			{File: server + "passed.go", Old: `if req.AsOf == "" || res.AsOf == "" {`, New: "if true {"},
 			{File: server + "append.go", Old: "if s.gatewayOnly {\n\t\treturn s.passLastSequence(ctx, req)", New: "if s.relayed() {\n\t\treturn pass(ctx, s.commits, upstreamTimeout, api.LogClient.LastSequence, req)"},
 		},

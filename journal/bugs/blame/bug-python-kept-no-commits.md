@@ -9,7 +9,7 @@
 **Fix.** The client syncs each commit to a bundle in `PROFILE.kept`, which `kestrel audit` reads. It drops a commit once signed heads of two hospitals descend from it, and reports a fork if a node shows other blocks.
 
 **Left.** A JSON or HL7 caller runs none of Kestrel's code, and so can keep nothing but its answers. Its hospital's node keeps the commit, as does the HL7 bridge, which is a Go client (`TestTheHL7BridgeKeepsTheCommitOfAnOrderThatItAcknowledged`).
-An append's answer has a receipt, and a plain read's has nothing signed: `TestKnownBugAPlainJSONReaderHoldsNoEvidence`. To hold each such answer until two hospitals have the block would put a round trip in every read, and was not tried.
+An append's answer has a receipt, and a plain read's has nothing signed. So each such answer now [waits until a second hospital has the block](../../design/covered-answers.md).
 
 **Cost.** A sync for each new commit, and a call of up to 2 s in `close()`.
 

@@ -1,0 +1,52 @@
+# Callers that keep nothing wait for a second hospital
+
+## The problem
+
+A corrupt leader can have a block certified, show it to one node, and drop it. A JSON or HL7 caller keeps no commit, so its node or bridge held the only evidence until a second hospital confirmed it, about a second later.
+If that disk went in the meantime, an order had been acknowledged or read, and no audit could name anyone. A known bug's test showed a plain page with nothing signed in it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Put the commit in every plain answer | The caller throws it away, and HL7 has nowhere to put it |
+| Wait for head gossip | No new call, but it comes every 0.5 s, and every 2 s at a replica |
+| Ask with `CONFIRM_SOON`, as clients do | It polls, and prods by gossip every 10 ms. It also waits for two heads, where the asker's own disk is one already |
+| **Ask one acceptor to answer when its own disk has the block** | Chosen, as `CONFIRM_ELSEWHERE`. It waits on the commit and on the sync, and polls nothing |
+
+The first three were judged by reading, and not built.
+
+## The rule
+
+A block is covered once another hospital's node has signed a head that is the block, or descends from it. The answering node syncs its own copy meanwhile.
+
+**Any two hospitals are not enough.** The liar is the leader, and it would gladly sign a head for the block that it means to drop. So the leader's hospital does not count.
+With three acceptors that would stop JSON callers while the log has a quorum. So the leader is ruled out only where every quorum has a third hospital. There the rule costs no availability.
+
+**Old blocks.** A patient's old entries would each need a descent, and old headers may be only in the archive, which an order must not wait for.
+So a block needs no descent if it is over 10 s older than a covered one, by the blocks' own times. The wall clock would not do: a leader can hold its blocks' times back, and so make all of them look old.
+A node's own chain needs no call at all up to a head that it has by gossip. It now keeps two other hospitals' heads, so that one of them is not the leader's.
+
+**Bridges** are Go clients with `Options.Covered`. They ask their own node, which passes the call on, and they check the signature themselves. No other Go client runs any of this.
+
+## What it costs
+
+Five acceptors as processes on four cores of a shared machine, whose load average was about 45. One caller at a follower, 200 calls of each kind. The old and the new program ran in turn, three times each. Medians in ms, with p99 in brackets:
+
+| | Before | After |
+|---|---|---|
+| a JSON append of 500 bytes | 3.91 (5.8), 4.04 (6.3), 3.96 (7.1) | 4.91 (7.2), 4.45 (6.2), 4.58 (6.5) |
+| a JSON read of an entry that was just appended | 1.36 (3.0), 1.22 (2.2), 1.20 (3.5) | 2.32 (4.9), 2.20 (5.1), 2.17 (5.0) |
+| a JSON read of an older entry | 1.01 (3.5), 0.90 (1.3), 0.84 (1.1) | 0.92 (1.2), 0.95 (1.6), 0.87 (1.3) |
+| an HL7 order, to its `AA` | 9.98 (18.5), 9.33 (19.1), 8.99 (14.1) | 11.44 (17.4), 11.07 (16.5), 10.26 (13.2) |
+
+So it adds 0.4 to 1.0 ms to an append, 1.0 to a read at the log's end, and 1.3 to 1.7 to an order. Between sites, add one round trip to an acceptor. Neither that nor the peak's load was measured.
+A node with such callers makes at most one call for each block.
+
+## What is left
+
+- Where the caller's hospital and the leader's hold most seats, the leader's head counts. A lying leader and a lost disk can then still take the evidence.
+- A leader that holds a dropped block back for 10 s, and then shows it to a gateway-only node or a bridge, gets it passed with no cover. It is kept, and is found out about a second later, as before. A node with a chain finds the conflict at once.
+- A consumer's webhook or Kafka topic does not wait.
+
+The tests are `TestAPlainJSONCallerIsAnsweredOnlyUpToABlockThatASecondHospitalHas`, `TestAGatewayGivesNoPlainEntryThatNoSecondHospitalHas`, `TestACoveredClientActsOnlyOnBlocksThatASecondHospitalHas`, and those of `internal/kept/cover_test.go`.
