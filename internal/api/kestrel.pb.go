@@ -396,7 +396,10 @@ type Failure struct {
 	// With REASON_CONDITION_FAILED: the link to give with the writer's next entry, as in AppendResponse.
 	Link string `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
 	// With REASON_OUTCOME_UNKNOWN, from a scoped node: an entry that is owed, and that no source gave it. Believe no answer that leaves it out.
-	Lacked        *LackedEntry `protobuf:"bytes,8,opt,name=lacked,proto3" json:"lacked,omitempty"`
+	Lacked *LackedEntry `protobuf:"bytes,8,opt,name=lacked,proto3" json:"lacked,omitempty"`
+	// With REASON_GONE from a read: the first position inside the declared range, after the one that failed, whose entry is left.
+	// Read on from there, if it is set, and otherwise from first_position. That read may be refused in turn.
+	LeftPosition  uint64 `protobuf:"varint,9,opt,name=left_position,json=leftPosition,proto3" json:"left_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +488,13 @@ func (x *Failure) GetLacked() *LackedEntry {
 		return x.Lacked
 	}
 	return nil
+}
+
+func (x *Failure) GetLeftPosition() uint64 {
+	if x != nil {
+		return x.LeftPosition
+	}
+	return 0
 }
 
 type LackedEntry struct {
@@ -3817,6 +3827,158 @@ func (*ReportResponse) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
+type GapsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GapsRequest) Reset() {
+	*x = GapsRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GapsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GapsRequest) ProtoMessage() {}
+
+func (x *GapsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GapsRequest.ProtoReflect.Descriptor instead.
+func (*GapsRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+}
+
+type GapsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The era that the node is in.
+	Era uint64 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	// The first position whose entry has neither been discarded nor expired.
+	DiscardedBefore uint64 `protobuf:"varint,2,opt,name=discarded_before,json=discardedBefore,proto3" json:"discarded_before,omitempty"`
+	// What a recovery or the operators have written off, in order. A run takes in the entries before it that it cuts off from the log.
+	Lost          []*Positions `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GapsResponse) Reset() {
+	*x = GapsResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GapsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GapsResponse) ProtoMessage() {}
+
+func (x *GapsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GapsResponse.ProtoReflect.Descriptor instead.
+func (*GapsResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *GapsResponse) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *GapsResponse) GetDiscardedBefore() uint64 {
+	if x != nil {
+		return x.DiscardedBefore
+	}
+	return 0
+}
+
+func (x *GapsResponse) GetLost() []*Positions {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+// Positions is those from one up to, and without, another.
+type Positions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Before        uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Positions) Reset() {
+	*x = Positions{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Positions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Positions) ProtoMessage() {}
+
+func (x *Positions) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Positions.ProtoReflect.Descriptor instead.
+func (*Positions) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *Positions) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Positions) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 type LineageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hash of the last charter wanted. Empty means the latest certified one.
@@ -3837,7 +3999,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3849,7 +4011,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3862,7 +4024,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -3914,7 +4076,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3926,7 +4088,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3939,7 +4101,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -3973,7 +4135,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3985,7 +4147,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3998,7 +4160,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *EvidenceRequest) GetPart() *EvidencePart {
@@ -4020,7 +4182,7 @@ type EvidencePart struct {
 
 func (x *EvidencePart) Reset() {
 	*x = EvidencePart{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4032,7 +4194,7 @@ func (x *EvidencePart) String() string {
 func (*EvidencePart) ProtoMessage() {}
 
 func (x *EvidencePart) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4045,7 +4207,7 @@ func (x *EvidencePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidencePart.ProtoReflect.Descriptor instead.
 func (*EvidencePart) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EvidencePart) GetHeights() []*HeightRun {
@@ -4074,7 +4236,7 @@ type HeightRun struct {
 
 func (x *HeightRun) Reset() {
 	*x = HeightRun{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4086,7 +4248,7 @@ func (x *HeightRun) String() string {
 func (*HeightRun) ProtoMessage() {}
 
 func (x *HeightRun) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4099,7 +4261,7 @@ func (x *HeightRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRun.ProtoReflect.Descriptor instead.
 func (*HeightRun) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *HeightRun) GetLow() uint64 {
@@ -4128,7 +4290,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4140,7 +4302,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4153,7 +4315,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -4183,7 +4345,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4195,7 +4357,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4208,7 +4370,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -4244,7 +4406,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4256,7 +4418,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4269,7 +4431,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -4349,7 +4511,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4361,7 +4523,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4374,7 +4536,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Member) GetName() string {
@@ -4506,7 +4668,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4518,7 +4680,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4531,7 +4693,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *StatusRequest) GetOwn() bool {
@@ -4610,7 +4772,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4622,7 +4784,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4635,7 +4797,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -4875,7 +5037,7 @@ type MemberTrouble struct {
 
 func (x *MemberTrouble) Reset() {
 	*x = MemberTrouble{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4887,7 +5049,7 @@ func (x *MemberTrouble) String() string {
 func (*MemberTrouble) ProtoMessage() {}
 
 func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4900,7 +5062,7 @@ func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTrouble.ProtoReflect.Descriptor instead.
 func (*MemberTrouble) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *MemberTrouble) GetName() string {
@@ -4951,7 +5113,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4963,7 +5125,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4976,7 +5138,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -5084,7 +5246,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5096,7 +5258,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5109,7 +5271,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *StoreStatus) GetName() string {
@@ -5200,7 +5362,7 @@ type StoreAsk struct {
 
 func (x *StoreAsk) Reset() {
 	*x = StoreAsk{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5212,7 +5374,7 @@ func (x *StoreAsk) String() string {
 func (*StoreAsk) ProtoMessage() {}
 
 func (x *StoreAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5225,7 +5387,7 @@ func (x *StoreAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
 func (*StoreAsk) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *StoreAsk) GetHospital() string {
@@ -5264,7 +5426,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5276,7 +5438,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5289,7 +5451,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Peer) GetName() string {
@@ -5368,7 +5530,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5380,7 +5542,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5393,7 +5555,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -5421,7 +5583,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5433,7 +5595,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5446,7 +5608,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Seat) GetName() string {
@@ -5475,7 +5637,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5487,7 +5649,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5500,7 +5662,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -5526,7 +5688,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5538,7 +5700,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5551,7 +5713,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -5585,7 +5747,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5597,7 +5759,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5610,7 +5772,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -5628,7 +5790,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5640,7 +5802,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5653,7 +5815,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
 }
 
 type ShutOutRequest struct {
@@ -5668,7 +5830,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5680,7 +5842,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5693,7 +5855,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -5720,7 +5882,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5732,7 +5894,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5745,7 +5907,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -5766,7 +5928,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5778,7 +5940,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5791,7 +5953,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -5819,7 +5981,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5831,7 +5993,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5844,7 +6006,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -5893,7 +6055,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5905,7 +6067,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5918,7 +6080,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -5961,7 +6123,7 @@ var File_kestrel_v1_kestrel_proto protoreflect.FileDescriptor
 const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"\x18kestrel/v1/kestrel.proto\x12\n" +
-	"kestrel.v1\"\xc2\x02\n" +
+	"kestrel.v1\"\xe7\x02\n" +
 	"\aFailure\x12*\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
@@ -5970,7 +6132,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x11conflict_position\x18\x05 \x01(\x04H\x00R\x10conflictPosition\x88\x01\x01\x12\x18\n" +
 	"\arefusal\x18\x06 \x01(\tR\arefusal\x12\x12\n" +
 	"\x04link\x18\a \x01(\tR\x04link\x12/\n" +
-	"\x06lacked\x18\b \x01(\v2\x17.kestrel.v1.LackedEntryR\x06lackedB\x14\n" +
+	"\x06lacked\x18\b \x01(\v2\x17.kestrel.v1.LackedEntryR\x06lacked\x12#\n" +
+	"\rleft_position\x18\t \x01(\x04R\fleftPositionB\x14\n" +
 	"\x12_conflict_position\"n\n" +
 	"\vLackedEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
@@ -6238,7 +6401,15 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aexhibit\x18\x01 \x01(\fR\aexhibit\x12\x16\n" +
 	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x16\n" +
 	"\x06anchor\x18\x03 \x01(\fR\x06anchor\"\x10\n" +
-	"\x0eReportResponse\"\x96\x01\n" +
+	"\x0eReportResponse\"\r\n" +
+	"\vGapsRequest\"v\n" +
+	"\fGapsResponse\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x12)\n" +
+	"\x10discarded_before\x18\x02 \x01(\x04R\x0fdiscardedBefore\x12)\n" +
+	"\x04lost\x18\x03 \x03(\v2\x15.kestrel.v1.PositionsR\x04lost\"7\n" +
+	"\tPositions\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\"\x96\x01\n" +
 	"\x0eLineageRequest\x12\x18\n" +
 	"\acharter\x18\x01 \x01(\fR\acharter\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
@@ -6456,7 +6627,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fSTAGE_COMMITTED\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_SWITCHED\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STAGE_DONE\x10\x052\xec\t\n" +
+	"STAGE_DONE\x10\x052\xa7\n" +
+	"\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12N\n" +
 	"\vAppendBatch\x12\x1e.kestrel.v1.AppendBatchRequest\x1a\x1f.kestrel.v1.AppendBatchResponse\x12U\n" +
@@ -6470,6 +6642,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\tCopyIndex\x12\x1c.kestrel.v1.CopyIndexRequest\x1a\x1d.kestrel.v1.CopyIndexResponse\x12Q\n" +
 	"\fCopyPatients\x12\x1f.kestrel.v1.CopyPatientsRequest\x1a .kestrel.v1.CopyPatientsResponse\x12B\n" +
 	"\aReceipt\x12\x1a.kestrel.v1.ReceiptRequest\x1a\x1b.kestrel.v1.ReceiptResponse\x129\n" +
+	"\x04Gaps\x12\x17.kestrel.v1.GapsRequest\x1a\x18.kestrel.v1.GapsResponse\x129\n" +
 	"\x04Head\x12\x17.kestrel.v1.HeadRequest\x1a\x18.kestrel.v1.HeadResponse\x12?\n" +
 	"\x06Report\x12\x19.kestrel.v1.ReportRequest\x1a\x1a.kestrel.v1.ReportResponse\x12B\n" +
 	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\x12G\n" +
@@ -6495,7 +6668,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -6546,34 +6719,37 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*HeadResponse)(nil),         // 46: kestrel.v1.HeadResponse
 	(*ReportRequest)(nil),        // 47: kestrel.v1.ReportRequest
 	(*ReportResponse)(nil),       // 48: kestrel.v1.ReportResponse
-	(*LineageRequest)(nil),       // 49: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 50: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 51: kestrel.v1.EvidenceRequest
-	(*EvidencePart)(nil),         // 52: kestrel.v1.EvidencePart
-	(*HeightRun)(nil),            // 53: kestrel.v1.HeightRun
-	(*EvidenceResponse)(nil),     // 54: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 55: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 56: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 57: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 58: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 59: kestrel.v1.StatusResponse
-	(*MemberTrouble)(nil),        // 60: kestrel.v1.MemberTrouble
-	(*ArchiveStatus)(nil),        // 61: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),          // 62: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),             // 63: kestrel.v1.StoreAsk
-	(*Peer)(nil),                 // 64: kestrel.v1.Peer
-	(*Campaign)(nil),             // 65: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 66: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 67: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 68: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 69: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 70: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 71: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 72: kestrel.v1.ShutOutResponse
-	(*ActionsRequest)(nil),       // 73: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 74: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 75: kestrel.v1.Action
-	nil,                          // 76: kestrel.v1.TraceResponse.OthersEntry
+	(*GapsRequest)(nil),          // 49: kestrel.v1.GapsRequest
+	(*GapsResponse)(nil),         // 50: kestrel.v1.GapsResponse
+	(*Positions)(nil),            // 51: kestrel.v1.Positions
+	(*LineageRequest)(nil),       // 52: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 53: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 54: kestrel.v1.EvidenceRequest
+	(*EvidencePart)(nil),         // 55: kestrel.v1.EvidencePart
+	(*HeightRun)(nil),            // 56: kestrel.v1.HeightRun
+	(*EvidenceResponse)(nil),     // 57: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 58: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 59: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 60: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 61: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 62: kestrel.v1.StatusResponse
+	(*MemberTrouble)(nil),        // 63: kestrel.v1.MemberTrouble
+	(*ArchiveStatus)(nil),        // 64: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),          // 65: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),             // 66: kestrel.v1.StoreAsk
+	(*Peer)(nil),                 // 67: kestrel.v1.Peer
+	(*Campaign)(nil),             // 68: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 69: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 70: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 71: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 72: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 73: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 74: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 75: kestrel.v1.ShutOutResponse
+	(*ActionsRequest)(nil),       // 76: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 77: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 78: kestrel.v1.Action
+	nil,                          // 79: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -6590,7 +6766,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 11: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 12: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 13: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	76, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	79, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 15: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	34, // 16: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 17: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -6604,69 +6780,72 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	28, // 25: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
 	36, // 26: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
 	2,  // 27: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	52, // 28: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	53, // 29: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	57, // 30: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 31: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	57, // 32: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	64, // 33: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	65, // 34: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	61, // 35: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	60, // 36: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
-	62, // 37: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	63, // 38: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	66, // 39: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 40: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	75, // 41: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 42: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 43: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 44: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 45: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 46: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 47: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 48: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	35, // 49: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	30, // 50: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	38, // 51: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	40, // 52: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	42, // 53: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	45, // 54: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	47, // 55: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	49, // 56: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	51, // 57: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	55, // 58: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	58, // 59: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	67, // 60: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	69, // 61: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	71, // 62: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	73, // 63: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	8,  // 64: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 65: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 66: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 67: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 68: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 69: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 70: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	37, // 71: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 72: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	39, // 73: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	41, // 74: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	43, // 75: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	46, // 76: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	48, // 77: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	50, // 78: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	54, // 79: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	56, // 80: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	59, // 81: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	68, // 82: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	70, // 83: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	72, // 84: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	74, // 85: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	64, // [64:86] is the sub-list for method output_type
-	42, // [42:64] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	51, // 28: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
+	55, // 29: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	56, // 30: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	60, // 31: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 32: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	60, // 33: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	67, // 34: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	68, // 35: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	64, // 36: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	63, // 37: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
+	65, // 38: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	66, // 39: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	69, // 40: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 41: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	78, // 42: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 43: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 44: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 45: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 46: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 47: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 48: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 49: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	35, // 50: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	30, // 51: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	38, // 52: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	40, // 53: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	42, // 54: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	49, // 55: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	45, // 56: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	47, // 57: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	52, // 58: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	54, // 59: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	58, // 60: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	61, // 61: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	70, // 62: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	72, // 63: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	74, // 64: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	76, // 65: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	8,  // 66: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 67: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 68: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 69: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 70: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 71: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 72: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	37, // 73: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 74: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	39, // 75: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	41, // 76: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	43, // 77: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	50, // 78: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	46, // 79: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	48, // 80: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	53, // 81: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	57, // 82: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	59, // 83: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	62, // 84: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	71, // 85: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	73, // 86: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	75, // 87: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	77, // 88: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	66, // [66:89] is the sub-list for method output_type
+	43, // [43:66] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -6678,15 +6857,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[2].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[54].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[56].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[57].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[59].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   72,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
