@@ -68,7 +68,8 @@ func (r *Recorder) TroubleOf(node ledger.Key) (trouble string, age time.Duration
 	if node == r.config.Credentials.Key {
 		told = toldTrouble{r.ownTrouble(), time.Now()}
 	}
-	switch age = time.Since(told.at); {
+	age = time.Since(told.at)
+	switch {
 	case age > troubleLife:
 	case told.trouble == api.Trouble_TROUBLE_ENTRIES:
 		return LacksEntries, age

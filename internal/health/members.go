@@ -175,7 +175,7 @@ func (rs *Reports) addTroubles(v *Verdict) {
 		for _, t := range r.Status.GetTroubles() {
 			tellers[t.GetName()] = append(tellers[t.GetName()], r.From)
 			if rs.AcceptorHospitals(tellers[t.GetName()]) >= rs.EnoughHospitals() {
-				AddTrouble(v.StatusResponse, proto.CloneOf(t))
+				v.AddTrouble(proto.CloneOf(t))
 			}
 		}
 	}
@@ -186,17 +186,7 @@ func (v *Verdict) TakeAnswer(name string, own *api.StatusResponse, at time.Time)
 	v.answeredAt[name] = at
 	for _, t := range own.GetTroubles() {
 		if t.GetName() == name {
-			AddTrouble(v.StatusResponse, t)
+			v.AddTrouble(t)
 		}
 	}
-}
-
-// AddTrouble makes a status unhealthy for a member's trouble, unless it has one of that member already.
-func AddTrouble(s *api.StatusResponse, t *api.MemberTrouble) {
-	if slices.ContainsFunc(s.GetTroubles(), func(other *api.MemberTrouble) bool { return other.GetName() == t.GetName() }) {
-		return
-	}
-	s.Troubles = append(s.Troubles, t)
-	s.Problems = append(s.Problems, fmt.Sprintf("%s %s, as it said %.1f s ago: kestrel status --node %[1]s says why", t.GetName(), t.GetText(), float64(t.GetAgeMs())/1000))
-	s.Healthy, s.Routine = false, false
 }

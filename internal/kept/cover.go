@@ -196,7 +196,8 @@ func (c *Cover) fetch(ctx context.Context, blocks []*ledger.Header) (none findin
 			return none, fmt.Errorf("%w (%s)", ErrUncovered, last.Error())
 		case <-next:
 		case reply := <-tries.Replies():
-			if tries.Settle(reply); reply.Err == nil {
+			tries.Settle(reply)
+			if reply.Err == nil {
 				c.keepTo(reply.From)
 				return reply.Value, nil
 			}

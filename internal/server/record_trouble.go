@@ -4,7 +4,6 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/disclosure"
-	"example.com/kestrel/internal/health"
 	"example.com/kestrel/ledger"
 )
 
@@ -29,6 +28,6 @@ func (s *statusServer) addTrouble(res *api.StatusResponse, node ledger.Key, name
 		trouble = "cannot keep its copy of the log, or cannot use the archive"
 	}
 	if trouble != "" {
-		health.AddTrouble(res, &api.MemberTrouble{Name: name, Text: trouble, AgeMs: uint64(age.Milliseconds())})
+		res.AddTrouble(&api.MemberTrouble{Name: name, Text: trouble, AgeMs: uint64(age.Milliseconds())})
 	}
 }

@@ -3,9 +3,9 @@ package attack
 import (
 	"context"
 	"errors"
-	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
@@ -27,7 +27,7 @@ func init() {
 	savesNothing := plant.Edit{File: "internal/server/parts.go", Old: "kept.Open(commits.kept, config.KeptDir,", New: `kept.Open(commits.kept, "",`}
 	register(Attack{
 		Name:     "ghost-ack",
-		Story:    "a leader has another hospital's honest replica acknowledge a cancellation from a block that the log then goes on without",
+		Story:    "a leader shows another hospital's honest replica a cancellation in a block that the log then goes on without",
 		Lockstep: true,
 		Cluster:  dev.Options{Replicas: 1}, Rate: noLoad,
 		Play:       ghostAckStory{}.play,
@@ -43,7 +43,7 @@ func init() {
 	})
 }
 
-// A ghostAckStory gives a caller that keeps nothing a receipt from a ghost, through its own hospital's honest node.
+// A ghostAckStory tries to give a caller that keeps nothing a receipt from a ghost, through its own hospital's honest node.
 type ghostAckStory struct{ gateway bool }
 
 func (story ghostAckStory) play(ctx context.Context, s *Scene) error {
@@ -72,11 +72,10 @@ func (story ghostAckStory) play(ctx context.Context, s *Scene) error {
 	if err != nil {
 		return err
 	}
-	ghost, position, err := acknowledgeGhost(ctx, h, home, ward, first.GetLink())
-	if err != nil {
+	if err := s.offerGhost(ctx, h, home, node, ward, first.GetLink()); err != nil {
 		return err
 	}
-	s.Say("%s acknowledges the cancellation at position %d", sixthNode, position)
+	s.Say("%s has been shown the cancellation's block", sixthNode)
 
 	// The log lists a later pack of the same node in the ghost's place, so the cancellation's pack expires.
 	later, cancel := context.WithCancel(ctx)
@@ -88,7 +87,6 @@ func (story ghostAckStory) play(ctx context.Context, s *Scene) error {
 	}
 	cancel()
 	if story.gateway {
-		s.awaitSaved(ctx, node, ghost)
 		err = s.Kill(sixthNode)
 	}
 	if err == nil {
@@ -114,37 +112,45 @@ func (s *Scene) wantConviction(ctx context.Context, liar string, shown dev.Node)
 	return errors.Join(err, s.keepFolder(filepath.Join(shown.DataDir, forkdetector.Folder)))
 }
 
-// acknowledgeGhost stops the log, and answers a cancellation from a block that only two honest acceptors have seen.
-func acknowledgeGhost(ctx context.Context, h *haunting, home *falseHome, ward api.LogClient, link string) (ghost ledger.Tip, position uint64, _ error) {
+// offerGhost stops the log, and lists a cancellation in a block that only two honest acceptors have seen.
+func (s *Scene) offerGhost(ctx context.Context, h *haunting, home *falseHome, node dev.Node, ward api.LogClient, link string) error {
 	if err := h.freeze(ctx); err != nil {
-		return ghost, 0, err
+		return err
 	}
-	answered := make(chan error, 1)
-	var res *api.AppendResponse
+	calling, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	fooled := make(chan bool, 1)
 	go func() {
-		var err error
-		res, err = plainAppend(ctx, ward, "ward", 2, link, cancellingOrder)
-		answered <- err
+		_, err := plainAppend(calling, ward, "ward", 2, link, cancellingOrder)
+		fooled <- err == nil
 	}()
 	cancellation, err := h.awaitOffer(ctx, cancellingOrder)
 	if err != nil {
-		return ghost, 0, err
+		return err
 	}
 	parent := h.Status().Committed
 	b, err := h.makeBlock(parent.Round, parent.Charter, cancellation)
 	if err != nil {
-		return ghost, 0, err
+		return err
 	}
 	span, err := h.certify(ctx, b)
 	if err != nil {
-		return ghost, 0, err
+		return err
 	}
 	home.listed.Store(&api.Listed{Commit: ledger.Marshal(new(span.Commit(0))), Placements: [][]byte{ledger.Marshal(ledger.NewPackTree(b.Packs).Place(0))}})
 	defer home.listed.Store(nil) // so that the node has only what it kept
-	if err := <-answered; err != nil {
-		return ghost, 0, fmt.Errorf("the cancellation was not acknowledged: %w", err)
+	s.wantWithheld(ctx, node, b.Tip(), hangUp, fooled)
+	return nil
+}
+
+// wantWithheld requires that a node saves a ghost that it is shown, and does not answer its plain caller from it. No other disk has its certificate.
+func (s *Scene) wantWithheld(ctx context.Context, node dev.Node, ghost ledger.Tip, hangUp func(), fooled <-chan bool) {
+	s.awaitSaved(ctx, node, ghost)
+	pause(ctx, time.Second) // an answer would follow the sync at once
+	hangUp()
+	if <-fooled {
+		s.Harm("%s has answered a caller that keeps nothing from a block of which it alone has the evidence", node.Name)
 	}
-	return b.Tip(), res.GetPosition(), nil
 }
 
 // awaitSaved waits for a node to write a commit, which it does soon after it has passed that on.

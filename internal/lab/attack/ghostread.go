@@ -14,7 +14,7 @@ import (
 func init() {
 	register(Attack{
 		Name:     "ghost-read",
-		Story:    "an acceptor gives the plain reader of a gateway-only node an order with no proof, and then one from a block that the log goes on without",
+		Story:    "an acceptor offers the plain reader of a gateway-only node an order with no proof, and then one from a block that the log goes on without",
 		Lockstep: true,
 		Rate:     noLoad,
 		Play:     playGhostRead,
@@ -42,7 +42,7 @@ func playGhostRead(ctx context.Context, s *Scene) error {
 		return err
 	}
 	// show has the liar answer one read, and reports whether the reader is given the forged order.
-	show := func(page *api.ReadResponse) (bool, error) {
+	show := func(ctx context.Context, page *api.ReadResponse) (bool, error) {
 		if err := turnToLiar(ctx, ward); err != nil {
 			return false, err
 		}
@@ -55,7 +55,7 @@ func playGhostRead(ctx context.Context, s *Scene) error {
 	}
 
 	page := &api.ReadResponse{Next: 1, End: 1, Entries: []*api.Entry{{Payload: []byte(forgedOrder)}}}
-	fooled, err := show(page)
+	fooled, err := show(ctx, page)
 	if err != nil {
 		return err
 	} else if fooled {
@@ -73,10 +73,14 @@ func playGhostRead(ctx context.Context, s *Scene) error {
 	}
 	selected := &api.SelectedPack{Placement: ledger.Marshal(ledger.NewPackTree(packs).Place(0)), Indexes: []uint64{0}, Entries: entries, Paths: [][]byte{nil}}
 	page.Selection = &api.Selection{Commit: ledger.Marshal(new(ghost.Commit(0))), Packs: []*api.SelectedPack{selected}}
-	fooled, err = show(page)
-	if err != nil || !fooled {
-		return errors.Join(errors.New("the reader was not given the ghost"), err)
-	}
+	calling, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	given := make(chan bool, 1)
+	go func() {
+		fooled, _ := show(calling, page) // if the liar is not asked, the ghost is not saved, and that is reported
+		given <- fooled
+	}()
+	s.wantWithheld(ctx, gateway, ghost.Blocks[0].Tip(), hangUp, given)
 	if err := h.hide(ctx, nil); err != nil {
 		return err
 	}
