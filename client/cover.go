@@ -30,7 +30,8 @@ func newCoverer(c *core) *coverer {
 		return sources
 	}
 	return &coverer{cover: kept.NewCover(kept.CoverConfig{
-		Lineage: c.verifier.lineage, Hospital: c.credentials.Hospital, Charter: c.nodes.latestCharter, Barred: c.nodes.isBarred, Sources: sources,
+		Life: c.ctx, Lineage: c.verifier.lineage, Hospital: c.credentials.Hospital,
+		Charter: c.nodes.latestCharter, Barred: c.nodes.isBarred, Sources: sources,
 	})}
 }
 
@@ -50,14 +51,14 @@ func (c *coverer) add(commit *ledger.Commit) {
 }
 
 // begin starts to have all that has been added covered, and returns the wait for that.
-func (c *coverer) begin(ctx context.Context) (wait func(context.Context) error) {
+func (c *coverer) begin() (wait func(context.Context) error) {
 	if c == nil {
 		return func(context.Context) error { return nil }
 	}
 	c.mu.Lock()
 	blocks := slices.Clone(c.uncovered)
 	c.mu.Unlock()
-	covered := c.cover.Begin(ctx, blocks...)
+	covered := c.cover.Begin(blocks...)
 	return func(ctx context.Context) error {
 		if err := covered(ctx); err != nil {
 			return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
@@ -71,7 +72,7 @@ func (c *coverer) begin(ctx context.Context) (wait func(context.Context) error) 
 
 // release waits until all that is held may be told to a caller. The second hospital's disk works while this one does.
 func (v *verifier) release(ctx context.Context) error {
-	covered := v.coverer.begin(ctx)
+	covered := v.coverer.begin()
 	if _, err := v.sync(ctx); err != nil {
 		return err
 	}

@@ -49,6 +49,7 @@ type CoverSource struct {
 
 // CoverConfig is what a [Cover] needs of its holder.
 type CoverConfig struct {
+	Life     context.Context // of the searches, which end with it
 	Lineage  *ledger.Lineage
 	Hospital string                 // the holder's
 	Charter  func() *ledger.Charter // the latest that is verified
@@ -106,8 +107,8 @@ func settledBy(block, covered *ledger.Header) bool {
 }
 
 // Begin starts to have verified blocks covered, so that the holder can sync its own disk meanwhile. It returns the wait for that.
-// The search has the values of ctx, and outlasts it for the sake of other callers.
-func (c *Cover) Begin(ctx context.Context, blocks ...*ledger.Header) (wait func(context.Context) error) {
+// The search outlasts any one wait, for the sake of other callers.
+func (c *Cover) Begin(blocks ...*ledger.Header) (wait func(context.Context) error) {
 	if len(blocks) == 0 || c.seatsAt(blocks).ownIsMajority() {
 		return func(context.Context) error { return nil }
 	}
@@ -125,7 +126,7 @@ func (c *Cover) Begin(ctx context.Context, blocks ...*ledger.Header) (wait func(
 		awaited = append(awaited, c.searches[hash])
 	}
 	if len(sought) > 0 {
-		go c.run(context.WithoutCancel(ctx), own, sought)
+		go c.run(own, sought)
 	}
 	return func(ctx context.Context) error {
 		for _, s := range awaited {
@@ -142,8 +143,8 @@ func (c *Cover) Begin(ctx context.Context, blocks ...*ledger.Header) (wait func(
 	}
 }
 
-func (c *Cover) run(ctx context.Context, s *search, blocks []*ledger.Header) {
-	ctx, cancel := context.WithTimeout(ctx, coverTimeout)
+func (c *Cover) run(s *search, blocks []*ledger.Header) {
+	ctx, cancel := context.WithTimeout(c.config.Life, coverTimeout)
 	defer cancel()
 	backoff := pace.NewBackoff(pace.FirstRetry, pace.SlowestRetry)
 	for left := blocks; len(left) > 0 && s.err == nil; {

@@ -31,7 +31,7 @@ func signer(l *ledgertest.Log, node int, calls *atomic.Int32) kept.CoverSource {
 // coverAt returns the cover of node 1.
 func coverAt(l *ledgertest.Log, sources ...kept.CoverSource) *kept.Cover {
 	return kept.NewCover(kept.CoverConfig{
-		Lineage: l.Lineage, Hospital: l.Nodes[1].Enrolment.Hospital, Charter: l.Charter,
+		Life: context.Background(), Lineage: l.Lineage, Hospital: l.Nodes[1].Enrolment.Hospital, Charter: l.Charter,
 		Barred: func(key ledger.Key) bool { return key == l.Nodes[3].Enrolment.Key }, Sources: func() []kept.CoverSource { return sources },
 	})
 }
@@ -63,7 +63,7 @@ func TestOnlyAnotherHospitalsHeadOnTheSameBranchCoversABlock(t *testing.T) {
 				if c.forged {
 					l.Nodes[c.signer].Private = l.Nodes[0].Private
 				}
-				err := coverAt(l, signer(theirs, c.signer, new(atomic.Int32))).Begin(t.Context(), &block)(t.Context())
+				err := coverAt(l, signer(theirs, c.signer, new(atomic.Int32))).Begin(&block)(t.Context())
 				if c.covers && err != nil || !c.covers && !errors.Is(err, kept.ErrUncovered) {
 					t.Errorf("the wait ended with %v", err)
 				}
@@ -85,8 +85,8 @@ func TestCallersShareOneCallAndLeaveASilentSource(t *testing.T) {
 		const blocks = 3
 		for range blocks {
 			block := l.Append("order").Header
-			first, second := cover.Begin(t.Context(), &block), cover.Begin(t.Context(), &block)
-			if err := errors.Join(first(t.Context()), second(t.Context()), cover.Begin(t.Context(), &block)(t.Context())); err != nil {
+			first, second := cover.Begin(&block), cover.Begin(&block)
+			if err := errors.Join(first(t.Context()), second(t.Context()), cover.Begin(&block)(t.Context())); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -108,7 +108,7 @@ func TestAnOldBlockNeedsNoHeadersFromTheArchive(t *testing.T) {
 			covers bool
 		}{{time.Second, false}, {time.Minute, true}} {
 			l.Blocks[len(l.Blocks)-1].Time = old.Time + uint64(c.age.Milliseconds())
-			if err := coverAt(l, signer(l, 2, new(atomic.Int32))).Begin(t.Context(), &old)(t.Context()); (err == nil) != c.covers {
+			if err := coverAt(l, signer(l, 2, new(atomic.Int32))).Begin(&old)(t.Context()); (err == nil) != c.covers {
 				t.Errorf("with no descent to a block that is %v older, the wait ended with %v", c.age, err)
 			}
 		}

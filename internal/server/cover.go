@@ -31,7 +31,8 @@ type coverer struct {
 func newCoverer(host *host, hurrier Hurrier) *coverer {
 	s := &coverer{host: host, hurrier: hurrier}
 	s.Cover = kept.NewCover(kept.CoverConfig{
-		Lineage: host.lineage, Hospital: host.credentials.Hospital, Charter: host.latestCharter, Barred: host.upstream.barred, Sources: s.sources,
+		Life: host.ownCall(host.upstream.open), Lineage: host.lineage, Hospital: host.credentials.Hospital,
+		Charter: host.latestCharter, Barred: host.upstream.barred, Sources: s.sources,
 	})
 	return s
 }
@@ -61,7 +62,7 @@ func (s *coverer) sources() (sources []kept.CoverSource) {
 	slices.SortStableFunc(contacts, func(a, b follow.Contact) int { return cmp.Compare(place(a), place(b)) })
 	for _, c := range contacts {
 		sources = append(sources, kept.CoverSource{Key: c.Key, Head: func(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {
-			return s.upstream.reach(c).Head(s.ownCall(ctx), req)
+			return s.upstream.reach(c).Head(ctx, req) // in the node's own name, or that of the caller whose call it passes on
 		}})
 	}
 	return sources
@@ -93,16 +94,16 @@ func (s *coverer) ownThrough(wanted ledger.Height) (through ledger.Height) {
 }
 
 // beginOwn is [kept.Cover.Begin] for a block of this node's own chain.
-func (s *coverer) beginOwn(ctx context.Context, block *ledger.Header) (wait func(context.Context) error) {
+func (s *coverer) beginOwn(block *ledger.Header) (wait func(context.Context) error) {
 	if s.ownThrough(block.Height) >= block.Height {
-		return s.Begin(ctx)
+		return s.Begin()
 	}
-	return s.Begin(ctx, block)
+	return s.Begin(block)
 }
 
 // awaitOwn precedes an answer that has entries of the node's own chain, and no proof. It syncs this disk while another hospital syncs its.
 func (s *coverer) awaitOwn(ctx context.Context, block *ledger.Header) error {
-	covered := s.beginOwn(ctx, block)
+	covered := s.beginOwn(block)
 	if err := s.awaitCertificate(ctx, block.Height); err != nil {
 		return err
 	}
@@ -127,7 +128,7 @@ func (s *coverer) awaitPage(ctx context.Context, blocks []*ledger.Block, from, s
 	if last < 0 {
 		return len(blocks), s.awaitCertificate(ctx, blocks[len(blocks)-1].Height)
 	}
-	covered := s.beginOwn(ctx, &blocks[last].Header)
+	covered := s.beginOwn(&blocks[last].Header)
 	if err := s.awaitCertificate(ctx, blocks[len(blocks)-1].Height); err != nil {
 		return 0, err
 	}
@@ -155,7 +156,7 @@ func (s *coverer) awaitOthers(ctx context.Context, commits ...*ledger.Commit) er
 			blocks = append(blocks, block)
 		}
 	}
-	return s.Begin(ctx, blocks...)(ctx)
+	return s.Begin(blocks...)(ctx)
 }
 
 // awaitAnswers precedes the outcomes of a unary append, unless the caller says that it syncs each commit itself.

@@ -41,7 +41,7 @@ Five acceptors as processes on four cores of a shared machine, whose load averag
 | an HL7 order, to its `AA` | 9.98 (18.5), 9.33 (19.1), 8.99 (14.1) | 11.44 (17.4), 11.07 (16.5), 10.26 (13.2) |
 
 So it adds 0.4 to 1.0 ms to an append, 1.0 to a read at the log's end, and 1.3 to 1.7 to an order. Between sites, add one round trip to an acceptor. Neither that nor the peak's load was measured.
-A node with such callers makes at most one call for each block.
+A node with such callers makes at most one search for each block. A gateway-only node or a bridge has no chain to go by, so it also asks once for each page of an old range that it reads.
 
 ## What is left
 
