@@ -10,10 +10,14 @@ import (
 	"example.com/kestrel/ledger"
 )
 
+// maxUnawaited is how many blocks are covered at once if no caller waits for them. An idle packer goes on verifying heads.
+const maxUnawaited = 64
+
 // A coverer holds back what the client has verified until a second hospital has its blocks: see [Options.Covered].
 // A nil one holds back nothing.
 type coverer struct {
 	cover *kept.Cover
+	life  context.Context
 
 	mu        sync.Mutex
 	uncovered []*ledger.Header
@@ -29,7 +33,7 @@ func newCoverer(c *core) *coverer {
 		}
 		return sources
 	}
-	return &coverer{cover: kept.NewCover(kept.CoverConfig{
+	return &coverer{life: c.ctx, cover: kept.NewCover(kept.CoverConfig{
 		Life: c.ctx, Lineage: c.verifier.lineage, Hospital: c.credentials.Hospital,
 		Charter: c.nodes.latestCharter, Barred: c.nodes.isBarred, Sources: sources,
 	})}
@@ -47,6 +51,9 @@ func (c *coverer) add(commit *ledger.Commit) {
 	defer c.mu.Unlock()
 	if last := commit.Proposals[len(commit.Proposals)-1].Header; !slices.ContainsFunc(c.uncovered, func(h *ledger.Header) bool { return *h == last }) {
 		c.uncovered = append(c.uncovered, &last)
+		if len(c.uncovered)%maxUnawaited == 0 {
+			go func() { _ = c.begin()(c.life) }() // the next caller meets any error
+		}
 	}
 }
 
