@@ -20,6 +20,7 @@ import (
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/packer"
+	"example.com/kestrel/internal/stretch"
 	"example.com/kestrel/ledger"
 )
 
@@ -99,7 +100,8 @@ func firstMilestone(t *testing.T, log *ledgertest.Log) packer.Milestone {
 	x := index.New(index.Config{
 		Dir: filepath.Join(t.TempDir(), index.Folder), Log: followedLog{log: log}, Logger: slog.New(slog.DiscardHandler),
 		Head: func() (*ledger.Header, <-chan struct{}) { return &head.Header, nil }, Wanted: func() bool { return true },
-		Sources: func() []index.Source { return nil },
+		Commitment: func() *stretch.Commitment { return new(stretch.Commitment) },
+		Sources:    func() []index.Source { return nil },
 	})
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup

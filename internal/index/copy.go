@@ -17,11 +17,12 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/internal/stretch"
 	"example.com/kestrel/ledger"
 )
 
 // A new node copies what is below its coverage from another node of its hospital, a stretch at a time. That is far less to read
-// than the blocks, and needs no archive. It takes that node's word until it has compared the copy with the log (check.go).
+// than the blocks, and needs no archive. No row of a copy enters the table until the whole stretch has the root that the log has for it.
 //
 // A stretch's records come in the order of their keys, and not of their positions. So they are staged in files, which
 // the database takes in at once with the new coverage. A copy that is cut short leaves no row behind.
@@ -45,10 +46,7 @@ type Source interface {
 
 // CopyIndex answers another node of the hospital. It never waits, and begins no index.
 func (x *Index) CopyIndex(_ context.Context, req *api.CopyIndexRequest) (_ *api.CopyIndexResponse, err error) {
-	if req.GetDigests() {
-		x = x.digests
-	}
-	if x == nil || len(req.GetTip()) != len(ledger.Hash{}) {
+	if req.GetDigests() || len(req.GetTip()) != len(ledger.Hash{}) {
 		return nil, ErrNotReady
 	}
 	x.mu.RLock()
@@ -65,28 +63,23 @@ func (x *Index) CopyIndex(_ context.Context, req *api.CopyIndexRequest) (_ *api.
 	oneChain := c.Era == req.GetEra() && x.config.Log.Holds(c.Height, c.Tip) &&
 		x.config.Log.Holds(ledger.Height(req.GetHeight()), ledger.Hash(req.GetTip()))
 	from := max(ledger.Position(req.GetFrom()), c.From, startOf(stretchOf(until-1)))
-	if !oneChain || from >= until || until > c.End {
+	if !oneChain || from >= until || until > c.End || !c.Shelved.within(from, until).isEmpty() {
 		return nil, ErrNotReady
 	}
 	res := &api.CopyIndexResponse{From: uint64(from)}
-	read := 0
-	for ok := records.SeekGE(req.GetNext()); ok; ok = records.Next() {
-		key, value := bytes.Clone(records.Key()), bytes.Clone(records.Value())
-		if read > copyPageBytes {
-			res.Next = key
+	size := 0
+	for records.SeekGE(req.GetNext()); skipOutside(records, from, until); records.Next() {
+		if size >= copyPageBytes {
+			res.Next = bytes.Clone(records.Key())
 			break
 		}
-		read += len(key) + len(value)
-		if !req.GetDigests() {
-			if key, value, err = clipRecord(key, value, from, until); err != nil {
-				return nil, err
-			}
-		} else if bytes.Compare(key, digestKey(from)) < 0 || bytes.Compare(key, digestKey(until)) >= 0 {
-			continue
-		}
-		if key != nil {
+		key, value, err := clipRecord(records.Key(), records.Value(), from, until)
+		if err != nil {
+			return nil, err
+		} else if key != nil {
 			res.Keys = append(res.Keys, key)
 			res.Values = append(res.Values, value)
+			size += len(key) + len(value)
 		}
 	}
 	return res, nil
@@ -101,25 +94,41 @@ func (t *table) stretchBefore(until ledger.Position) (*pebble.Iterator, coverage
 			return nil, coverage{}, err
 		}
 	}
-	stretch := stretchOf(until - 1)
-	records, err := t.db.NewIter(&pebble.IterOptions{LowerBound: appendStretch(nil, stretch), UpperBound: appendStretch(nil, stretch+1)})
+	number := stretchOf(until - 1)
+	records, err := t.db.NewIter(&pebble.IterOptions{LowerBound: appendStretch(nil, number), UpperBound: appendStretch(nil, number+1)})
 	return records, t.saved, err
 }
 
-// copyDown adds as much of one stretch below the coverage as some source has.
+// copyDown adds the rest of the stretch that has the position below the coverage. A source that fails gives way to the next.
 func (f *feeder) copyDown(ctx context.Context, p *progress) error {
-	req := &api.CopyIndexRequest{
-		Digests: f.keys != nil, Era: p.Era, Height: uint64(p.Height), Tip: p.Tip[:], From: uint64(p.lowest), Until: uint64(p.From),
-	}
-	source, page := f.findSource(ctx, req)
-	if source == nil {
+	s, committed := f.config.Commitment().At(p.From - 1)
+	if !committed {
 		return errNoSource
 	}
-	from := ledger.Position(page.GetFrom())
-	if from < max(p.lowest, startOf(stretchOf(p.From-1))) || from >= p.From {
-		return errMalformed
+	err := errNoSource
+	for sources := f.config.Sources(); ctx.Err() == nil; {
+		at, page := findSource(ctx, sources, pageRequest(p, s, nil))
+		if page == nil {
+			break
+		} else if err = f.copyFrom(ctx, sources[at], page, p, s); err == nil || ctx.Err() != nil {
+			return err
+		} else if errors.Is(err, stretch.ErrFalse) {
+			f.config.Logger.Error("another node of this hospital gave a false index, and may be corrupt", "from", s.From, "until", s.End)
+		} else {
+			f.config.Logger.Warn("cannot copy the index", "why", err)
+		}
+		sources = slices.Concat(sources[:at], sources[at+1:])
 	}
-	stage := &staging{table: f.table, dir: f.config.Dir + stagingSuffix, intake: newIntake(from, p.From, req.Digests)}
+	return err
+}
+
+func pageRequest(p *progress, s stretch.Stretch, next []byte) *api.CopyIndexRequest {
+	return &api.CopyIndexRequest{Era: p.Era, Height: uint64(p.Height), Tip: p.Tip[:], From: uint64(s.From), Until: uint64(s.End), Next: next}
+}
+
+// copyFrom takes a whole stretch, since only that can be checked, and keeps the rows below the coverage.
+func (f *feeder) copyFrom(ctx context.Context, source Source, page *api.CopyIndexResponse, p *progress, s stretch.Stretch) error {
+	stage := &staging{table: f.table, dir: f.config.Dir + stagingSuffix, intake: newIntake(s), until: p.From}
 	defer stage.discard()
 	for {
 		if err := stage.add(page); err != nil {
@@ -129,36 +138,30 @@ func (f *feeder) copyDown(ctx context.Context, p *progress) error {
 		}
 		await.Sleep(ctx, pace.TimeFor(copyPageBytes, copyBytesPerSecond))
 		var err error
-		page, err = askPage(ctx, source, &api.CopyIndexRequest{
-			Digests: req.Digests, Era: req.Era, Height: req.Height, Tip: req.Tip, From: uint64(from), Until: req.Until, Next: page.GetNext(),
-		})
-		if err != nil {
+		if page, err = askPage(ctx, source, pageRequest(p, s, page.GetNext())); err != nil {
 			return err
-		} else if ledger.Position(page.GetFrom()) != from {
-			return errors.New("the source no longer covers the positions that it began with")
 		}
 	}
-	if err := cmp.Or(stage.endFile(), stage.addClaims()); err != nil {
+	if err := cmp.Or(stage.intake.check(), stage.endFile()); err != nil {
 		return err
 	}
-	return f.ingest(stage, from, p.From)
+	return f.ingest(stage, s.From, p.From)
 }
 
-// findSource returns the first source to answer, and its first page.
-func (f *feeder) findSource(ctx context.Context, req *api.CopyIndexRequest) (Source, *api.CopyIndexResponse) {
+// findSource returns which source is the first to offer all that is asked, and its first page. The page is nil if none does.
+func findSource(ctx context.Context, sources []Source, req *api.CopyIndexRequest) (int, *api.CopyIndexResponse) {
 	ctx, cancel := context.WithTimeout(ctx, findSourceWithin)
 	defer cancel()
 	type offer struct {
-		source Source
+		source int
 		page   *api.CopyIndexResponse
 		err    error
 	}
-	sources := f.config.Sources()
 	offers := make(chan offer, len(sources))
-	for _, source := range sources {
+	for i, source := range sources {
 		go func() {
 			page, err := askPage(ctx, source, req)
-			offers <- offer{source, page, err}
+			offers <- offer{i, page, err}
 		}()
 	}
 	for range sources {
@@ -166,7 +169,7 @@ func (f *feeder) findSource(ctx context.Context, req *api.CopyIndexRequest) (Sou
 			return o.source, o.page
 		}
 	}
-	return nil, nil
+	return 0, nil
 }
 
 // askPage tries for a while, since the source may be a little behind this node, and a failure wastes the stretch's earlier pages.
@@ -175,7 +178,9 @@ func askPage(ctx context.Context, source Source, req *api.CopyIndexRequest) (*ap
 	defer cancel()
 	for {
 		page, err := source.CopyIndex(ctx, req)
-		if err == nil || !await.Sleep(ctx, pace.SlowestRetry) {
+		if err == nil && page.GetFrom() != req.GetFrom() {
+			return nil, errors.New("the source does not cover the whole stretch")
+		} else if err == nil || !await.Sleep(ctx, pace.SlowestRetry) {
 			return page, err
 		}
 	}
@@ -222,6 +227,7 @@ type staging struct {
 	table  *table
 	dir    string
 	intake *intake
+	until  ledger.Position // the table has the rows from here on already
 	paths  []string
 	file   *sstable.Writer // the last, while it is open
 }
@@ -230,27 +236,24 @@ func (s *staging) add(page *api.CopyIndexResponse) error {
 	if len(page.GetKeys()) != len(page.GetValues()) {
 		return errMalformed
 	}
+	size := 0
 	for i, key := range page.GetKeys() {
-		if err := s.intake.add(key, page.GetValues()[i]); err != nil {
-			return err
-		} else if err := s.set(key, page.GetValues()[i]); err != nil {
+		l, rows, err := s.intake.add(key, page.GetValues()[i])
+		if rows = slices.DeleteFunc(rows, func(r row) bool { return r.Position >= s.until }); len(rows) > 0 {
+			err = s.set(l.record(rows))
+		}
+		if err != nil {
 			return err
 		}
+		size += len(key) + len(page.GetValues()[i])
+	}
+	if size < copyPageBytes && len(page.GetNext()) > 0 { // so that a source cannot go on for ever
+		return errors.New("a page before the last is not full")
 	}
 	if s.file != nil && s.file.Raw().EstimatedSize() > stagedFileBytes {
 		return s.endFile()
 	}
 	return nil
-}
-
-func (s *staging) addClaims() error {
-	for i := range s.intake.claims {
-		c := &s.intake.claims[i]
-		if err := s.set(claimKey(c.Until), ledger.Marshal(c)); err != nil {
-			return err
-		}
-	}
-	return s.endFile()
 }
 
 func (s *staging) set(key, value []byte) error {

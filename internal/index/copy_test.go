@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/stretch"
 	"example.com/kestrel/ledger"
 )
 
@@ -30,7 +32,6 @@ func TestANewIndexIsCopiedWhileNoOldBlockCanBeRead(t *testing.T) {
 	config.Sources = func() []Source { return []Source{New(Config{}), old} }
 	x := start(t, l, config)
 	x.knows("a", 0)
-	x.hasBriefs(ownDigest)
 	x.stop()
 	config.Sources = nil
 	start(t, l.grow(1), config).knows("a", 0)
@@ -44,7 +45,14 @@ func (f sourceFunc) CopyIndex(ctx context.Context, req *api.CopyIndexRequest) (*
 
 // feederWith returns an index that is not running, whose table has some rows and covers them from a position.
 func feederWith(t *testing.T, l *fakeLog, rows []row, from, end ledger.Position) *feeder {
-	x := New(Config{Dir: "index", Log: l, fs: vfs.NewMem()})
+	committed := new(stretch.Commitment)
+	committed.Add(&ledger.Header{Count: uint64(end)}, func(into []stretch.Row) []stretch.Row {
+		for i := range rows {
+			into = append(into, rows[i].committed())
+		}
+		return into
+	})
+	x := New(Config{Dir: "index", Log: l, fs: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler), Commitment: func() *stretch.Commitment { return committed }})
 	table, err := openTable(x.config.fs, "index")
 	check(t, err)
 	t.Cleanup(table.close)

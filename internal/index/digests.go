@@ -20,6 +20,7 @@ import (
 // The table of digests says, by position, what an HL7 bridge needs to know of each entry. So a bridge's lookup reads no old block.
 // It has a database and a coverage of its own, and the code that feeds the keys feeds it too. Nothing waits for it:
 // an entry that it lacks, such as one of the last second, is read from the log.
+// The log does not commit to digests, so a node makes its own, and copies none.
 //
 //	key:   stretch (5 bytes), the offset in the stretch of the record's last position (4)
 //	value: a digestRecord
@@ -105,7 +106,7 @@ func (x *Index) Briefs(era uint64, hits []Hit) []Brief {
 func (t *table) briefs(hits []Hit) (briefs []Brief, c coverage, err error) {
 	t.mu.RLock()
 	c = t.coverage
-	records, err := t.db.NewIter(&pebble.IterOptions{UpperBound: claimKey(0)})
+	records, err := t.db.NewIter(nil)
 	t.mu.RUnlock()
 	if err != nil {
 		return nil, c, err

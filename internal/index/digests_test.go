@@ -155,7 +155,7 @@ func TestAMilestoneIsAtOrSoonAfterItsSequenceNumber(t *testing.T) {
 	x.knows("a", 0)
 	last := heightOf[100]
 	for sequence, height := range heightOf {
-		if got := x.Milestone(ledgertest.Writer, sequence, last); got < height || got >= height+milestoneEvery {
+		if got := x.Milestone(ledgertest.Writer, sequence, last); got < height || got >= height+state.MilestoneEvery {
 			t.Errorf("sequence number %d is in block %d, and its search begins at %d", sequence, height, got)
 		}
 	}

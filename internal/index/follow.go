@@ -26,17 +26,7 @@ const (
 
 	leisureBlocks = 64 // about half a second of the peak
 
-	spanBytes         = 2 << 20 // of outlines, read at once
-	backfillPositions = 1 << 19 // in one write, which is one run
-	// The backfill's steps begin at firstStep positions, and double while they take less than stepTime.
-	// A failure shortens them, so that the index gets near to whatever cannot be read.
-	firstStep, leastStep = 1 << 14, 1 << 8
-	stepTime             = 5 * time.Second
-	youngLogTime         = 2 * time.Second
-	// buildPatience is how long every lookup waits for the backfill, before it may be told how far that has got.
-	buildPatience = 30 * time.Second
-	// While no lookup waits, the backfill rests this many times as long as it works.
-	backfillRest = 4
+	spanBytes = 2 << 20 // of outlines, read at once
 )
 
 // askedFile marks an index that has been used, so that it is kept after a restart too.
@@ -100,9 +90,8 @@ func (x *Index) needed() bool {
 
 // additions are what some blocks add to a table.
 type additions struct {
-	rows       []row
-	milestones []row // those among the rows
-	records    []digestRecord
+	rows    []row
+	records []digestRecord
 }
 
 // A reader reads one or more blocks from a height, and appends what its table keeps of them.
@@ -120,8 +109,7 @@ func (x *Index) rest(ctx context.Context, d time.Duration) {
 // A feeder extends one open table, upward as blocks are committed and downward to the retention's start.
 type feeder struct {
 	*Index
-	table  *table
-	copied await.Signal // there are new claims
+	table *table
 
 	writing  sync.Mutex
 	coverage coverage
@@ -135,7 +123,7 @@ func (x *Index) keep(ctx context.Context) error {
 		return err
 	}
 	defer t.close()
-	f := &feeder{Index: x, table: t, copied: await.NewSignal()}
+	f := &feeder{Index: x, table: t}
 	if err := f.begin(); err != nil {
 		return err
 	}
@@ -150,7 +138,7 @@ func (x *Index) keep(ctx context.Context) error {
 	defer time.AfterFunc(buildPatience, func() { x.overdue.Store(true) }).Stop()
 	var backfill sync.WaitGroup
 	backfill.Go(func() { f.backfill(ctx) })
-	backfill.Go(func() { f.keepChecking(ctx) })
+	backfill.Go(func() { f.tendShelf(ctx) })
 	f.follow(ctx)
 	cancel()
 	backfill.Wait()
@@ -171,20 +159,38 @@ func (f *feeder) begin() (err error) {
 		return err
 	case f.coverage.From == f.coverage.End:
 		head, _ := f.config.Head()
-		f.coverage = coverage{f.config.LogID, head.Round.Generation.Era(), head.End(), head.End(), head.Height, head.Hash()}
+		f.coverage = coverage{Log: f.config.LogID, Era: head.Round.Generation.Era(), From: head.End(), End: head.End(), Height: head.Height, Tip: head.Hash()}
 		return f.table.write(nil, f.coverage, f.coverage)
 	case f.coverage.Log != f.config.LogID:
 		return errOtherLog
 	}
-	return nil
+	return f.table.checkNoClaims()
 }
 
 // lowest returns the first position that should be covered.
-func (f *feeder) lowest(c coverage) ledger.Position {
-	if retain := ledger.Position(f.config.Retain); retain > 0 && c.End > retain {
-		return max(f.gone, c.End-retain)
+func (f *feeder) lowest(c coverage) ledger.Position { return max(f.gone, f.forgottenBelow(c)) }
+
+// forgottenBelow returns the position below which retention lets rows go, though no store has them.
+// A node that does not forget keeps every row that the log commits to, and one retention of the rows before those.
+func (x *Index) forgottenBelow(c coverage) ledger.Position {
+	if x.keys != nil || x.config.Forgets {
+		return x.retainedFrom(c.End)
 	}
-	return f.gone
+	from, _, begun := x.config.Commitment().Covered()
+	if begun {
+		return x.retainedFrom(min(from, c.End))
+	} else if !c.Shelved.isEmpty() { // the node's state has yet to catch up with its index
+		return c.From
+	}
+	return x.retainedFrom(c.End)
+}
+
+// retainedFrom returns the start of the first whole stretch that retention wants, of a log that ends at a position.
+func (x *Index) retainedFrom(end ledger.Position) ledger.Position {
+	if retain := ledger.Position(x.config.Retain); retain > 0 && end > retain {
+		return startOf(stretchOf(end - retain))
+	}
+	return 0
 }
 
 // write makes some additions, and the change to the coverage that they justify.
@@ -193,10 +199,8 @@ func (f *feeder) write(more additions, change func(*coverage)) error {
 	defer f.writing.Unlock()
 	c := f.coverage
 	change(&c)
-	if retain := ledger.Position(f.config.Retain); retain > 0 && c.End > retain {
-		// From stays exactly where the rows begin, so that a longer retention adds none of them twice.
-		c.From = max(c.From, startOf(stretchOf(c.End-retain)))
-	}
+	c.From = max(c.From, f.forgottenBelow(c))
+	c.Shelved = c.Shelved.within(c.From, c.End)
 	rows := slices.DeleteFunc(more.rows, func(r row) bool { return r.Position < c.From })
 	if err := f.table.write(rows, f.coverage, c, more.records...); err != nil {
 		return err
@@ -279,93 +283,4 @@ func (f *feeder) extend(ctx context.Context, c coverage) error {
 		c.Height = last.Height
 		c.Tip = last.Hash()
 	})
-}
-
-// backfill reads a young log for itself. If there is more, or that is slow, it prefers to copy another node's table.
-func (f *feeder) backfill(ctx context.Context) {
-	if p := f.progress.Load(); p.lowest < p.From && p.From <= p.lowest+firstStep {
-		young, cancel := context.WithTimeout(ctx, youngLogTime)
-		_ = f.extendDown(young, p.lowest, p.From) // the loop meets any failure again
-		cancel()
-	}
-	step := ledger.Position(firstStep)
-	var copyFailed time.Time
-	for p := f.progress.Load(); ctx.Err() == nil && p.From > p.lowest; p = f.progress.Load() {
-		if time.Since(copyFailed) > copyAgainAfter && !f.wasMisled() {
-			err := f.copyDown(ctx, p)
-			if err == nil {
-				f.config.Logger.Info("copied part of the index", "folder", f.config.Dir, "from", f.progress.Load().From, "until", p.From)
-				f.copied.Raise()
-				continue
-			} else if !errors.Is(err, errNoSource) && ctx.Err() == nil {
-				f.config.Logger.Warn("cannot copy the index", "why", err)
-			}
-			copyFailed = time.Now()
-		}
-		began := time.Now()
-		err := f.extendToGap(ctx, p.From-min(p.From-p.lowest, step), p.From)
-		if gone, ok := errors.AsType[*history.GoneError](err); ok && gone.First > p.lowest {
-			err = f.write(additions{}, func(c *coverage) { f.gone = min(gone.First, c.From) })
-		}
-		if err == nil && time.Since(began) < stepTime {
-			step = min(2*step, backfillPositions)
-		} else {
-			step = max(step/2, leastStep)
-		}
-		if f.note(ctx, err) && f.waiting.Load() == 0 {
-			await.Sleep(ctx, min(backfillRest*time.Since(began), pace.SlowestRetry))
-		}
-	}
-}
-
-// extendToGap is extendDown. If a gap that has lost its headers is in the way, it adds what is above that, or says that it is written off.
-func (f *feeder) extendToGap(ctx context.Context, from, until ledger.Position) error {
-	err := f.extendDown(ctx, from, until)
-	if _, gone := errors.AsType[*history.GoneError](err); err == nil || gone {
-		return err
-	}
-	asking, cancel := context.WithTimeout(ctx, archive.ReadTimeout)
-	defer cancel()
-	switch proven, gone := f.config.Log.LastGap(asking); {
-	case gone != nil && from < gone.First:
-		return gone
-	case from < proven && proven < until:
-		return f.extendDown(ctx, proven, until)
-	}
-	return err
-}
-
-// extendDown adds the positions from one up to the start of the coverage.
-func (f *feeder) extendDown(ctx context.Context, from, until ledger.Position) error {
-	more, err := f.readRange(ctx, from, until)
-	if err != nil {
-		return err
-	}
-	return f.write(more, func(c *coverage) {
-		if c.From == until { // or else retention has passed these meanwhile
-			c.From = from
-		}
-	})
-}
-
-// readRange returns the rows of some positions, and the digests of their whole blocks.
-func (x *Index) readRange(ctx context.Context, from, until ledger.Position) (additions, error) {
-	ctx, cancel := context.WithTimeout(ctx, 10*archive.ReadTimeout)
-	defer cancel()
-	height, err := x.config.Log.Locate(ctx, from)
-	if err != nil {
-		return additions{}, err
-	}
-	var more additions
-	for end := from; end < until; {
-		blocks, err := x.read(ctx, height, &more)
-		if err != nil {
-			return additions{}, err
-		}
-		last := blocks[len(blocks)-1]
-		end = last.End()
-		height = last.Height + 1
-	}
-	more.rows = slices.DeleteFunc(more.rows, func(r row) bool { return r.Position < from || r.Position >= until })
-	return more, nil
 }

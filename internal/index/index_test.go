@@ -21,6 +21,7 @@ import (
 	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/stretch"
 	"example.com/kestrel/ledger"
 )
 
@@ -38,8 +39,10 @@ type fakeLog struct {
 	headless, writtenOff bool // the block below held has lost its header; and the operators have given it up
 }
 
-func newLog(seed uint64) *fakeLog {
-	return &fakeLog{log: ledgertest.New(seed, 3, 0), keys: map[string][]ledger.Position{}, moved: make(chan struct{})}
+func newLog(seed uint64) *fakeLog { return newLogAt(ledger.LatestProtocol, seed) }
+
+func newLogAt(protocol ledger.Protocol, seed uint64) *fakeLog {
+	return &fakeLog{log: ledgertest.NewAt(protocol, seed, 3, 0), keys: map[string][]ledger.Position{}, moved: make(chan struct{})}
 }
 
 // add commits a block with an entry for each key. Before each comes an entry whose condition fails, if it can.
@@ -91,6 +94,41 @@ func (l *fakeLog) head() (*ledger.Header, <-chan struct{}) {
 	return &head, l.moved
 }
 
+func (l *fakeLog) commitment() *stretch.Commitment {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.log.State.Index.Clone()
+}
+
+// skipTo commits a block that stands for all the entries up to a position, none of which has a key.
+func (l *fakeLog) skipTo(end ledger.Position) *fakeLog {
+	l.set(func() {
+		parent := l.log.Head()
+		b := &state.Block{Block: new(ledger.Block)}
+		b.Header = ledger.Header{
+			Round: parent.Round, Charter: parent.Charter, Height: parent.Height + 1, Parent: parent.Hash(),
+			First: parent.End(), Count: uint64(end - parent.End()), Time: parent.Time + 1,
+		}
+		must(0, l.log.State.Seal(b))
+		b.Proposal = l.log.Propose(b.Header)
+		l.log.Blocks = append(l.log.Blocks, b)
+	})
+	return l
+}
+
+// switchTo9 has a log at version 8 go on at 9.
+func (l *fakeLog) switchTo9() *fakeLog {
+	l.set(func() { l.log.State.Membership = l.log.State.Membership.BeginningAt(ledger.Protocol9) })
+	return l
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
 func (l *fakeLog) mark() ledger.Mark {
 	head, _ := l.head()
 	return ledger.Mark{Position: head.End()}
@@ -139,6 +177,7 @@ type running struct {
 
 func start(t *testing.T, l *fakeLog, config Config) running {
 	config.LogID, config.Log, config.Head, config.Logger = l.log.Lineage.ID(), l, l.head, slog.New(slog.DiscardHandler)
+	config.Commitment = l.commitment
 	if config.Dir == "" {
 		config.Dir, config.fs = "index", cmpOrMem(config.fs)
 	}
@@ -236,12 +275,15 @@ func TestAnIndexThatIsBeingBuiltGivesNoShortAnswer(t *testing.T) {
 
 func TestAnIndexSaysWhereItIsCompleteFrom(t *testing.T) {
 	l := newLog(1).grow(10)
-	kept := start(t, l, Config{Retain: 10})
-	kept.knows("a", 30)
-	l.grow(1)
-	kept.knows("a", 34)
+	kept, forgetful := start(t, l, Config{Retain: 10}), start(t, l, Config{Retain: 10, Forgets: true})
+	kept.knows("a", 0)
+	forgetful.knows("a", 0)
+	l.skipTo(1 << stretchBits).grow(3)
+	kept.knows("a", 0) // it has no store
+	forgetful.knows("a", 1<<stretchBits)
 
-	l.set(func() { l.gone = 5 }) // the first block has no entries
+	l = newLog(1).grow(10)
+	l.gone = 5 // the first block has no entries
 	start(t, l, Config{}).knows("a", 12)
 }
 

@@ -33,13 +33,6 @@ const (
 	coldLookups   = 50 // in each round, which begins with every cache empty
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 // nthKey returns hashes that ascend with n.
 func nthKey(n uint64) (key pack.KeyHash) {
 	binary.BigEndian.PutUint64(key[:], n*(math.MaxUint64/measuredKeys))

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/stretch"
 	"example.com/kestrel/ledger"
 )
 
@@ -31,6 +32,7 @@ const (
 	buckets      = 1 << (8 * bucketBytes)
 	recordRows   = 64 // at the peak, a bucket has 18 rows in a run on average
 	offsetBytes  = 4
+	layoutAt     = stretchBytes + bucketBytes
 )
 
 // A layout is one of the two kinds of record.
@@ -49,14 +51,18 @@ type row struct {
 	Hit
 }
 
+func (r *row) committed() stretch.Row {
+	return stretch.Row{Key: r.key, Position: r.Position, Height: r.Height}
+}
+
 func bucketOf(key *pack.KeyHash) uint16 { return binary.BigEndian.Uint16(key[:]) }
 
 func stretchOf(p ledger.Position) uint64 { return uint64(p) >> stretchBits }
 
-func startOf(stretch uint64) ledger.Position { return ledger.Position(stretch << stretchBits) }
+func startOf(number uint64) ledger.Position { return ledger.Position(number << stretchBits) }
 
-func appendStretch(b []byte, stretch uint64) []byte {
-	return binary.BigEndian.AppendUint32(append(b, byte(stretch>>32)), uint32(stretch))
+func appendStretch(b []byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint32(append(b, byte(number>>32)), uint32(number))
 }
 
 func (l layout) appendKey(b []byte, key *pack.KeyHash, last ledger.Position) []byte {
@@ -120,6 +126,33 @@ func (l layout) step(value []byte, at *Hit) ([]byte, error) {
 	return value[n+m:], nil
 }
 
+// skipOutside moves on to the next record that may have rows in a range, and reports whether there is one.
+// The iterator must be bounded to the range's stretch.
+func skipOutside(records *pebble.Iterator, from, until ledger.Position) bool {
+	start := startOf(stretchOf(from))
+	for records.Valid() {
+		key := records.Key()
+		if len(key) <= layoutAt+offsetBytes {
+			return true // whoever reads the record reports it
+		}
+		prefix := key[:len(key)-offsetBytes]
+		seek := func(offset ledger.Position) {
+			records.SeekGE(binary.BigEndian.AppendUint32(bytes.Clone(prefix), uint32(offset)))
+		}
+		first := Hit{Position: start}
+		_, err := layout(key[layoutAt]).step(records.Value(), &first)
+		switch last := start + ledger.Position(binary.BigEndian.Uint32(key[len(prefix):])); {
+		case last < from:
+			seek(from - start)
+		case err == nil && first.Position >= until && stretchOf(last) == stretchOf(from):
+			seek(1 << stretchBits)
+		default:
+			return true
+		}
+	}
+	return false
+}
+
 // clipRecord returns a record of the stretch of from with only its rows in a range, or nil if it has none.
 func clipRecord(key, value []byte, from, until ledger.Position) (_, _ []byte, err error) {
 	l, rows, err := rowsOf(key, value, from, until)
@@ -137,7 +170,6 @@ func (l layout) record(rows []row) (key, value []byte) {
 
 // rowsOf returns the rows in a range, of a record of the stretch of from.
 func rowsOf(key, value []byte, from, until ledger.Position) (_ layout, _ []row, err error) {
-	const layoutAt = stretchBytes + bucketBytes
 	if len(key) <= layoutAt+offsetBytes || layout(key[layoutAt]) > byKey {
 		return 0, nil, errMalformed
 	}

@@ -16,13 +16,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/stretch"
 	"example.com/kestrel/ledger"
 )
 
 const (
 	// Rows are grouped by stretches of positions, of some 5 GB each. Retention drops a whole stretch, and
 	// compaction never rewrites an old one. A lookup seeks in each.
-	stretchBits = 28
+	// The log commits to each as one [stretch.Stretch], or as several if a key is very busy.
+	stretchBits = stretch.Bits
 
 	// The buffer is saved at every flush, or once it has this many rows, which is a little over flushEvery of the peak.
 	runRows = 1_250_000
@@ -52,6 +54,19 @@ type coverage struct {
 	From, End ledger.Position
 	Height    ledger.Height // of the block that ends at End
 	Tip       ledger.Hash   // of that block
+	Shelved   extent        // whole stretches within that range, whose rows are in the stores and not in the table
+}
+
+// An extent is the positions from one up to, but not, another. An empty one is zero.
+type extent struct{ From, End ledger.Position }
+
+func (e extent) isEmpty() bool { return e.From >= e.End }
+
+func (e extent) within(from, end ledger.Position) extent {
+	if e = (extent{max(e.From, from), min(e.End, end)}); e.isEmpty() {
+		return extent{}
+	}
+	return e
 }
 
 func (v *coverage) Code(c *ledger.Codec) {
@@ -61,6 +76,10 @@ func (v *coverage) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &v.End)
 	ledger.Uint64(c, &v.Height)
 	v.Tip.Code(c)
+	if !v.Shelved.isEmpty() || c.Decoding() && c.Left() > 0 { // never before protocol version 9, so an earlier release can read it
+		ledger.Uint64(c, &v.Shelved.From)
+		ledger.Uint64(c, &v.Shelved.End)
+	}
 }
 
 // A table is the index's Pebble database, and a buffer of its latest rows. It has no write-ahead log: the Kestrel log is one.
@@ -150,6 +169,19 @@ func (t *table) load() error {
 	return err
 }
 
+// claimPrefix begins the keys with which release 55d34d04 noted the copies that it had yet to check. They sort after every stretch.
+const claimPrefix = 0xff
+
+func (t *table) checkNoClaims() error {
+	claims, err := t.db.NewIter(&pebble.IterOptions{LowerBound: []byte{claimPrefix}})
+	if err != nil {
+		return err
+	} else if claims.First() {
+		err = errors.New("an earlier release copied part of it, and had not checked that")
+	}
+	return cmp.Or(err, claims.Close())
+}
+
 // close saves what it can.
 func (t *table) close() {
 	if flushed, err := t.flush(); err == nil {
@@ -177,7 +209,7 @@ func (t *table) flush() (<-chan struct{}, error) {
 	return t.db.AsyncFlush()
 }
 
-// write adds rows or digests, and replaces one coverage with another, all at once. It drops the stretches that From has left.
+// write adds rows or digests, and replaces one coverage with another, all at once. It drops the stretches that From has left, or that are newly shelved.
 // The rows are in order of position, and are all below the old coverage or all above it. No row may be written twice.
 func (t *table) write(rows []row, old, c coverage, records ...digestRecord) error {
 	t.writing.Lock()
@@ -192,7 +224,7 @@ func (t *table) write(rows []row, old, c coverage, records ...digestRecord) erro
 	t.buffer.add(rows)
 	t.coverage = c // before any stretch is dropped
 	t.mu.Unlock()
-	if c.From != t.saved.From || t.buffer.full() {
+	if c.From != t.saved.From || c.Shelved != t.saved.Shelved || t.buffer.full() {
 		return t.save(additions{}, c)
 	}
 	return nil
@@ -212,6 +244,9 @@ func (t *table) save(more additions, c coverage) error {
 	if stretchOf(c.From) > stretchOf(t.saved.From) {
 		err = cmp.Or(err, batch.DeleteRange(appendStretch(nil, 0), appendStretch(nil, stretchOf(c.From)), nil))
 	}
+	if shelved := c.Shelved.within(t.saved.Shelved.End, noEnd); !shelved.isEmpty() {
+		err = cmp.Or(err, shelved.deleteIn(batch))
+	}
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}
@@ -228,7 +263,30 @@ func (t *table) save(more additions, c coverage) error {
 	return nil
 }
 
-// find returns the key's first entries in a range, as far as the table covers it, and the coverage, from one snapshot.
+func (e extent) deleteIn(w pebble.Writer) error {
+	return w.DeleteRange(appendStretch(nil, stretchOf(e.From)), appendStretch(nil, stretchOf(e.End)), pebble.NoSync)
+}
+
+// addShelved saves rows of a shelved stretch that is being made again. No lookup reads them.
+func (t *table) addShelved(rows []row) error {
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	return t.save(additions{rows: rows}, t.coverage)
+}
+
+// dropShelved removes whatever addShelved has saved.
+func (t *table) dropShelved() error {
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	if t.failed.Err() == nil && !t.saved.Shelved.isEmpty() {
+		if err := t.saved.Shelved.deleteIn(t.db); err != nil {
+			t.fail(err)
+		}
+	}
+	return context.Cause(t.failed)
+}
+
+// find returns the key's first entries in a range, as far as the table covers it and it is not shelved, and the coverage, from one snapshot.
 func (t *table) find(key pack.KeyHash, from, until ledger.Position, limit int) (hits []Hit, c coverage, err error) {
 	t.mu.RLock()
 	c = t.coverage
@@ -242,6 +300,10 @@ func (t *table) find(key pack.KeyHash, from, until ledger.Position, limit int) (
 	}
 	defer func() { err = cmp.Or(err, records.Close(), context.Cause(t.failed)) }()
 	for ; from < until && len(hits) < limit; from = startOf(stretchOf(from) + 1) {
+		if c.Shelved.From <= from && from < c.Shelved.End {
+			from = c.Shelved.End - 1
+			continue
+		}
 		before := len(hits)
 		for _, l := range []layout{byBucket, byKey} {
 			found, err := l.find(records, key, from, until, limit-before)

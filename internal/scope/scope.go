@@ -10,6 +10,7 @@
 //	  _open      reads the sets from the disk, less what a recovery has given up
 //	  _follow    adds each new block to the sets; _fill adds the old ones, and _copy takes those from other nodes
 //	  _custody   says what a discard and a release must wait for; _origins learns for whom a hole does not count
+//	visited.go   which stretches of the index a key may be in
 //	keys.go      the keys of a block's entries
 //	run.go       the sets as they are stored; run_file.go is the format, and run_merge.go joins runs
 //	tables.go    what is kept of them in memory

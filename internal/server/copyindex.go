@@ -14,14 +14,13 @@ import (
 
 var errNotOwnNode = connect.NewError(connect.CodePermissionDenied, errors.New("only a node of this node's own hospital may copy its index"))
 
-// Digests are drawn from payloads, so a scoped node may not have them all, and cannot give them all.
-var errScopedDigests = connect.NewError(connect.CodePermissionDenied, errors.New("digests are not copied between a scoped node and a full one"))
+var errCopiedDigests = connect.NewError(connect.CodePermissionDenied, errors.New("digests are not copied, since nothing could check them"))
 
 func (f forwarder) CopyIndex(ctx context.Context, req *api.CopyIndexRequest) (res *api.CopyIndexResponse, err error) {
 	if caller(ctx).Hospital != f.credentials.Hospital {
 		return nil, errNotOwnNode
-	} else if req.Digests && caller(ctx).Scoped != f.credentials.Scoped {
-		return nil, errScopedDigests
+	} else if req.Digests {
+		return nil, errCopiedDigests
 	} else if f.index == nil {
 		return nil, wire(errNoLog)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -17,14 +18,17 @@ import (
 const objectsAtOnce = 8
 
 // Stock copies to the store all that the named stores have besides the segments that the log owes: recoveries, charters, snapshots,
-// sealed headers, records of access, the segments that recoveries have given up, and what is left of blocks that are written off.
+// sealed headers, records of access, stretches of the index, the segments that recoveries have given up, and what is left of blocks that are written off.
 // It fails unless each of those stores answers, and has the marker that the log records for it.
 func (s *Store) Stock(ctx context.Context, marker ledger.Hash, sources []string) error {
 	return s.withEach(ctx, marker, sources, func(from *Store) error {
-		err := from.eachLoose(ctx, func(ctx context.Context, o archive.Object) error {
+		err := visitEach(ctx, from.whole.linked.Loose, func(ctx context.Context, o archive.Object) error {
 			_, err := s.archive.CopyObject(ctx, from.archive, o)
 			return err
 		})
+		err = cmp.Or(err, visitEach(ctx, from.archive.IndexParts, func(ctx context.Context, p archive.IndexPart) error {
+			return s.archive.CopyIndexPart(ctx, from.archive, p)
+		}))
 		if err != nil {
 			return err
 		}
@@ -42,12 +46,18 @@ func (s *Store) CheckStock(ctx context.Context, marker ledger.Hash, sources []st
 		return err
 	}
 	return s.withEach(ctx, marker, sources, func(from *Store) error {
-		err := from.eachLoose(ctx, func(ctx context.Context, o archive.Object) error {
+		err := visitEach(ctx, from.whole.linked.Loose, func(ctx context.Context, o archive.Object) error {
 			if o.IsLaterThan(due) {
 				return nil
 			}
 			return s.archive.CheckCopy(ctx, from.archive, o)
 		})
+		err = cmp.Or(err, visitEach(ctx, from.archive.IndexParts, func(ctx context.Context, p archive.IndexPart) error {
+			if p.End > due.End() {
+				return nil
+			}
+			return s.archive.CheckIndexPart(ctx, from.archive, p)
+		}))
 		if err != nil {
 			return err
 		}
@@ -92,13 +102,13 @@ func (s *Store) withEach(ctx context.Context, marker ledger.Hash, sources []stri
 	return s.checkMarker(ctx, marker)
 }
 
-// eachLoose visits the objects of [archive.Reader.Loose], several at once. One that fails keeps none of the others from being visited.
-func (s *Store) eachLoose(ctx context.Context, visit func(context.Context, archive.Object) error) error {
+// visitEach visits some objects, several at once. One that fails keeps none of the others from being visited.
+func visitEach[T any](ctx context.Context, objects func(context.Context) iter.Seq2[T, error], visit func(context.Context, T) error) error {
 	var visits errgroup.Group
 	visits.SetLimit(objectsAtOnce)
 	visiting, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	for o, err := range s.whole.linked.Loose(visiting) {
+	for o, err := range objects(visiting) {
 		if err != nil || visiting.Err() != nil {
 			stop(err)
 			break

@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/internal/store/blockstore"
 )
@@ -71,6 +72,27 @@ func TestAStockedStoreHasEveryKindOfObject(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAStoreIsNotStockedUntilItHasTheStretchesOfTheIndex(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.grow(3, first)
+		w.putLoose()
+		w.must(w.stock())
+		s, part, _, object := ledgertest.IndexPart()
+		p := archive.IndexPart{Stretch: s, Part: part}
+		w.must(w.open(first).PutIndexPart(w.Context(), p, object))
+		for _, what := range []string{"no copy", "a rotten copy"} {
+			if err := w.checkStock(); !errors.Is(err, archive.ErrNotCopied) {
+				w.Fatalf("with %s, the check gives %v", what, err)
+			}
+			w.must(w.stock())
+			w.must(w.checkStock())
+			_, err := w.open(second).GetIndexPart(w.Context(), p)
+			w.must(err)
+			w.flipBit(w.objects(second, archive.Index)[0])
+		}
+	})
 }
 
 func TestAStockedStoreGivesTheSnapshotAlone(t *testing.T) {

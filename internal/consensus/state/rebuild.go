@@ -65,7 +65,7 @@ func (r *rebuild) afterHead() bool {
 	if ledger.Unmarshal(head, &s) != nil || len(s.Frontier) == 0 || s.Frontier[len(s.Frontier)-1] != r.checkpoint.Parent {
 		return false
 	}
-	for _, page := range s.Links.full {
+	for _, page := range slices.Concat(s.Links.full, s.indexChunks()) {
 		r.room -= len(r.loose)
 		at := slices.IndexFunc(r.loose, func(c Chunk) bool { return c.Hash == page.Hash })
 		if at < 0 {

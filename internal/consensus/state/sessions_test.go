@@ -258,9 +258,9 @@ func TestTheStateKeepsWithinItsBound(t *testing.T) {
 		}
 	}
 	mostHeadBytes += state.MaxRecentBytes // with one run to a block, few rows were recent
-	// The rest is 37 pages of keys, the links, and what only the root can add to. It has room for 20,000 members
+	// The rest is 37 pages of keys, the links, the index's sums and 100 years of its roots, and what only the root can add to. It has room for 20,000 members
 	// that sign packs, each with the longest names and every run, and for ten million that have retired.
-	const rest = 37 + state.MaxLinkPages + 20_000*(8<<10)/state.ChunkBytes + 10_000_000*16/state.ChunkBytes
+	const rest = 37 + state.MaxLinkPages + 70 + 20_000*(8<<10)/state.ChunkBytes + 10_000_000*16/state.ChunkBytes
 	if all := state.MaxHospitals*mostChunks + state.MaxHospitals*mostHeadBytes/state.ChunkBytes + rest; all > state.MaxChunks {
 		t.Errorf("the state can have %d chunks, with %d and %d bytes of the head for each hospital", all, mostChunks, mostHeadBytes)
 	}
