@@ -116,16 +116,25 @@ func TestOrdersFlowWhileTheArchiveIsAway(t *testing.T) {
 	}
 
 	// The replica begins again with nothing, copies the index, and takes over from the hospital's other node.
+	// It copies no digest, so it judges an old patient's orders only once it can read her entries.
 	replica, err := c.Node("n4")
 	check(t, err)
 	check(t, c.Kill("n4"))
 	check(t, os.RemoveAll(replica.DataDir))
 	check(t, c.Start(deadline(t), "n4"))
-	c.awaitDigests("n4", "SECRET-ann", 5)
+	await(t, "n4 has copied the index", func() bool {
+		log, err := os.ReadFile(replica.LogFile)
+		return err == nil && strings.Contains(string(log), "copied part of the index")
+	})
 	check(t, c.Stop("n1"))
+	wantAck(t, b.insist(hl7Message("RDE^O11", "m3", "cy", "ORC|NW|2")), "\rMSA|AA|m3|")
+	if ack := b.send(hl7Message("RDE^O11", "m3", "ann", "ORC|NW|2")); !strings.Contains(ack, "\rZKW|1|") { // a node may have her entries in memory
+		wantAck(t, ack, "\rMSA|AR|m3|")
+	}
+	check(t, os.Rename(archive+"-away", archive))
+	b = c.inbound(c.ProfilePath())
 	wantAck(t, b.insist(hl7Message("RDE^O11", "m3", "ann", "ORC|NW|2")), "\rMSA|AE|m3|", "\rZKW|1|")
 	wantAck(t, b.insist(hl7Message("RDE^O11", "m3", "bob", "ZKC|4")), "\rMSA|AA|m3|")
-	check(t, os.Rename(archive+"-away", archive))
 	wantAck(t, b.insist(strings.Replace(first, "120000", "120500", 1)), "\rMSA|AA|m1|already", "\rZKR|0|")
 }
 

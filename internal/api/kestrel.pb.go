@@ -2744,6 +2744,7 @@ type LookupRequest struct {
 	// Set it to learn whether a read would give all of the key's entries.
 	OwedOnly bool `protobuf:"varint,12,opt,name=owed_only,json=owedOnly,proto3" json:"owed_only,omitempty"`
 	// The last_block of the page before. If a recovery has given that up, the call fails with REASON_ABANDONED: begin the lookup again.
+	// So does a call that has neither this nor as_of, if its from is beyond where any recovery went on from.
 	AfterBlock    string `protobuf:"bytes,13,opt,name=after_block,json=afterBlock,proto3" json:"after_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2951,7 +2952,7 @@ type LookupResponse struct {
 	Receipts []string `protobuf:"bytes,7,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// In order, for the entries that are in no selection.
 	Briefs []*Brief `protobuf:"bytes,8,rep,name=briefs,proto3" json:"briefs,omitempty"`
-	// Names a block of the log that this page is of. It is empty on the last page.
+	// Names a block of the log that this page is of. Keep the last page's too, if you will ask for later entries.
 	LastBlock     string `protobuf:"bytes,9,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3052,7 +3053,7 @@ func (x *LookupResponse) GetLastBlock() string {
 
 type CopyIndexRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Copy the table of digests, and not that of keys.
+	// Refused. Earlier releases copied the table of digests, which nothing can check.
 	Digests bool `protobuf:"varint,1,opt,name=digests,proto3" json:"digests,omitempty"`
 	// The era, the height and the hash of a block at or after `until`. The node must have that block too.
 	Era    uint64 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
@@ -3217,6 +3218,121 @@ func (x *CopyIndexResponse) GetNext() []byte {
 	return nil
 }
 
+type IndexBucketRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any position of the stretch.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The first two bytes of a key's hash.
+	Bucket []byte `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// How many bytes of the proof the earlier pages had.
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexBucketRequest) Reset() {
+	*x = IndexBucketRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexBucketRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexBucketRequest) ProtoMessage() {}
+
+func (x *IndexBucketRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexBucketRequest.ProtoReflect.Descriptor instead.
+func (*IndexBucketRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *IndexBucketRequest) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *IndexBucketRequest) GetBucket() []byte {
+	if x != nil {
+		return x.Bucket
+	}
+	return nil
+}
+
+func (x *IndexBucketRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type IndexBucketResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexBucketResponse) Reset() {
+	*x = IndexBucketResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexBucketResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexBucketResponse) ProtoMessage() {}
+
+func (x *IndexBucketResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexBucketResponse.ProtoReflect.Descriptor instead.
+func (*IndexBucketResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *IndexBucketResponse) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *IndexBucketResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 type CopyPatientsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The height and the hash of the block as of which the sets are wanted.
@@ -3235,7 +3351,7 @@ type CopyPatientsRequest struct {
 
 func (x *CopyPatientsRequest) Reset() {
 	*x = CopyPatientsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3363,7 @@ func (x *CopyPatientsRequest) String() string {
 func (*CopyPatientsRequest) ProtoMessage() {}
 
 func (x *CopyPatientsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3376,7 @@ func (x *CopyPatientsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPatientsRequest.ProtoReflect.Descriptor instead.
 func (*CopyPatientsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CopyPatientsRequest) GetHeight() uint64 {
@@ -3321,7 +3437,7 @@ type CopyPatientsResponse struct {
 
 func (x *CopyPatientsResponse) Reset() {
 	*x = CopyPatientsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3449,7 @@ func (x *CopyPatientsResponse) String() string {
 func (*CopyPatientsResponse) ProtoMessage() {}
 
 func (x *CopyPatientsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3462,7 @@ func (x *CopyPatientsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPatientsResponse.ProtoReflect.Descriptor instead.
 func (*CopyPatientsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CopyPatientsResponse) GetPage() []byte {
@@ -3389,7 +3505,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3401,7 +3517,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3414,7 +3530,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReceiptRequest) GetPosition() uint64 {
@@ -3441,7 +3557,7 @@ type ReceiptResponse struct {
 
 func (x *ReceiptResponse) Reset() {
 	*x = ReceiptResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3569,7 @@ func (x *ReceiptResponse) String() string {
 func (*ReceiptResponse) ProtoMessage() {}
 
 func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3582,7 @@ func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReceiptResponse) GetReceipt() string {
@@ -3491,7 +3607,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3503,7 +3619,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3516,7 +3632,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -3569,7 +3685,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3697,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3710,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -3653,7 +3769,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3781,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3794,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -3710,7 +3826,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3838,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3851,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 type LineageRequest struct {
@@ -3758,7 +3874,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3770,7 +3886,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3783,7 +3899,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -3835,7 +3951,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +3963,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +3976,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -3894,7 +4010,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +4022,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +4035,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *EvidenceRequest) GetPart() *EvidencePart {
@@ -3941,7 +4057,7 @@ type EvidencePart struct {
 
 func (x *EvidencePart) Reset() {
 	*x = EvidencePart{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4069,7 @@ func (x *EvidencePart) String() string {
 func (*EvidencePart) ProtoMessage() {}
 
 func (x *EvidencePart) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4082,7 @@ func (x *EvidencePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidencePart.ProtoReflect.Descriptor instead.
 func (*EvidencePart) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EvidencePart) GetHeights() []*HeightRun {
@@ -3995,7 +4111,7 @@ type HeightRun struct {
 
 func (x *HeightRun) Reset() {
 	*x = HeightRun{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4007,7 +4123,7 @@ func (x *HeightRun) String() string {
 func (*HeightRun) ProtoMessage() {}
 
 func (x *HeightRun) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4020,7 +4136,7 @@ func (x *HeightRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRun.ProtoReflect.Descriptor instead.
 func (*HeightRun) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *HeightRun) GetLow() uint64 {
@@ -4049,7 +4165,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4061,7 +4177,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4074,7 +4190,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -4104,7 +4220,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4116,7 +4232,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4129,7 +4245,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -4165,7 +4281,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4177,7 +4293,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4190,7 +4306,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -4270,7 +4386,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4398,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4411,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Member) GetName() string {
@@ -4425,7 +4541,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4437,7 +4553,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4450,7 +4566,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
 }
 
 type StatusResponse struct {
@@ -4520,7 +4636,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4532,7 +4648,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4545,7 +4661,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -4792,7 +4908,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4804,7 +4920,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4817,7 +4933,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -4925,7 +5041,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4937,7 +5053,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4950,7 +5066,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *StoreStatus) GetName() string {
@@ -5041,7 +5157,7 @@ type StoreAsk struct {
 
 func (x *StoreAsk) Reset() {
 	*x = StoreAsk{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5053,7 +5169,7 @@ func (x *StoreAsk) String() string {
 func (*StoreAsk) ProtoMessage() {}
 
 func (x *StoreAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5066,7 +5182,7 @@ func (x *StoreAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
 func (*StoreAsk) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StoreAsk) GetHospital() string {
@@ -5103,7 +5219,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5115,7 +5231,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5128,7 +5244,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Peer) GetName() string {
@@ -5200,7 +5316,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5212,7 +5328,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5225,7 +5341,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -5253,7 +5369,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5265,7 +5381,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5278,7 +5394,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Seat) GetName() string {
@@ -5307,7 +5423,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5319,7 +5435,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5332,7 +5448,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -5358,7 +5474,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5370,7 +5486,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5383,7 +5499,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -5417,7 +5533,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5429,7 +5545,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5442,7 +5558,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -5460,7 +5576,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5472,7 +5588,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5485,7 +5601,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
 }
 
 type ShutOutRequest struct {
@@ -5500,7 +5616,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5512,7 +5628,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5525,7 +5641,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -5552,7 +5668,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5564,7 +5680,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5577,7 +5693,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -5598,7 +5714,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5610,7 +5726,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5623,7 +5739,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -5651,7 +5767,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5663,7 +5779,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5676,7 +5792,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -5725,7 +5841,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5737,7 +5853,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5750,7 +5866,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -6027,7 +6143,14 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\fR\x06values\x12\x12\n" +
-	"\x04next\x18\x04 \x01(\fR\x04next\"\xa2\x01\n" +
+	"\x04next\x18\x04 \x01(\fR\x04next\"`\n" +
+	"\x12IndexBucketRequest\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\fR\x06bucket\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"=\n" +
+	"\x13IndexBucketResponse\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xa2\x01\n" +
 	"\x13CopyPatientsRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x10\n" +
 	"\x03tip\x18\x02 \x01(\fR\x03tip\x12\x1a\n" +
@@ -6273,7 +6396,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fSTAGE_COMMITTED\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_SWITCHED\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STAGE_DONE\x10\x052\xec\t\n" +
+	"STAGE_DONE\x10\x052\xbc\n" +
+	"\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12N\n" +
 	"\vAppendBatch\x12\x1e.kestrel.v1.AppendBatchRequest\x1a\x1f.kestrel.v1.AppendBatchResponse\x12U\n" +
@@ -6284,7 +6408,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bReadPage\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse\x12?\n" +
 	"\x06Lookup\x12\x19.kestrel.v1.LookupRequest\x1a\x1a.kestrel.v1.LookupResponse\x12@\n" +
 	"\aEntries\x12\x1a.kestrel.v1.EntriesRequest\x1a\x19.kestrel.v1.ProvedEntries\x12H\n" +
-	"\tCopyIndex\x12\x1c.kestrel.v1.CopyIndexRequest\x1a\x1d.kestrel.v1.CopyIndexResponse\x12Q\n" +
+	"\tCopyIndex\x12\x1c.kestrel.v1.CopyIndexRequest\x1a\x1d.kestrel.v1.CopyIndexResponse\x12N\n" +
+	"\vIndexBucket\x12\x1e.kestrel.v1.IndexBucketRequest\x1a\x1f.kestrel.v1.IndexBucketResponse\x12Q\n" +
 	"\fCopyPatients\x12\x1f.kestrel.v1.CopyPatientsRequest\x1a .kestrel.v1.CopyPatientsResponse\x12B\n" +
 	"\aReceipt\x12\x1a.kestrel.v1.ReceiptRequest\x1a\x1b.kestrel.v1.ReceiptResponse\x129\n" +
 	"\x04Head\x12\x17.kestrel.v1.HeadRequest\x1a\x18.kestrel.v1.HeadResponse\x12?\n" +
@@ -6312,7 +6437,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -6354,41 +6479,43 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*LookupResponse)(nil),       // 37: kestrel.v1.LookupResponse
 	(*CopyIndexRequest)(nil),     // 38: kestrel.v1.CopyIndexRequest
 	(*CopyIndexResponse)(nil),    // 39: kestrel.v1.CopyIndexResponse
-	(*CopyPatientsRequest)(nil),  // 40: kestrel.v1.CopyPatientsRequest
-	(*CopyPatientsResponse)(nil), // 41: kestrel.v1.CopyPatientsResponse
-	(*ReceiptRequest)(nil),       // 42: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 43: kestrel.v1.ReceiptResponse
-	(*HeadRequest)(nil),          // 44: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 45: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 46: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 47: kestrel.v1.ReportResponse
-	(*LineageRequest)(nil),       // 48: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 49: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 50: kestrel.v1.EvidenceRequest
-	(*EvidencePart)(nil),         // 51: kestrel.v1.EvidencePart
-	(*HeightRun)(nil),            // 52: kestrel.v1.HeightRun
-	(*EvidenceResponse)(nil),     // 53: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 54: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 55: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 56: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 57: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 58: kestrel.v1.StatusResponse
-	(*ArchiveStatus)(nil),        // 59: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),          // 60: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),             // 61: kestrel.v1.StoreAsk
-	(*Peer)(nil),                 // 62: kestrel.v1.Peer
-	(*Campaign)(nil),             // 63: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 64: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 65: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 66: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 67: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 68: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 69: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 70: kestrel.v1.ShutOutResponse
-	(*ActionsRequest)(nil),       // 71: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 72: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 73: kestrel.v1.Action
-	nil,                          // 74: kestrel.v1.TraceResponse.OthersEntry
+	(*IndexBucketRequest)(nil),   // 40: kestrel.v1.IndexBucketRequest
+	(*IndexBucketResponse)(nil),  // 41: kestrel.v1.IndexBucketResponse
+	(*CopyPatientsRequest)(nil),  // 42: kestrel.v1.CopyPatientsRequest
+	(*CopyPatientsResponse)(nil), // 43: kestrel.v1.CopyPatientsResponse
+	(*ReceiptRequest)(nil),       // 44: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),      // 45: kestrel.v1.ReceiptResponse
+	(*HeadRequest)(nil),          // 46: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 47: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 48: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 49: kestrel.v1.ReportResponse
+	(*LineageRequest)(nil),       // 50: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 51: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 52: kestrel.v1.EvidenceRequest
+	(*EvidencePart)(nil),         // 53: kestrel.v1.EvidencePart
+	(*HeightRun)(nil),            // 54: kestrel.v1.HeightRun
+	(*EvidenceResponse)(nil),     // 55: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 56: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 57: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 58: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 59: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 60: kestrel.v1.StatusResponse
+	(*ArchiveStatus)(nil),        // 61: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),          // 62: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),             // 63: kestrel.v1.StoreAsk
+	(*Peer)(nil),                 // 64: kestrel.v1.Peer
+	(*Campaign)(nil),             // 65: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 66: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 67: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 68: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 69: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 70: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 71: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 72: kestrel.v1.ShutOutResponse
+	(*ActionsRequest)(nil),       // 73: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 74: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 75: kestrel.v1.Action
+	nil,                          // 76: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -6405,7 +6532,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 11: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 12: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 13: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	74, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	76, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 15: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	34, // 16: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 17: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -6418,19 +6545,19 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	28, // 24: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
 	36, // 25: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
 	2,  // 26: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	51, // 27: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	52, // 28: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	56, // 29: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	53, // 27: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	54, // 28: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	58, // 29: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
 	3,  // 30: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	56, // 31: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	62, // 32: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	63, // 33: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	59, // 34: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	60, // 35: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	61, // 36: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	64, // 37: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	58, // 31: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	64, // 32: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	65, // 33: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	61, // 34: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	62, // 35: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	63, // 36: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	66, // 37: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
 	4,  // 38: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	73, // 39: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	75, // 39: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
 	7,  // 40: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
 	9,  // 41: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
 	12, // 42: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
@@ -6441,42 +6568,44 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	35, // 47: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
 	30, // 48: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
 	38, // 49: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	40, // 50: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	42, // 51: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	44, // 52: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	46, // 53: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	48, // 54: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	50, // 55: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	54, // 56: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	57, // 57: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	65, // 58: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	67, // 59: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	69, // 60: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	71, // 61: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	8,  // 62: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 63: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 64: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 65: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 66: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 67: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 68: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	37, // 69: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 70: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	39, // 71: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	41, // 72: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	43, // 73: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	45, // 74: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	47, // 75: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	49, // 76: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	53, // 77: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	55, // 78: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	58, // 79: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	66, // 80: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	68, // 81: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	70, // 82: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	72, // 83: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	62, // [62:84] is the sub-list for method output_type
-	40, // [40:62] is the sub-list for method input_type
+	40, // 50: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
+	42, // 51: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	44, // 52: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	46, // 53: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	48, // 54: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	50, // 55: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	52, // 56: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	56, // 57: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	59, // 58: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	67, // 59: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	69, // 60: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	71, // 61: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	73, // 62: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	8,  // 63: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 64: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 65: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 66: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 67: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 68: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 69: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	37, // 70: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 71: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	39, // 72: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	41, // 73: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	43, // 74: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	45, // 75: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	47, // 76: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	49, // 77: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	51, // 78: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	55, // 79: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	57, // 80: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	60, // 81: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	68, // 82: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	70, // 83: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	72, // 84: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	74, // 85: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	63, // [63:86] is the sub-list for method output_type
+	40, // [40:63] is the sub-list for method input_type
 	40, // [40:40] is the sub-list for extension type_name
 	40, // [40:40] is the sub-list for extension extendee
 	0,  // [0:40] is the sub-list for field type_name
@@ -6491,15 +6620,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[2].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[53].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[54].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[55].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[56].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   70,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/ask"
 	"example.com/kestrel/internal/stretch"
 	"example.com/kestrel/ledger"
 )
@@ -38,40 +38,16 @@ func (s Shelf) copies() int { return max(1, int(s.Stores.membership().Copies)) }
 // Usable reports whether there are enough stores for a stretch to be left to them.
 func (s Shelf) Usable() bool { return len(s.staying()) >= s.copies() }
 
-// Rows returns a key's in a stretch, from the first store to give them. The error is [Unusable] only if every store has answered.
-func (s Shelf) Rows(ctx context.Context, st stretch.Stretch, key pack.KeyHash) ([]stretch.Row, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type answer struct {
-		rows []stretch.Row
-		err  error
+// Proof returns a bucket's, from the first store to give a sound one. The error is [Unusable] only if every store has answered.
+func (s Shelf) Proof(ctx context.Context, st stretch.Stretch, b stretch.Bucket) ([]byte, error) {
+	proof, ok, failures := ask.First(ctx, s.presentFirst(), askNextAfter, func(ctx context.Context, store *Archive) ([]byte, error) {
+		return store.indexProof(ctx, st, b)
+	})
+	if ok {
+		return proof, nil
 	}
-	stores := s.presentFirst()
-	answers := make(chan answer, len(stores))
-	var failure error
-	for asked, answered := 0, 0; answered < len(stores); {
-		if asked < len(stores) {
-			store := stores[asked]
-			asked++
-			go func() {
-				rows, err := store.indexRows(ctx, st, key)
-				answers <- answer{rows, err}
-			}()
-		}
-		select {
-		case <-time.After(askNextAfter):
-		case a := <-answers:
-			answered++
-			if a.err == nil {
-				return a.rows, nil
-			} else if failure == nil || Unusable(failure) {
-				failure = a.err
-			}
-		case <-ctx.Done():
-			return nil, fmt.Errorf("the stores have yet to give its rows of positions %d to %d: %w", st.From, st.End, ctx.Err())
-		}
-	}
-	return nil, failure
+	unanswered := slices.IndexFunc(failures, func(err error) bool { return !Unusable(err) })
+	return nil, fmt.Errorf("no store gives the rows of positions %d to %d: %w", st.From, st.End, failures[max(unanswered, 0)])
 }
 
 func (s Shelf) presentFirst() []*Archive {
@@ -110,16 +86,7 @@ func (s Shelf) Offer(ctx context.Context, st stretch.Stretch, part int, object f
 	if len(stores) == 0 {
 		return errors.New("no store is present")
 	}
-	lacking := slices.DeleteFunc(slices.Clone(stores), func(store shelfStore) bool {
-		ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
-		defer cancel()
-		_, err := p.inSlots(func(name string) error {
-			_, err := store.getIndexHead(ctx, p, name)
-			return err
-		})
-		return err == nil
-	})
-	if len(lacking) == 0 {
+	if !slices.ContainsFunc(stores, func(store shelfStore) bool { return !store.givesIndexHead(ctx, p) }) {
 		return nil
 	}
 	_, err := spread(ctx, stores, p, object)

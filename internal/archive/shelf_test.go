@@ -50,19 +50,16 @@ func (s *shelved) file(store string, slot int) string {
 // spoil puts an object whose last row is false.
 func (s *shelved) spoil(store string, slot int) {
 	bad := slices.Clone(s.object)
-	offset, bytes := func() (uint64, uint64) {
-		head, err := s.CheckHead(s.Part, bad)
-		check(s.T, err)
-		return head.Bucket(shelvedKey[1])
-	}()
-	bad[offset+bytes-1] ^= 1
+	bad[len(bad)-1] ^= 1
 	check(s.T, os.MkdirAll(filepath.Dir(s.file(store, slot)), 0o700))
 	check(s.T, os.WriteFile(s.file(store, slot), bad, 0o600))
 }
 
 func (s *shelved) wantRows() {
 	s.Helper()
-	if rows, err := s.Rows(s.Context(), s.Stretch, shelvedKey); err != nil || len(rows) == 0 || !slices.Equal(rows, s.rows) {
+	proof, err := s.Proof(s.Context(), s.Stretch, stretch.Bucket(shelvedKey[:]))
+	check(s.T, err)
+	if rows, err := s.Find(shelvedKey, proof); err != nil || len(rows) == 0 || !slices.Equal(rows, s.rows) {
 		s.Fatalf("the rows are %v (%v)", rows, err)
 	}
 }
@@ -107,8 +104,8 @@ func TestAFalsePartOfTheIndexIsPassedOverAndMended(t *testing.T) {
 	withShelf(t, func(s *shelved) {
 		s.spoil("main", 0)
 		s.spoil("second", 0)
-		if rows, err := s.Rows(s.Context(), s.Stretch, shelvedKey); !Lacks(err) {
-			s.Fatalf("false objects give %v (%v)", rows, err)
+		if _, err := s.Proof(s.Context(), s.Stretch, stretch.Bucket(shelvedKey[:])); !Lacks(err) {
+			s.Fatalf("false objects give %v", err)
 		}
 		check(s.T, s.keep())
 		s.wantRows()

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/stretch"
 	"example.com/kestrel/ledger"
 )
@@ -92,11 +91,12 @@ func (p IndexPart) inSlots(read func(name string) error) (free int, _ error) {
 	return free, fmt.Errorf("object %s: %w", p.path(0), failure)
 }
 
+// ifFalse counts rows that have another root as damage.
 func ifFalse(err error) error {
-	if err == nil {
-		return nil
+	if errors.Is(err, stretch.ErrFalse) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	return fmt.Errorf("%w: %w", ErrDamaged, err)
+	return err
 }
 
 // GetIndexPart returns a part's whole object, checked against the root.
@@ -149,46 +149,33 @@ func (a *Archive) PutIndexPart(ctx context.Context, p IndexPart, object []byte) 
 	}
 }
 
-func (a *Archive) getIndexHead(ctx context.Context, p IndexPart, name string) (*stretch.Head, error) {
-	data, err := a.bucket.getPart(ctx, name, part{0, stretch.HeadBytes})
-	if err != nil {
-		return nil, err
-	}
-	head, err := p.CheckHead(p.Part, data)
-	return head, ifFalse(err)
-}
-
-// indexRows returns a key's rows in a stretch, checked against the root. That takes two ranged reads, unless the object is damaged.
-func (a *Archive) indexRows(ctx context.Context, s stretch.Stretch, key pack.KeyHash) (rows []stretch.Row, err error) {
-	p := IndexPart{s, int(key[0])}
-	find := func(get func(part) ([]byte, error)) error {
-		data, err := get(part{0, stretch.HeadBytes})
+// givesIndexHead reports whether some copy of a part begins as it should.
+func (a *Archive) givesIndexHead(ctx context.Context, p IndexPart) bool {
+	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
+	defer cancel()
+	_, err := p.inSlots(func(name string) error {
+		head, err := a.bucket.getPart(ctx, name, part{0, stretch.HeadBytes})
 		if err != nil {
 			return err
 		}
-		head, err := s.CheckHead(p.Part, data)
-		if err != nil {
-			return ifFalse(err)
-		}
-		var bucket []byte
-		if offset, bytes := head.Bucket(key[1]); bytes > 0 {
-			if bucket, err = get(part{offset, bytes}); err != nil {
-				return err
-			}
-		}
-		rows, err = head.Find(key, bucket)
-		return ifFalse(err)
-	}
-	_, err = p.inSlots(func(name string) error {
-		err := find(func(p part) ([]byte, error) { return a.bucket.getPart(ctx, name, p) })
-		if !Unusable(err) && !errors.Is(err, fs.ErrNotExist) {
+		return ifFalse(p.CheckHead(p.Part, head))
+	})
+	return err == nil
+}
+
+// indexProof returns a bucket's, checked against the root. That takes two ranged reads, unless the object is damaged.
+func (a *Archive) indexProof(ctx context.Context, s stretch.Stretch, b stretch.Bucket) (proof []byte, err error) {
+	p := IndexPart{s, int(b[0])}
+	_, err = p.inSlots(func(name string) (err error) {
+		proof, err = s.ReadProof(b, func(offset, bytes uint64) ([]byte, error) { return a.bucket.getPart(ctx, name, part{offset, bytes}) })
+		if !Unusable(ifFalse(err)) && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		object, err := a.getIndexObject(ctx, p, name) // which also looks among the earlier versions
-		if err != nil {
-			return err
+		if err == nil {
+			proof, err = s.ReadProof(b, func(offset, bytes uint64) ([]byte, error) { return object[offset:][:bytes], nil })
 		}
-		return find(func(p part) ([]byte, error) { return object[p.offset:p.end()], nil })
+		return err
 	})
-	return rows, err
+	return proof, err
 }

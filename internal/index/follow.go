@@ -173,8 +173,8 @@ func (f *feeder) lowest(c coverage) ledger.Position { return max(f.gone, f.forgo
 // forgottenBelow returns the position below which retention lets rows go, though no store has them.
 // A node that does not forget keeps every row that the log commits to, and one retention of the rows before those.
 func (x *Index) forgottenBelow(c coverage) ledger.Position {
-	if x.keys != nil || x.config.Forgets {
-		return x.retainedFrom(c.End)
+	if retain := ledger.Position(x.config.Retain); x.forgets() && retain > 0 {
+		return c.End - min(c.End, retain)
 	}
 	from, _, begun := x.config.Commitment().Covered()
 	if begun {
@@ -184,6 +184,9 @@ func (x *Index) forgottenBelow(c coverage) ledger.Position {
 	}
 	return x.retainedFrom(c.End)
 }
+
+// forgets is true of the digests, which only spare reading.
+func (x *Index) forgets() bool { return x.keys != nil || x.config.Forgets != nil && x.config.Forgets() }
 
 // retainedFrom returns the start of the first whole stretch that retention wants, of a log that ends at a position.
 func (x *Index) retainedFrom(end ledger.Position) ledger.Position {
@@ -199,7 +202,8 @@ func (f *feeder) write(more additions, change func(*coverage)) error {
 	defer f.writing.Unlock()
 	c := f.coverage
 	change(&c)
-	c.From = max(c.From, f.forgottenBelow(c))
+	// From stays exactly where the rows begin, so that a longer retention adds none of them twice.
+	c.From = max(c.From, startOf(stretchOf(f.forgottenBelow(c))))
 	c.Shelved = c.Shelved.within(c.From, c.End)
 	rows := slices.DeleteFunc(more.rows, func(r row) bool { return r.Position < c.From })
 	if err := f.table.write(rows, f.coverage, c, more.records...); err != nil {

@@ -196,6 +196,8 @@ func start(t *testing.T, l *fakeLog, config Config) running {
 	return r
 }
 
+func always() bool { return true }
+
 func cmpOrMem(fs vfs.FS) vfs.FS {
 	if fs == nil {
 		return vfs.NewMem()
@@ -275,12 +277,14 @@ func TestAnIndexThatIsBeingBuiltGivesNoShortAnswer(t *testing.T) {
 
 func TestAnIndexSaysWhereItIsCompleteFrom(t *testing.T) {
 	l := newLog(1).grow(10)
-	kept, forgetful := start(t, l, Config{Retain: 10}), start(t, l, Config{Retain: 10, Forgets: true})
+	kept, forgetful := start(t, l, Config{Retain: 10}), start(t, l, Config{Retain: 10, Forgets: always})
 	kept.knows("a", 0)
-	forgetful.knows("a", 0)
+	forgetful.knows("a", 30)
+	l.grow(1)
+	forgetful.knows("a", 34)
 	l.skipTo(1 << stretchBits).grow(3)
 	kept.knows("a", 0) // it has no store
-	forgetful.knows("a", 1<<stretchBits)
+	forgetful.knows("a", 1<<stretchBits+2)
 
 	l = newLog(1).grow(10)
 	l.gone = 5 // the first block has no entries

@@ -18,12 +18,12 @@ import (
 // stretchesAtOnce is how many shelved stretches one lookup reads side by side.
 const stretchesAtOnce = 16
 
-// A Shelf is the closed stretches in the log's stores, as an [archive.Shelf] is. It gives nothing that it has not checked against the root.
+// A Shelf is the closed stretches in the log's stores, as an [archive.Shelf] or a [Relayed] is. It gives nothing that it has not checked against the root.
 type Shelf interface {
 	// Usable reports whether the log has enough stores for a stretch to leave the disk.
 	Usable() bool
-	// Rows returns a key's in a stretch, in order.
-	Rows(ctx context.Context, s stretch.Stretch, key pack.KeyHash) ([]stretch.Row, error)
+	// Proof returns that of one bucket.
+	Proof(ctx context.Context, s stretch.Stretch, bucket stretch.Bucket) ([]byte, error)
 	// Offer stores a part wherever it seems to be lacking. It calls object only if no store has a sound copy.
 	Offer(ctx context.Context, s stretch.Stretch, part int, object func() ([]byte, error)) error
 	// Keep is Offer, but reads every copy whole, and fails unless as many stores as the log requires have one.
@@ -57,7 +57,7 @@ func (s *shelfSearch) complete(ctx context.Context, hits []Hit, from, lowest, un
 		slices.SortFunc(hits, func(a, b Hit) int { return cmp.Compare(a.Position, b.Position) })
 	}
 	// Retention has let rows go that no store has. Those cannot matter to a key that was not visited then.
-	forgotten := !s.config.Forgets && (lowest == s.forgottenBelow(s.coverage) || !s.coverage.Shelved.isEmpty())
+	forgotten := !s.forgets() && (lowest == s.forgottenBelow(s.coverage) || !s.coverage.Shelved.isEmpty())
 	if from < completeFrom && forgotten && !s.mayBeIn(stretch.Stretch{From: from, End: completeFrom}) {
 		completeFrom = from
 	}
@@ -107,18 +107,28 @@ func (s *shelfSearch) readEach(ctx context.Context, stretches []stretch.Stretch)
 	rows := make([][]stretch.Row, len(stretches))
 	reads, ctx := errgroup.WithContext(ctx)
 	for i, st := range stretches {
-		reads.Go(func() (err error) {
-			if rows[i], err = s.config.Shelf.Rows(ctx, st, s.key); archive.Unusable(err) {
-				select {
-				case s.missed <- shelvedPart{st, int(s.key[0])}:
-				default:
-				}
+		reads.Go(func() error {
+			proof, err := s.proof(ctx, st, stretch.Bucket(s.key[:]))
+			if err == nil {
+				rows[i], err = st.Find(s.key, proof)
 			}
 			return err
 		})
 	}
 	err := reads.Wait()
 	return slices.Concat(rows...), err
+}
+
+// proof is [Shelf.Proof]. It has a part mended if no store has it.
+func (x *Index) proof(ctx context.Context, s stretch.Stretch, bucket stretch.Bucket) ([]byte, error) {
+	proof, err := x.config.Shelf.Proof(ctx, s, bucket)
+	if archive.Unusable(err) {
+		select {
+		case x.missed <- shelvedPart{s, int(bucket[0])}:
+		default:
+		}
+	}
+	return proof, err
 }
 
 // closedOver returns the closed stretches that have any of some positions, and whether they have all of those.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/pack"
@@ -48,9 +49,9 @@ func newStores(t *testing.T, l *fakeLog) *twoStores {
 	return s
 }
 
-func (s *twoStores) Rows(ctx context.Context, st stretch.Stretch, key pack.KeyHash) ([]stretch.Row, error) {
+func (s *twoStores) Proof(ctx context.Context, st stretch.Stretch, bucket stretch.Bucket) ([]byte, error) {
 	s.reads.Add(1)
-	return s.Shelf.Rows(ctx, st, key)
+	return s.Shelf.Proof(ctx, st, bucket)
 }
 
 // Keep and Offer pass over the parts that the tests' keys are not in, since each would take several syncs.
@@ -173,6 +174,30 @@ func TestOnlyTheStretchesOfAKeysVisitsAreRead(t *testing.T) {
 			t.Errorf("%s took %d reads, want %d", key, stores.reads.Load(), want)
 		}
 	}
+}
+
+// A hidingRelay leaves out the rows of each bucket.
+type hidingRelay struct{ Relay }
+
+func (r hidingRelay) IndexBucket(ctx context.Context, req *api.IndexBucketRequest) (*api.IndexBucketResponse, error) {
+	res, err := r.Relay.IndexBucket(ctx, req)
+	if err == nil {
+		res.Page = res.Page[:stretch.HeadBytes]
+	}
+	return res, err
+}
+
+func TestAScopedNodeChecksWhatFullNodesReadForIt(t *testing.T) {
+	t.Parallel()
+	full, _, _ := shelvedLog(t)
+	scoped := func(relays ...Relay) running {
+		x := start(t, full.log, Config{Retain: 10, Shelf: Relayed{func() []Relay { return relays }, always}})
+		x.hasShelved(extent{0, 2 * stretchSize})
+		return x
+	}
+	scoped(hidingRelay{full}).isIncomplete("a")
+	scoped().isIncomplete("a")
+	scoped(hidingRelay{full}, scoped(full), full).knows("a", 0)
 }
 
 func TestAStretchThatNoStoreHasIsMadeAgain(t *testing.T) {

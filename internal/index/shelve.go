@@ -17,7 +17,7 @@ import (
 
 // Each node that has a closed stretch offers it to the stores. When retention passes the stretch, the node reads all of it back.
 //
-// Invariant: rows that the log commits to leave the disk of a node that does not forget only once that node has itself found them in enough stores.
+// Invariant: rows that the log commits to leave the disk of a node that does not forget only once that node has itself found them in the stores.
 // A new node takes the stretches beyond its retention to be there. If one is not, lookups that need it fail, and the node makes it again from the outlines.
 
 const (
@@ -31,7 +31,7 @@ var errInNoStore = errors.New("no store has it")
 
 // shelves reports whether closed stretches go to the stores.
 func (x *Index) shelves() bool {
-	return x.keys == nil && !x.config.Forgets && x.config.Shelf != nil && x.config.Shelf.Usable()
+	return !x.forgets() && x.config.Shelf != nil && x.config.Shelf.Usable()
 }
 
 // shelvable returns the whole stretches that the log has closed. Only those can be shelved.
@@ -198,7 +198,8 @@ func (s *shelver) mendSome(ctx context.Context) error {
 		s.scrubbed = time.Now()
 		p = shelvedPart{stretches[rand.N(len(stretches))], rand.N(stretch.Parts)} //nolint:gosec // any spread will do
 	}
-	if s.progress.Load().Shelved.within(p.stretch.From, p.stretch.End).isEmpty() { // it was missed by an earlier table
+	if s.progress.Load().Shelved.within(p.stretch.From, p.stretch.End).isEmpty() { // it was missed for a scoped node
+		delete(s.offered, p.stretch.Root)
 		return nil
 	}
 	err := s.config.Shelf.Keep(ctx, p.stretch, p.part, func() ([]byte, error) { return nil, errInNoStore })

@@ -27,6 +27,13 @@ func (f forwarder) CopyIndex(ctx context.Context, req *api.CopyIndexRequest) (re
 	return copyPage(ctx, f.pacer, f.index.CopyIndex, req)
 }
 
+func (f forwarder) IndexBucket(ctx context.Context, req *api.IndexBucketRequest) (*api.IndexBucketResponse, error) {
+	if f.gatewayOnly || f.index == nil {
+		return nil, wire(errNoLog)
+	}
+	return copyPage(ctx, f.pacer, f.index.IndexBucket, req)
+}
+
 func (f forwarder) CopyPatients(ctx context.Context, req *api.CopyPatientsRequest) (*api.CopyPatientsResponse, error) {
 	if f.gatewayOnly || f.scopes == nil {
 		return nil, wire(errNoScopes)

@@ -2,6 +2,7 @@ package stretch
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
@@ -39,15 +40,54 @@ func (t *Tally) Object(part int, rows []Row) ([]byte, error) {
 	return object, nil
 }
 
-// A Head is that of a part's object, checked against the root.
-type Head struct {
+// A Bucket is the first two bytes of its rows' keys.
+type Bucket [2]byte
+
+// ReadProof returns a bucket's proof, which is its part's head and then its own rows. It reads those from the object, and checks them.
+func (s Stretch) ReadProof(b Bucket, read func(offset, bytes uint64) ([]byte, error)) ([]byte, error) {
+	proof, err := read(0, HeadBytes)
+	if err != nil {
+		return nil, err
+	}
+	h, err := s.checkHead(int(b[0]), proof)
+	if err != nil {
+		return nil, err
+	}
+	var rows []byte
+	if offset, bytes := h.bucket(b[1]); bytes > 0 {
+		if rows, err = read(offset, bytes); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := h.find(pack.KeyHash{b[0], b[1]}, rows); err != nil {
+		return nil, err
+	}
+	return slices.Concat(proof, rows), nil
+}
+
+// Find checks the proof of a key's bucket, and returns the key's rows in order.
+func (s Stretch) Find(key pack.KeyHash, proof []byte) ([]Row, error) {
+	h, err := s.checkHead(int(key[0]), proof)
+	if err != nil {
+		return nil, err
+	}
+	return h.find(key, proof[HeadBytes:])
+}
+
+// CheckHead requires that some bytes begin with the head of a part.
+func (s Stretch) CheckHead(part int, data []byte) error {
+	_, err := s.checkHead(part, data)
+	return err
+}
+
+// A head is that of a part's object, checked against the root.
+type head struct {
 	from    ledger.Position
 	part    int
 	buckets *level
 }
 
-// CheckHead takes the first [HeadBytes] of a part's object, and keeps them.
-func (s Stretch) CheckHead(part int, data []byte) (*Head, error) {
+func (s Stretch) checkHead(part int, data []byte) (*head, error) {
 	if len(data) < HeadBytes {
 		return nil, ErrFalse
 	}
@@ -55,16 +95,16 @@ func (s Stretch) CheckHead(part int, data []byte) (*Head, error) {
 	if rootOf(s.From, s.End, parts) != s.Root || buckets.sum() != *parts.at(part) || parts.at(part).rows() > MaxPartRows {
 		return nil, ErrFalse
 	}
-	return &Head{s.From, part, buckets}, nil
+	return &head{s.From, part, buckets}, nil
 }
 
-// Bucket returns where in the object the rows of the keys with a second byte are.
-func (h *Head) Bucket(second byte) (offset, bytes uint64) {
+// bucket returns where in the object the rows of the keys with a second byte are.
+func (h *head) bucket(second byte) (offset, bytes uint64) {
 	return HeadBytes + uint64(h.buckets.rowsBefore(int(second)))*rowBytes, uint64(h.buckets.at(int(second)).rows()) * rowBytes
 }
 
-// Find checks the bytes of a key's bucket, and returns the key's rows in order. The key must be of the head's part.
-func (h *Head) Find(key pack.KeyHash, bucket []byte) (rows []Row, _ error) {
+// find checks the bytes of a key's bucket, and returns the key's rows in order. The key must be of the head's part.
+func (h *head) find(key pack.KeyHash, bucket []byte) (rows []Row, _ error) {
 	var got sum
 	r := Row{Key: pack.KeyHash{byte(h.part), key[1]}} //nolint:gosec // below Parts
 	for ; len(bucket) >= rowBytes; bucket = bucket[rowBytes:] {
@@ -84,15 +124,15 @@ func (h *Head) Find(key pack.KeyHash, bucket []byte) (rows []Row, _ error) {
 
 // CheckObject requires every byte of a part's object.
 func (s Stretch) CheckObject(part int, object []byte) error {
-	h, err := s.CheckHead(part, object)
+	h, err := s.checkHead(part, object)
 	if err != nil {
 		return err
 	} else if len(object) != HeadBytes+int(h.buckets.rowsBefore(Parts))*rowBytes {
 		return ErrFalse
 	}
 	for second := range Parts {
-		offset, bytes := h.Bucket(byte(second))
-		if _, err := h.Find(pack.KeyHash{1: byte(second)}, object[offset:][:bytes]); err != nil {
+		offset, bytes := h.bucket(byte(second))
+		if _, err := h.find(pack.KeyHash{1: byte(second)}, object[offset:][:bytes]); err != nil {
 			return err
 		}
 	}

@@ -122,13 +122,15 @@ func TestAnObjectGivesAKeysRowsAndNoByteOfItCanChange(t *testing.T) {
 	if err = errors.Join(err, s.CheckObject(part, object)); err != nil {
 		t.Fatal(err)
 	}
-	head, _ := s.CheckHead(part, object)
-	offset, bytes := head.Bucket(key[1])
-	if rows, err := head.Find(key, object[offset:][:bytes]); err != nil || !slices.Equal(rows, []Row{l.rows[3], l.rows[5003], l.rows[10_003]}) {
-		t.Errorf("the key's rows are %v (%v)", rows, err)
+	proof, err := s.ReadProof(Bucket(key[:]), func(offset, bytes uint64) ([]byte, error) { return object[offset:][:bytes], nil })
+	if rows, failed := s.Find(key, proof); errors.Join(err, failed) != nil || !slices.Equal(rows, []Row{l.rows[3], l.rows[5003], l.rows[10_003]}) {
+		t.Fatalf("the key's rows are %v (%v, %v)", rows, err, failed)
 	}
-	if _, err := head.Find(key, object[offset:][:bytes-rowBytes]); err == nil {
+	if _, err := s.Find(key, proof[:len(proof)-rowBytes]); err == nil {
 		t.Error("a bucket passes without its last row")
+	}
+	if _, err := s.Find(pack.KeyHash{key[0], key[1] ^ 1}, proof); err == nil {
+		t.Error("a bucket passes for another")
 	}
 	for at := range object {
 		object[at] ^= 1

@@ -11,6 +11,9 @@ import (
 
 const pageKeys = 1 << 15
 
+// pagedLog returns a log whose snapshots have only a head and pages of keys, since it does not commit to its index.
+func pagedLog() *ledgertest.Log { return ledgertest.NewAt(ledger.Protocol8, 1, 3, 0) }
+
 // addPages fills pages of keys, and returns the snapshot of a checkpoint after them.
 func addPages(l *ledgertest.Log, pages int) *state.Snapshot {
 	for range pages {
@@ -28,7 +31,7 @@ func (n *node) fetch(snapshot *state.Snapshot) []state.Chunk {
 }
 
 func TestANodeIsSentOnlyTheChunksThatItLacks(t *testing.T) {
-	l := ledgertest.New(1, 3, 0)
+	l := pagedLog()
 	addPages(l, 2)
 	n := newNode(t, l)
 	first := addPages(l, 2)
@@ -44,7 +47,7 @@ func TestANodeIsSentOnlyTheChunksThatItLacks(t *testing.T) {
 }
 
 func TestOldSnapshotsNeitherUndoNorPassForProgress(t *testing.T) {
-	l := ledgertest.New(1, 3, 0)
+	l := pagedLog()
 	n := newNode(t, l)
 	oldest, older, newest := addPages(l, 2), l.Checkpoint(), addPages(l, 1)
 	n.fetch(newest)
