@@ -62,6 +62,18 @@ func (c cluster) takeArchiveAway(archive string) {
 	check(c.t, os.Rename(archive, archive+"-away"))
 }
 
+// impatientInbound starts a bridge whose lookups soon give up. The short timeout binds its start too, so that may take several tries.
+func (c cluster) impatientInbound() (b *bridge) {
+	await(c.t, "a bridge has connected", func() bool {
+		b = c.bridge(c.ProfilePath(), "--timeout", "3s", "--listen", ":0", "--authority", "NHS")
+		var started struct{ Listen string }
+		err := b.lines.Decode(&started)
+		b.address = started.Listen
+		return err == nil
+	})
+	return b
+}
+
 // withSecondNode adds to three acceptors the replica n4, which is of n1's hospital.
 func withSecondNode(o dev.Options) dev.Options {
 	var settings *config.File
@@ -123,12 +135,11 @@ func TestOrdersFlowWhileTheArchiveIsAway(t *testing.T) {
 	check(t, os.RemoveAll(replica.DataDir))
 	check(t, c.Start(deadline(t), "n4"))
 	await(t, "n4 has copied the index", func() bool {
-		log, err := os.ReadFile(replica.LogFile)
-		return err == nil && strings.Contains(string(log), "copied part of the index")
+		return c.metric(replica, "index_next_position") > 0 && c.metric(replica, "index_from_position") == 0
 	})
 	check(t, c.Stop("n1"))
 	wantAck(t, b.insist(hl7Message("RDE^O11", "m3", "cy", "ORC|NW|2")), "\rMSA|AA|m3|")
-	if ack := b.send(hl7Message("RDE^O11", "m3", "ann", "ORC|NW|2")); !strings.Contains(ack, "\rZKW|1|") { // a node may have her entries in memory
+	if ack := c.impatientInbound().send(hl7Message("RDE^O11", "m3", "ann", "ORC|NW|2")); !strings.Contains(ack, "\rZKW|1|") { // a node may have her entries in memory
 		wantAck(t, ack, "\rMSA|AR|m3|")
 	}
 	check(t, os.Rename(archive+"-away", archive))
@@ -183,14 +194,7 @@ func TestAResendGetsARWhileItsFirstCopyIsOutOfReach(t *testing.T) {
 		check(t, os.Rename(archive+"-away", archive))
 	}
 
-	var b *bridge
-	await(t, "a bridge has connected", func() bool { // the short timeout is meant for the lookups, but binds its start too
-		b = c.bridge(c.ProfilePath(), "--timeout", "3s", "--listen", ":0", "--authority", "NHS")
-		var started struct{ Listen string }
-		err := b.lines.Decode(&started)
-		b.address = started.Listen
-		return err == nil
-	})
+	b := c.impatientInbound()
 	for ack := ""; !strings.Contains(ack, "its first copy could not be read"); { // on a busy machine the lookup may run out of time first
 		ack = b.send(first)
 		wantAck(t, ack, "\rMSA|AR|")

@@ -31,9 +31,13 @@ func TestLookupsAndResendsAreWholeAtAnyAgeOfTheLog(t *testing.T) {
 		},
 	})
 	scoped := c.Scoped()[0]
-	message := hl7Message("RDE^O11", "m1", "ann", "ORC|NW|1")
-	wantAck(t, c.inbound(c.ProfilePath()).insist(message), "\rZKR|0|")
-	wantAck(t, c.inbound(scoped.Profile).insist(message), "\rZKR|1|")
+	sendEach := func(year, answer string) {
+		for position, profile := range []string{c.ProfilePath(), scoped.Profile} {
+			message := strings.Replace(hl7Message("RDE^O11", "m1", fmt.Sprint("ann", position), "ORC|NW|1"), "|2027", "|"+year, 1)
+			wantAck(t, c.inbound(profile).insist(message), answer, fmt.Sprintf("\rZKR|%d|", position))
+		}
+	}
+	sendEach("2027", "\rMSA|AA|")
 	post := func(patient string) (created struct{ ID string }) {
 		got := c.insistOnFHIR(http.MethodPost, "MedicationRequest", fhirOrder(patient, "1", ""))
 		check(t, json.Unmarshal([]byte(got), &created))
@@ -59,11 +63,8 @@ func TestLookupsAndResendsAreWholeAtAnyAgeOfTheLog(t *testing.T) {
 		t.Helper()
 		c.lookup("cy --fresh --node n1", "first\nsecond\nthird\n")
 		c.lookup("nobody --fresh --node n1", "")
-		kestrel(t, "", "lookup", "SECRET-ann", "--fresh", "--node", scoped.Node, "--profile", scoped.Profile, "--timeout", "1m").exits(0)
-		for position, profile := range []string{c.ProfilePath(), scoped.Profile} {
-			restamped := strings.Replace(message, "20270104", "20370104", 1)
-			wantAck(t, c.inbound(profile).insist(restamped), "|already", fmt.Sprintf("\rZKR|%d|", position))
-		}
+		kestrel(t, "", "lookup", "SECRET-ann1", "--fresh", "--node", scoped.Node, "--profile", scoped.Profile, "--timeout", "1m").exits(0)
+		sendEach("2037", "|already")
 		if again := post("bob"); again != order || !strings.Contains(c.insistOnFHIR(http.MethodGet, "MedicationRequest/"+order.ID, ""), "warfarin") {
 			t.Errorf("the order %s was stored again as %s, or cannot be read", order.ID, again.ID)
 		}

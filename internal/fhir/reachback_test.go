@@ -1,11 +1,8 @@
 package fhir
 
 import (
-	"errors"
-	"net/http"
 	"testing"
 
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
 
@@ -43,13 +40,9 @@ func TestAScopedKeyCancelsAnOrderBeyondTheIndexIfItIsOwedAllSince(t *testing.T) 
 	l.bridge(t, "north").update(id, "cancelled").is(200, `"versionId":"2"`)
 }
 
-func TestKnownBugAnOrderBeyondTheIndexCannotBeRead(t *testing.T) {
+func TestAnOrderBeyondAShortIndexIsNotCalledMissing(t *testing.T) {
 	l := &fakeLog{archived: true}
 	id := l.bridge(t, "north").create(order("1")).id()
 	l.age(1)
-	var broken error
-	if r := l.bridge(t, "north").get(medicationRequest + "/" + id); r.Code != http.StatusOK {
-		broken = errors.New(r.Body.String())
-	}
-	knownbug.Expect(t, broken, "only from position 1")
+	l.bridge(t, "north").get(medicationRequest+"/"+id).is(503, "only from position 1")
 }

@@ -47,7 +47,7 @@ func (x *fakeIndex) Lookup(_ context.Context, _ string, options client.LookupOpt
 		if e.Position < x.digestedTo && options.Briefs != 0 {
 			b := briefOf(e, options.Briefs)
 			if x.earlierDigests {
-				b.Digest = EarlierDigest(b.Digest)
+				b.Digest = earlierDigest(b.Digest)
 			}
 			if options.Origin == "" || options.Origin == e.Origin {
 				h.Briefs = append(h.Briefs, b)

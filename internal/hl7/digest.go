@@ -155,15 +155,6 @@ func Digest(payload []byte, own bool) []byte {
 	}
 }
 
-// EarlierDigest returns what a node of 55d34d04 keeps in place of a digest.
-func EarlierDigest(stored []byte) []byte {
-	if d := readDigest(stored); d != nil {
-		d.word = nil
-		return d.stored()
-	}
-	return stored[:min(len(stored), 1)]
-}
-
 // A history is some of a patient's entries, as in a [client.History].
 type history struct {
 	entries      []earlier

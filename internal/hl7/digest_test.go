@@ -21,13 +21,13 @@ func TestDigestsAreAsNodesHaveStoredThem(t *testing.T) {
 	const want = "02154b9b978ae15f07deeacb834f9cc66f74815568496302c35409a5a0026768d80585d6146941eb5300000002018f95b2a1beb39a8179a99485c9b7cc8c804f000000000081daf3f3fdc487ac1900"
 	const wantWord = "00808080a08080808002808080808080808002e4febe9cfdad808002d8eac6f986bfe7aa030080e409000000"
 	stored := Digest(message, true)
-	if got := hex.EncodeToString(EarlierDigest(stored)); got != want {
+	if got := hex.EncodeToString(earlierDigest(stored)); got != want {
 		t.Errorf("without its word, the digest is %s", got)
 	}
 	if got := hex.EncodeToString(stored[len(want)/2:]); got != wantWord {
 		t.Errorf("the digest's word is %s", got)
 	}
-	if foreign, other := Digest(message, false), Digest([]byte("MSH is low"), true); string(foreign) != "\x01\x03" || string(EarlierDigest(foreign)) != "\x01" || other != nil {
+	if foreign, other := Digest(message, false), Digest([]byte("MSH is low"), true); string(foreign) != "\x01\x03" || string(earlierDigest(foreign)) != "\x01" || other != nil {
 		t.Errorf("another hospital's is %x, and that of other text %x", foreign, other)
 	}
 }
@@ -125,4 +125,13 @@ func TestNoResendIsAcknowledgedUntilItsFirstCopyIsRead(t *testing.T) {
 		}
 		wants(withID(3), "AA", "already appended at position 3")
 	})
+}
+
+// earlierDigest returns what a node of 55d34d04 keeps in place of a digest.
+func earlierDigest(stored []byte) []byte {
+	if d := readDigest(stored); d != nil {
+		d.word = nil
+		return d.stored()
+	}
+	return stored[:min(len(stored), 1)]
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/ledger"
 )
 
@@ -77,10 +78,15 @@ func TestAMessageThatIsOlderThanTheIndexIsNotTried(t *testing.T) {
 	s.wants(t, fmt.Sprintf("%sZKC|%d\r", anOrder, len(l.entries)), "AA")
 }
 
-func TestKnownBugAResendWithNoOldTimeIsStoredAgainBeyondTheIndex(t *testing.T) {
+// Only a log that discards, or that outgrew its index before protocol version 9, has a short index.
+func TestLimitAResendWithNoOldTimeIsStoredAgainBeyondAShortIndex(t *testing.T) {
 	l, s, _ := beyondTheIndex(t)
 	s.statuses(t, stampedLater(anOrder))
-	expectKnown(t, l.copies(anOrder) == 2, "the order is in the log twice")
+	var beyond error
+	if n := l.copies(anOrder); n != 1 {
+		beyond = fmt.Errorf("the order is in the log %d times", n)
+	}
+	knownbug.ExpectLimit(t, beyond, "2 times")
 }
 
 // Some senders change an order by cancelling it and placing its number again.

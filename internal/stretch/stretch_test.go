@@ -234,3 +234,35 @@ func BenchmarkAfterAYear(b *testing.B) {
 		}
 	})
 }
+
+// A part of a full stretch has a million rows, and the table gives them by bucket.
+func BenchmarkAFullPart(b *testing.B) {
+	rows := make([]Row, 1<<Bits/Parts)
+	for i := range rows {
+		binary.BigEndian.PutUint64(rows[i].Key[2:], rand.Uint64())
+		rows[i].Key[1], rows[i].Position = byte(i/(len(rows)/Parts)), ledger.Position(i%(len(rows)/Parts))
+	}
+	s := new(sums).with(rows, 1<<Bits, 1).closed[0]
+	tally := tallyOf(s, rows)
+	object, err := tally.Object(0, rows)
+	b.Run("making", func(b *testing.B) {
+		for b.Loop() && err == nil {
+			_, err = tally.Object(0, rows)
+		}
+	})
+	b.Run("checking", func(b *testing.B) {
+		for b.Loop() && err == nil {
+			err = s.CheckObject(0, object)
+		}
+	})
+	b.Run("one key", func(b *testing.B) {
+		var proof []byte
+		for b.Loop() && err == nil {
+			proof, err = s.ReadProof(Bucket{}, func(offset, bytes uint64) ([]byte, error) { return object[offset:][:bytes], nil })
+		}
+		b.ReportMetric(float64(len(proof)), "bytes")
+	})
+	if err != nil {
+		b.Fatal(err)
+	}
+}
