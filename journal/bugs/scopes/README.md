@@ -16,6 +16,7 @@ Scoped keys, and records of access. These causes recur:
 - [A lookup that was refused was listed as if it had been answered](bug-refused-lookup-listed-as-answered.md)
 - [A newcomer waited for ever for the sets of blocks that were written off](bug-written-off-headers-held-every-release.md)
 - [A node read all its records of access at each start](bug-start-read-every-record.md)
+- [A scoped node fetched again what its retention had dropped](bug-sweep-fetched-what-retention-dropped.md)
 - [A nurse's lookup of owed entries was marked out of scope](bug-owed-lookup-marked-out-of-scope.md)
 - [A paged lookup joined two eras, and ended in a good mark](bug-lookup-joined-two-eras.md)
 - [A recovery left a scoped node's entries behind, and after a kill its records too](bug-recovery-left-entries-and-records-behind.md)
@@ -35,6 +36,7 @@ Scoped keys, and records of access. These causes recur:
 - [Lookups beyond the first 4,096 of a patient were never listed](bug-lookups-beyond-a-page-never-listed.md)
 - [One entry opened a patient's whole history, with no user or purpose](bug-one-entry-opened-a-history.md)
 - [Orders that came in a neighbour's pack were not recorded](bug-neighbours-were-not-recorded.md)
+- [Records of access were dropped for room, or never left a revoked node](bug-records-were-dropped-for-room.md)
 - [Records of access were dropped for room, and no restore brought them back](bug-records-were-not-archived.md)
 - [Refused lookups told where and when a stranger was treated](bug-refused-lookups-told-where-and-when.md)
 - [Repeated lookups of a patient were counted once](bug-repeated-lookups-counted-once.md)
