@@ -13,6 +13,7 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | The stores | `Membership.Stores` and `Copies`, five new facts, and four commands of two hospitals |
 | A pending revocation | an ask, and the deed `Enforce` |
 | Room on the disks | two tagged fields of a heartbeat |
+| The index's roots | a commitment at the end of the state's head, and its chunks after the links'. See [the roots](index-roots.md) |
 | Late records of access | version 2 of a batch. See [the records](../bugs/scopes/bug-records-were-dropped-for-room.md) |
 | The lift | a block of a log below 8 may name 8. See [the floor](the-floor.md) |
 
@@ -47,7 +48,7 @@ No field is added before its rule, since an unused field would have to be kept f
 |---|---|
 | The last witnessed round of the groups | a field of each `Store`, and a fact |
 | Lost ranges with positions; `Forget`; the last change by an operator | `Custody`; a recovery's changes; `Controls` |
-| The index's roots, and the hash of the sets of patients | `Controls` at a checkpoint; the trim |
+| The hash of the sets of patients | the trim |
 | Links and linkers | bits 60 to 62 of a mark's era; chunks of the snapshot; the membership |
 | Sites, drains, shared limits, `outlines off`, the removal of a hospital | the membership, by asks of two hospitals |
 | The archive's public key, and log keys | the membership, and a deed |

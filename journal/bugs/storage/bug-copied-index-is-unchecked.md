@@ -14,5 +14,4 @@ In the background it works out each sum from the outlines. If one differs, it bu
 **The cost.** A new node reads the outlines of all that it copied, and for digests its hospital's bodies. A source that rolled back to `0161e2d` and forward again within one sum's positions costs a needless rebuild.
 After a rollback, `0a5b7b2` may take an unchecked sum for a damaged digest, and build its digests again, once.
 
-**What is left.** Promise 130 has the copy serve with no archive, so it is used before it is checked: `TestKnownBugANewNodeUsesACopiedIndexBeforeItHasCheckedIt`.
-Nothing can check rows whose outlines are discarded. What `0a5b7b2` copied has no sums.
+**What replaced it.** The copy was still used before it was checked, and nothing could check rows whose outlines were discarded. The sums and the tests above gave way to [roots in the log](../../design/index-roots.md).
