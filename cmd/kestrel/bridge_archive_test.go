@@ -19,10 +19,10 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// awaitDigests returns once a node of the first hospital has so many digests of a key's entries.
-func (c cluster) awaitDigests(node, key string, count int) {
+// awaitDigests returns once n1 has so many digests of a key's entries.
+func (c cluster) awaitDigests(key string, count int) {
 	c.t.Helper()
-	c.awaitDigestsAs(c.ProfilePath(), node, key, count)
+	c.awaitDigestsAs(c.ProfilePath(), "n1", key, count)
 }
 
 func (c cluster) awaitDigestsAs(profilePath, node, key string, count int) {
@@ -112,8 +112,8 @@ func TestOrdersFlowWhileTheArchiveIsAway(t *testing.T) {
 	kestrel(t, "no HL7\n", "append", "--key", "SECRET-bob", "--profile", south).exits(0)
 	b.kill()
 
-	c.awaitDigests("n1", "SECRET-ann", 3)
-	c.awaitDigests("n1", "SECRET-bob", 1)
+	c.awaitDigests("SECRET-ann", 3)
+	c.awaitDigests("SECRET-bob", 1)
 	c.takeArchiveAway(archive)
 
 	b = c.inbound(c.ProfilePath())
@@ -176,7 +176,7 @@ func TestAResendGetsARWhileItsFirstCopyIsOutOfReach(t *testing.T) {
 	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 1, Retain: 1 << 20, Archive: "file://" + archive, Copies: 1, DieWithParent: true})
 	first := hl7Message("RDE^O11", "m1", "ann", "ORC|NW|1")
 	wantAck(t, c.inbound(c.ProfilePath()).insist(first), "\rZKR|0|")
-	c.awaitDigests("n1", "SECRET-ann", 1)
+	c.awaitDigests("SECRET-ann", 1)
 	n1, err := c.Node("n1")
 	check(t, err)
 	height := c.metric(n1, "committed_height")
@@ -184,7 +184,7 @@ func TestAResendGetsARWhileItsFirstCopyIsOutOfReach(t *testing.T) {
 		c.takeArchiveAway(archive)
 		check(t, c.Stop("n1")) // it may have that copy in memory
 		check(t, c.Start(deadline(t), "n1"))
-		c.awaitDigests("n1", "SECRET-ann", 1)
+		c.awaitDigests("SECRET-ann", 1)
 		lowest := c.metric(n1, "lowest_block_height")
 		if lowest > height && kestrel(t, "", "read", "--raw", "--limit", "1", "--profile", c.ProfilePath(), "--timeout", "3s").stdout == "" {
 			break

@@ -34,11 +34,11 @@ func TestAnOldResendGetsAAWhileOneOfTwoStoresIsAway(t *testing.T) {
 			c, left := startClusterWith(t, options), folders[1-away]
 			first := hl7Message("RDE^O11", "m1", "ann", "ORC|NW|1")
 			wantAck(t, c.inbound(c.ProfilePath()).insist(first), "\rZKR|0|")
-			c.awaitDigests("n1", "SECRET-ann", 1)
+			c.awaitDigests("SECRET-ann", 1)
 			restart := func() {
 				check(t, c.Stop("n1"))
 				check(t, c.Start(deadline(t), "n1"))
-				c.awaitDigests("n1", "SECRET-ann", 1)
+				c.awaitDigests("SECRET-ann", 1)
 			}
 			for try := 1; ; try++ { // a small order rides in its block, whose file can outlast the packs'
 				c.takeArchiveAway(folders[away])

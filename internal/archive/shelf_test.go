@@ -44,7 +44,7 @@ func (s *shelved) keep() error {
 func (s *shelved) file(store string, slot int) string {
 	logs, err := filepath.Glob(s.dirs[store] + "/*")
 	check(s.T, err)
-	return filepath.Join(logs[0], s.IndexPart.path(slot))
+	return filepath.Join(logs[0], s.path(slot))
 }
 
 // spoil puts an object whose last row is false.

@@ -239,7 +239,8 @@ func (s *staging) add(page *api.CopyIndexResponse) error {
 	size := 0
 	for i, key := range page.GetKeys() {
 		l, rows, err := s.intake.add(key, page.GetValues()[i])
-		if rows = slices.DeleteFunc(rows, func(r row) bool { return r.Position >= s.until }); len(rows) > 0 {
+		rows = slices.DeleteFunc(rows, func(r row) bool { return r.Position >= s.until })
+		if len(rows) > 0 {
 			err = s.set(l.record(rows))
 		}
 		if err != nil {

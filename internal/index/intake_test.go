@@ -63,12 +63,12 @@ var lies = map[string]func(*api.CopyIndexResponse){
 	"a part of a range": func(page *api.CopyIndexResponse) { page.From++ },
 }
 
-// isIncomplete requires that a lookup from the start fails.
-func (r running) isIncomplete(key string) {
+// isIncomplete requires that a lookup of "a" from the start fails.
+func (r running) isIncomplete() {
 	r.t.Helper()
 	ctx, cancel := context.WithTimeout(r.t.Context(), 100*time.Millisecond)
 	defer cancel()
-	if hits, from, err := r.Find(ctx, pack.HashKey(key), 0, r.log.mark(), 1<<20); !errors.Is(err, ErrNotReady) {
+	if hits, from, err := r.Find(ctx, pack.HashKey("a"), 0, r.log.mark(), 1<<20); !errors.Is(err, ErrNotReady) {
 		r.t.Fatalf("it calls %d entries the whole history from %d (%v)", len(hits), from, err)
 	}
 }
@@ -81,7 +81,7 @@ func TestANewNodeUsesNoFalseCopy(t *testing.T) {
 			liar := &altered{Source: sourceOf(t, l), alter: lie}
 			x := start(t, l, from(liar))
 			eventually(t, "it has tried the copy, and then the log", func() bool { return liar.pages.Load() > 0 && x.Problem() != nil })
-			x.isIncomplete("a")
+			x.isIncomplete()
 			l.set(func() { l.held = 0 })
 			x.knows("a", 0)
 		})
@@ -112,7 +112,7 @@ func TestRowsFromBeforeTheSwitchAreNotCopied(t *testing.T) {
 		from, _ := x.Covered()
 		return from == switched && x.Problem() != nil
 	})
-	x.isIncomplete("a")
+	x.isIncomplete()
 	l.set(func() { l.held = 0 })
 	x.knows("a", 0)
 }

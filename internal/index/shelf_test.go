@@ -195,8 +195,8 @@ func TestAScopedNodeChecksWhatFullNodesReadForIt(t *testing.T) {
 		x.hasShelved(extent{0, 2 * stretchSize})
 		return x
 	}
-	scoped(hidingRelay{full}).isIncomplete("a")
-	scoped().isIncomplete("a")
+	scoped(hidingRelay{full}).isIncomplete()
+	scoped().isIncomplete()
 	scoped(hidingRelay{full}, scoped(full), full).knows("a", 0)
 }
 
@@ -208,7 +208,7 @@ func TestAStretchThatNoStoreHasIsMadeAgain(t *testing.T) {
 			check(t, flipByte(100)(path))
 		}
 	}
-	x.isIncomplete("a")
+	x.isIncomplete()
 	eventually(t, "a lookup is answered", func() bool {
 		_, _, err := x.Find(t.Context(), pack.HashKey("a"), 0, x.log.mark(), 99)
 		return err == nil

@@ -63,7 +63,8 @@ type extent struct{ From, End ledger.Position }
 func (e extent) isEmpty() bool { return e.From >= e.End }
 
 func (e extent) within(from, end ledger.Position) extent {
-	if e = (extent{max(e.From, from), min(e.End, end)}); e.isEmpty() {
+	e = extent{max(e.From, from), min(e.End, end)}
+	if e.isEmpty() {
 		return extent{}
 	}
 	return e
