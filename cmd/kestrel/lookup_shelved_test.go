@@ -54,7 +54,6 @@ func TestLookupsAndResendsAreWholeAtAnyAgeOfTheLog(t *testing.T) {
 	check(t, err)
 	for _, n := range nodes {
 		await(t, n.Name+" has left two stretches to the stores", func() bool {
-			c.run("x\n", "append").exits(0) // a node learns of a root up to 256 blocks late
 			log, err := os.ReadFile(n.LogFile)
 			return err == nil && strings.Count(string(log), "left part of the index to the stores") >= 2
 		})

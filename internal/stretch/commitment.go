@@ -69,7 +69,7 @@ func (c *Commitment) Add(b *ledger.Header, appendRows func([]Row) []Row) {
 	}
 	c.batch = appendRows(c.batch)
 	c.end = b.End()
-	if len(c.batch) < batchRows && b.First>>Bits == c.end>>Bits {
+	if len(c.batch) < batchRows && !Ends(b) {
 		return
 	}
 	before, batch, end, since := c.summed(), c.batch, c.end, c.since // so one batch at most is being summed
@@ -161,6 +161,9 @@ func (s *sums) with(batch []Row, end ledger.Position, since uint64) *sums {
 	}
 	return &next
 }
+
+// Ends reports whether a block reaches a position at which a stretch must end.
+func Ends(b *ledger.Header) bool { return b.End() >= boundaryAfter(b.First) }
 
 func boundaryAfter(p ledger.Position) ledger.Position { return (p>>Bits + 1) << Bits }
 

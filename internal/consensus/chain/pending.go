@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/stretch"
 	"example.com/kestrel/ledger"
 )
 
@@ -15,7 +16,7 @@ const (
 	MaxPendingBytes  = 512 << 20
 )
 
-// The working state's tables are copied after copyEvery entries, a quarter of a second of the peak, or after copyBlocks, and at each checkpoint.
+// The working state's tables are copied after copyEvery entries, a quarter of a second of the peak, or after copyBlocks, and at each checkpoint and end of a stretch.
 // That bounds what the committed state must apply when pending blocks are abandoned.
 const (
 	copyEvery  = 1 << 15
@@ -146,7 +147,7 @@ func (ch *Chain) extend(b *state.Block, snapshot *state.Snapshot) *Pending {
 	ch.pending[l.ID] = l
 	ch.unwritten = append(ch.unwritten, l)
 	ch.sinceCopy += int(b.Count) + len(b.Packs) + copyEvery/copyBlocks
-	if ch.sinceCopy >= copyEvery || snapshot != nil {
+	if ch.sinceCopy >= copyEvery || snapshot != nil || stretch.Ends(&b.Header) {
 		l.tables = ch.working.CopyTables()
 		ch.sinceCopy = 0
 	}
