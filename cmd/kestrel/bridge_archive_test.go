@@ -19,10 +19,10 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// awaitDigests returns once a node of the first hospital has so many digests of a key's entries.
-func (c cluster) awaitDigests(node, key string, count int) {
+// awaitDigests returns once n1 has so many digests of a key's entries.
+func (c cluster) awaitDigests(key string, count int) {
 	c.t.Helper()
-	c.awaitDigestsAs(c.ProfilePath(), node, key, count)
+	c.awaitDigestsAs(c.ProfilePath(), "n1", key, count)
 }
 
 func (c cluster) awaitDigestsAs(profilePath, node, key string, count int) {
@@ -60,6 +60,18 @@ func (c cluster) takeArchiveAway(archive string) {
 		check(c.t, filler.Flush(ctx))
 	}
 	check(c.t, os.Rename(archive, archive+"-away"))
+}
+
+// impatientInbound starts a bridge whose lookups soon give up. The short timeout binds its start too, so that may take several tries.
+func (c cluster) impatientInbound() (b *bridge) {
+	await(c.t, "a bridge has connected", func() bool {
+		b = c.bridge(c.ProfilePath(), "--timeout", "3s", "--listen", ":0", "--authority", "NHS")
+		var started struct{ Listen string }
+		err := b.lines.Decode(&started)
+		b.address = started.Listen
+		return err == nil
+	})
+	return b
 }
 
 // withSecondNode adds to three acceptors the replica n4, which is of n1's hospital.
@@ -100,8 +112,8 @@ func TestOrdersFlowWhileTheArchiveIsAway(t *testing.T) {
 	kestrel(t, "no HL7\n", "append", "--key", "SECRET-bob", "--profile", south).exits(0)
 	b.kill()
 
-	c.awaitDigests("n1", "SECRET-ann", 3)
-	c.awaitDigests("n1", "SECRET-bob", 1)
+	c.awaitDigests("SECRET-ann", 3)
+	c.awaitDigests("SECRET-bob", 1)
 	c.takeArchiveAway(archive)
 
 	b = c.inbound(c.ProfilePath())
@@ -116,16 +128,24 @@ func TestOrdersFlowWhileTheArchiveIsAway(t *testing.T) {
 	}
 
 	// The replica begins again with nothing, copies the index, and takes over from the hospital's other node.
+	// It copies no digest, so it judges an old patient's orders only once it can read her entries.
 	replica, err := c.Node("n4")
 	check(t, err)
 	check(t, c.Kill("n4"))
 	check(t, os.RemoveAll(replica.DataDir))
 	check(t, c.Start(deadline(t), "n4"))
-	c.awaitDigests("n4", "SECRET-ann", 5)
+	await(t, "n4 has copied the index", func() bool {
+		return c.metric(replica, "index_next_position") > 0 && c.metric(replica, "index_from_position") == 0
+	})
 	check(t, c.Stop("n1"))
+	wantAck(t, b.insist(hl7Message("RDE^O11", "m3", "cy", "ORC|NW|2")), "\rMSA|AA|m3|")
+	if ack := c.impatientInbound().send(hl7Message("RDE^O11", "m3", "ann", "ORC|NW|2")); !strings.Contains(ack, "\rZKW|1|") { // a node may have her entries in memory
+		wantAck(t, ack, "\rMSA|AR|m3|")
+	}
+	check(t, os.Rename(archive+"-away", archive))
+	b = c.inbound(c.ProfilePath())
 	wantAck(t, b.insist(hl7Message("RDE^O11", "m3", "ann", "ORC|NW|2")), "\rMSA|AE|m3|", "\rZKW|1|")
 	wantAck(t, b.insist(hl7Message("RDE^O11", "m3", "bob", "ZKC|4")), "\rMSA|AA|m3|")
-	check(t, os.Rename(archive+"-away", archive))
 	wantAck(t, b.insist(strings.Replace(first, "120000", "120500", 1)), "\rMSA|AA|m1|already", "\rZKR|0|")
 }
 
@@ -156,7 +176,7 @@ func TestAResendGetsARWhileItsFirstCopyIsOutOfReach(t *testing.T) {
 	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 1, Retain: 1 << 20, Archive: "file://" + archive, Copies: 1, DieWithParent: true})
 	first := hl7Message("RDE^O11", "m1", "ann", "ORC|NW|1")
 	wantAck(t, c.inbound(c.ProfilePath()).insist(first), "\rZKR|0|")
-	c.awaitDigests("n1", "SECRET-ann", 1)
+	c.awaitDigests("SECRET-ann", 1)
 	n1, err := c.Node("n1")
 	check(t, err)
 	height := c.metric(n1, "committed_height")
@@ -164,7 +184,7 @@ func TestAResendGetsARWhileItsFirstCopyIsOutOfReach(t *testing.T) {
 		c.takeArchiveAway(archive)
 		check(t, c.Stop("n1")) // it may have that copy in memory
 		check(t, c.Start(deadline(t), "n1"))
-		c.awaitDigests("n1", "SECRET-ann", 1)
+		c.awaitDigests("SECRET-ann", 1)
 		lowest := c.metric(n1, "lowest_block_height")
 		if lowest > height && kestrel(t, "", "read", "--raw", "--limit", "1", "--profile", c.ProfilePath(), "--timeout", "3s").stdout == "" {
 			break
@@ -174,14 +194,7 @@ func TestAResendGetsARWhileItsFirstCopyIsOutOfReach(t *testing.T) {
 		check(t, os.Rename(archive+"-away", archive))
 	}
 
-	var b *bridge
-	await(t, "a bridge has connected", func() bool { // the short timeout is meant for the lookups, but binds its start too
-		b = c.bridge(c.ProfilePath(), "--timeout", "3s", "--listen", ":0", "--authority", "NHS")
-		var started struct{ Listen string }
-		err := b.lines.Decode(&started)
-		b.address = started.Listen
-		return err == nil
-	})
+	b := c.impatientInbound()
 	for ack := ""; !strings.Contains(ack, "its first copy could not be read"); { // on a busy machine the lookup may run out of time first
 		ack = b.send(first)
 		wantAck(t, ack, "\rMSA|AR|")
