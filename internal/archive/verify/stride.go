@@ -17,7 +17,7 @@ const quickStep, slowStep = time.Second, 2 * time.Second
 type stride struct{ blocks int }
 
 // step waits until the stores have room, and has the first of some blocks worked on. several is those that may be taken side by side.
-// It is empty if only one segment may be. work returns the next block to work on.
+// It is empty if a store has lately been behind. work returns the next block to work on.
 func (s *stride) step(
 	ctx context.Context, blocks ranges.Range, stores []*Store, work func(ctx context.Context, several ranges.Range) (ledger.Height, error),
 ) (ledger.Height, error) {
@@ -28,14 +28,14 @@ func (s *stride) step(
 	several := blocks
 	switch {
 	case archive.ClassOf(ctx) > archive.Spare:
-	case ample && s.blocks > 0:
-		several = blocks.Bottom(s.blocks)
+	case ample:
+		several = blocks.Bottom(max(s.blocks, 1))
 	default:
 		several.High = several.Low - 1
 	}
 	began := time.Now()
 	next, err := bounded(archive.Yielded(ctx), func(ctx context.Context) (ledger.Height, error) { return work(ctx, several) })
-	s.blocks = max(0, ranges.Range{Low: blocks.Low, High: max(next, 1) - 1}.Len())
+	s.blocks = ranges.Range{Low: blocks.Low, High: max(next, 1) - 1}.Len()
 	if took := time.Since(began); took < quickStep {
 		s.blocks *= 2
 	} else if took > slowStep {
