@@ -37,13 +37,14 @@ const (
 	VerbAddStore      Verb = "archive to the store"        // NAME
 	VerbDropStore     Verb = "stop archiving to the store" // NAME
 	VerbWriteOffStore Verb = "write off the store"         // NAME
+	VerbWaiveStore    Verb = "waive the store"             // NAME
 	VerbCopies        Verb = "set the number of copies to" // NUMBER
 	VerbLinker        Verb = "set the daily links of"      // HOSPITAL/SYSTEM NUMBER
 )
 
 var verbs = []Verb{
 	VerbReplace, VerbCancel, VerbAdd, VerbRemove, VerbRevoke, VerbWaive, VerbUpgrade, VerbScope,
-	VerbAddStore, VerbDropStore, VerbWriteOffStore, VerbCopies, VerbLinker,
+	VerbAddStore, VerbDropStore, VerbWriteOffStore, VerbWaiveStore, VerbCopies, VerbLinker,
 }
 
 func (v Verb) command(args ...string) Command {
@@ -82,6 +83,9 @@ func DroppingStore(name string) Command { return VerbDropStore.command(name) }
 
 // WritingOffStore is the command of taking a store off the list at once, since it is gone for good and cannot be compared with the others.
 func WritingOffStore(name string) Command { return VerbWriteOffStore.command(name) }
+
+// WaivingStore is the command of letting leavers be released without a store that is away, until it has the present groups again.
+func WaivingStore(name string) Command { return VerbWaiveStore.command(name) }
 
 // Copying is the command of setting how many stores must have a block before nodes may drop it.
 func Copying(copies int) Command { return VerbCopies.command(fmt.Sprint(copies)) }

@@ -59,6 +59,7 @@ const (
 	Stored     Fact = 10 // one hospital has put the blocks in the store and another has read them back, or the store does not owe them
 	Wanting    Fact = 11 // the store has no sound copy of the blocks
 	Stocked    Fact = 12 // the store has every object of the other stores that is no segment; it has no blocks
+	Chartered  Fact = 13 // the store has the round of the block At under groups/; it has no blocks
 )
 
 // A Finding is a fact about a run of blocks.

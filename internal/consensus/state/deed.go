@@ -73,6 +73,8 @@ func (r *Membership) CheckDeed(d Deed, at Place) error {
 	case at.Charter.Round.Generation != r.Generation,
 		slices.Contains(at.Charter.Acceptors.Nodes(), d.Node), slices.Contains(r.Matchmakers.Nodes(), d.Node):
 		return fmt.Errorf("%s still has a seat, or the matchmakers are changing", m.Name())
+	case r.AwaitsStores(m, at.Charter):
+		return fmt.Errorf("some store has yet to witness the groups without %s", m.Name())
 	}
 	return nil
 }

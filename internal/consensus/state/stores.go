@@ -40,6 +40,11 @@ type Store struct {
 	StockedAt ledger.Height
 	// LeavingSince is the block in which two hospitals asked to drop it, or 0. No trim rests on it from then on.
 	LeavingSince ledger.Height
+
+	// GroupsAt is the last block whose round it is witnessed to have under groups/, or 0. See stores_groups.go.
+	GroupsAt ledger.Height
+	// WaivedAt is the block in which two hospitals last let releases go on without it, or 0.
+	WaivedAt ledger.Height
 }
 
 // Leaving reports whether the store is to be dropped, once the others have everything.
@@ -172,6 +177,8 @@ func (s *Store) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &s.DamagedAt)
 	ledger.Uint64(c, &s.StockedAt)
 	ledger.Uint64(c, &s.LeavingSince)
+	ledger.Uint64(c, &s.GroupsAt)
+	ledger.Uint64(c, &s.WaivedAt)
 }
 
 func (s *StoreSettings) Code(c *ledger.Codec) {

@@ -7,10 +7,10 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// Operators of two hospitals add a store, drop one, write one off, and set the number of copies. asks.go has how their asks are kept.
+// Operators of two hospitals add a store, drop one, write one off, waive one, and set the number of copies. asks.go has how their asks are kept.
 
 // storeVerbs is the commands on one store. They are one matter, so a hospital has one open ask among them all.
-var storeVerbs = []ledger.Verb{ledger.VerbAddStore, ledger.VerbDropStore, ledger.VerbWriteOffStore}
+var storeVerbs = []ledger.Verb{ledger.VerbAddStore, ledger.VerbDropStore, ledger.VerbWriteOffStore, ledger.VerbWaiveStore}
 
 func isOfStores(verb ledger.Verb) bool {
 	return verb == ledger.VerbCopies || slices.Contains(storeVerbs, verb)
@@ -37,6 +37,8 @@ func (r *Membership) StoresAreAs(order Order) bool {
 		return order.Copies == r.Copies
 	case order.Verb == ledger.VerbAddStore:
 		return s != nil && !s.Leaving()
+	case order.Verb == ledger.VerbWaiveStore:
+		return s == nil || s.Waived()
 	default:
 		return s == nil || order.Verb == ledger.VerbDropStore && s.Leaving()
 	}
@@ -50,7 +52,7 @@ func (r *Membership) checkStoreOrder(order Order) Refusal {
 		return refuse(noStores, "")
 	case order.Verb == ledger.VerbCopies && int(order.Copies) > max(others, DefaultCopies):
 		return refuse(tooFewStores, strconv.Itoa(int(order.Copies)))
-	case order.Verb == ledger.VerbCopies:
+	case order.Verb == ledger.VerbCopies, order.Verb == ledger.VerbWaiveStore:
 	case order.Verb == ledger.VerbAddStore && len(r.otherStores(order.Store)) == MaxStores:
 		return refuse(tooManyStores, strconv.Itoa(MaxStores))
 	case order.Verb == ledger.VerbAddStore:
@@ -72,6 +74,8 @@ func (r *Membership) obeyStoreOrder(order Order, at ledger.Height) {
 		r.Stores = r.otherStores(order.Store)
 	case order.Verb == ledger.VerbDropStore:
 		s.LeavingSince = at
+	case order.Verb == ledger.VerbWaiveStore:
+		s.WaivedAt = at
 	case s != nil:
 		s.LeavingSince = 0
 	default:

@@ -31,6 +31,8 @@ func (r *Membership) isNewsOfStores(f Finding) bool {
 		return false
 	case f.Fact == Stocked:
 		return r.AwaitsStocking(s) && f.At >= r.stockingDue(s)
+	case f.Fact == Chartered:
+		return f.At > s.GroupsAt
 	case f.Blocks.Low == 0 || f.Blocks.Low > f.Blocks.High:
 		return false
 	case f.Fact == Stored: // a reading from before some damage was recorded does not end that damage
@@ -77,6 +79,8 @@ func (r *Membership) attestStores(f Finding, at ledger.Height) {
 		s.Has = boundHeld(s.Has.Without(f.Blocks))
 	case Stocked:
 		s.StockedAt = f.At
+	case Chartered:
+		s.GroupsAt = f.At
 	}
 	r.dropLeavingStores()
 }
@@ -108,6 +112,7 @@ func (r *Membership) dropLeavingStores() {
 		return
 	}
 	heirs := slices.DeleteFunc(slices.Clone(r.Stores), func(s Store) bool { return s.Leaving() || s.StockedAt < r.stockingDue(&s) })
+	heirs = slices.DeleteFunc(heirs, func(s Store) bool { return s.GroupsAt < r.stockingDue(&s) })
 	if len(heirs) < r.CopiesNeeded() {
 		return
 	}
