@@ -43,6 +43,14 @@ func (c *Client) WriteOffStore(ctx context.Context, name string) (seconded bool,
 	return c.operator.askOfStores(ctx, ledger.WritingOffStore(name))
 }
 
+// WaiveStore lets leavers be released without a store that is away. The waiver ends by itself once that store has the present groups again.
+func (c *Client) WaiveStore(ctx context.Context, name string) (seconded bool, _ error) {
+	if err := checkStoreName(name); err != nil {
+		return false, err
+	}
+	return c.operator.askOfStores(ctx, ledger.WaivingStore(name))
+}
+
 // SetCopies sets how many stores must have an entry before it leaves the nodes. With one, rot in that store loses entries.
 func (c *Client) SetCopies(ctx context.Context, copies int) (seconded bool, _ error) {
 	if copies < 1 || copies > state.MaxStores {

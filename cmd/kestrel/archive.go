@@ -26,7 +26,7 @@ const (
 
 func archiveCommand() *cobra.Command {
 	return cli.Group("archive", "Change the archive's stores, or use one with no cluster",
-		archiveAddCommand(), archiveDropCommand(), archiveCopiesCommand(), archiveReadCommand(), archiveDrillCommand(), archiveMarkCommand())
+		archiveAddCommand(), archiveDropCommand(), archiveWaiveCommand(), archiveCopiesCommand(), archiveReadCommand(), archiveDrillCommand(), archiveMarkCommand())
 }
 
 // withArchive makes a command of what is done to the archive that its one argument names.

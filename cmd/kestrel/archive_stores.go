@@ -62,6 +62,26 @@ func archiveDropCommand() *cobra.Command {
 	})
 }
 
+func archiveWaiveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "waive NAME",
+		Short: "Release leavers without a store that is away",
+		Long: "Release leavers without a store that is away. Each store witnesses every change of members, so that images of the leavers' disks\n" +
+			"cannot start the old group again. One waiver serves the whole outage, and ends by itself once the store has caught up.\n" +
+			"Until then, start no node from an image.\n" + takesTwoHospitals,
+		Example: "  kestrel archive waive second",
+		Args:    cobra.ExactArgs(1),
+	}
+	return withStores(cmd, func(c *client.Client, a *admin.ArchiveStatus, args []string) error {
+		name := args[0]
+		if a != nil && a.Store(name) == nil {
+			return cli.Usagef("the log lists no store %q: kestrel status shows those that it does", name)
+		}
+		seconded, err := c.WaiveStore(cmd.Context(), name)
+		return printStoreOutcome(cmd, map[string]any{"store": name}, seconded, err, "Leavers are released without the store "+name+", until it is back.")
+	})
+}
+
 func archiveCopiesCommand() *cobra.Command {
 	var copies int
 	cmd := &cobra.Command{

@@ -10,6 +10,7 @@
 //  3. Below KeepFrom a node's copy is a cache, unless the block is short of `copies`: in the log, or by what the node has seen itself.
 //  4. The log records that a store lacks a block only when a majority of the acceptors have each looked.
 //  5. A store is begun afresh only while the others are present and have all that it had.
+//  6. Every store is given each round. A process speaks for an old seat only once a store has shown it no later round than its disk's.
 //
 // Until the log lists its stores there is one, and rule 3 also needs the node's own reading of the block.
 // Who does which work is only an agreement among honest nodes. No rule rests on it.
@@ -21,6 +22,7 @@
 //	worker.go     the jobs that the leader has given this node
 //	vouchers.go   an acceptor's table of what the workers have said
 //	findings.go   what this node would witness
+//	groups.go     giving each store the present round; recall.go asks the stores whether this node's disk is old
 //	verdict.go    what may go; problems.go has the sentences for the status
 //	archivers.go  who takes part, and which pairs count for which store
 //	report.go     the messages

@@ -18,6 +18,10 @@ type Observed struct {
 	Following  bool              // the node has caught up. One that has not does no work and witnesses nothing
 	Seated     bool              // it has an acceptor's seat in the present round
 	Behind     bool              // some store is falling behind the log, so every archiver holds its filling back
+
+	Round                ledger.Round  // of the last committed block
+	RoundBegan, EraBegan ledger.Height // the first blocks of that round, and of its era
+	Recalls              bool          // the node may be asked to speak for an earlier process's seat
 }
 
 // Holding is what this node has on its disk. It replaces the last Holding.
@@ -77,8 +81,21 @@ type Done struct {
 	Withheld       error
 	// Wrote says that the task has stored something.
 	Wrote bool
+	// Groups is the outcome of a task on groups/.
+	Groups Groups
 	// Err says why the task could not go on. Sound and Missing still count.
 	Err error
+}
+
+// Groups is what a store has shown under groups/, from the task's first block up.
+type Groups struct {
+	// Found says that it has the task's round there, or for FindLater any round.
+	Found bool
+
+	// The rest is for FindLater.
+	Marker   ledger.Hash         // of the place, both before and after; zero if it has none
+	Later    *ledger.Certificate // verified, and of a round above the task's
+	Unproven bool                // some object may be of such a round, and can be neither verified nor refuted
 }
 
 // Heard is a report from the node that the connection names.
@@ -113,13 +130,16 @@ type Envelope struct {
 type TaskID uint64
 
 // A Task is slow work on a store. It has no deadline: the machine cancels a task that is no longer wanted.
-// Every kind but Mark fails unless the store has the task's marker, both before and after.
+// Every kind but Mark and FindLater fails unless the store has the task's marker, both before and after.
 type Task struct {
 	ID     TaskID
 	Kind   TaskKind
 	Store  string
 	Marker ledger.Hash
 	Blocks ranges.Range // for Copy, Read and List
+	// A task on groups/ is of a round, and begins at Blocks.Low. FindLater begins in the era Era, and goes on through later ones.
+	Round ledger.Round
+	Era   uint64
 	// Sources is the other stores to take from, the likeliest first.
 	Sources []string
 	// Check says that a trim, a drop or a finding of damage waits for the task. Other tasks share what uploads and checks leave.
@@ -144,4 +164,13 @@ const (
 	List TaskKind = 5
 	// Mark writes a new marker, if the place has none.
 	Mark TaskKind = 6
+	// CheckRound reads a round back from groups/.
+	CheckRound TaskKind = 7
+	// KeepRound is CheckRound, but first stores this node's present round if the store lacks the task's.
+	KeepRound TaskKind = 8
+	// FindLater looks under groups/ for a round above the task's.
+	FindLater TaskKind = 9
 )
+
+// OfGroups reports whether a task of the kind is on groups/.
+func (k TaskKind) OfGroups() bool { return k == CheckRound || k == KeepRound || k == FindLater }

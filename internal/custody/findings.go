@@ -27,6 +27,7 @@ func (m *Machine) findings(listed []*store) (found state.Findings) {
 	}
 	for _, s := range listed {
 		found = append(found, s.markerFindings(without(listed, s))...)
+		found = append(found, s.rounds.findings()...)
 		found = append(found, s.uploadFindings()...)
 	}
 	found = append(found, m.sealFindings(listed)...)

@@ -38,6 +38,7 @@ type Machine struct {
 	node
 	stores []*store // those of the settings, and any others that the log lists
 
+	recall  *recall
 	expiry  expiry
 	trims   []trim // KeepFrom at about each second, oldest first
 	waiters []waiter
@@ -73,6 +74,7 @@ type waiter struct {
 // New returns a machine that lets nothing go until it has been given [Observed].
 func New(config Config) *Machine {
 	m := &Machine{node: node{config: config, running: map[TaskID]func(Done){}}}
+	m.recall = newRecall(&m.node)
 	for _, name := range config.Stores {
 		m.stores = append(m.stores, newStore(&m.node, name))
 	}
@@ -190,6 +192,10 @@ func (m *Machine) tick() {
 		s.chores.tick(others)
 		s.filler.tick(others, m.trims[0].keepFrom, awaited)
 	}
+	for _, s := range m.stores {
+		s.rounds.tick()
+	}
+	m.recall.tick()
 	if m.now >= m.tellAt && m.log.Following {
 		m.tellAt = m.now + tellEvery
 		m.tell(listed)

@@ -45,6 +45,7 @@ type store struct {
 	filler   filler
 	worker   worker
 	vouchers vouchers
+	rounds   roundKeeper
 }
 
 // A sight is what this node has found at a store's address.
@@ -74,9 +75,11 @@ func (s *store) reset() {
 	if s.chores.store != nil {
 		s.chores.stop()
 		s.worker.stop()
+		s.cancel(s.rounds.task)
 	}
 	*s = store{node: s.node, name: s.name, sight: s.sight, attested: s.attested, archivers: s.archivers}
 	s.chores, s.filler, s.worker, s.vouchers = chores{store: s}, filler{store: s}, worker{store: s}, vouchers{store: s}
+	s.rounds = roundKeeper{store: s}
 }
 
 func (s *store) unlist() {
@@ -161,6 +164,9 @@ func (s *store) noteReading(f Found) {
 	if len(f.Missing) > 0 {
 		s.vouchers.retract(f.Missing)
 		s.worker.retract(f.Missing)
+	}
+	if f.Missing.Common(s.record.Has).Count() > 0 {
+		s.rounds.doubt()
 	}
 }
 

@@ -35,6 +35,11 @@ type Verdict struct {
 	// Away says that this node finds fewer stores present than a trim needs.
 	Away bool
 
+	// MayRecall says that the stores have borne out the disk that this process started from.
+	// Later is the certificate by which a store has shown that the disk is old, or nil.
+	MayRecall bool
+	Later     *ledger.Certificate
+
 	// Problems says in sentences what is wrong with the archive. Caveats says what a sound archive does not protect against.
 	Problems, Caveats []string
 
@@ -82,6 +87,7 @@ func (m *Machine) Verdict(now time.Duration) *Verdict {
 	}
 	listed := m.listed()
 	v := &Verdict{Findings: m.findings(listed), keepFrom: membership.KeepFrom}
+	v.MayRecall, v.Later = m.recall.cleared, m.recall.later
 	v.Dispensable, v.Archive = m.dispensable(listed)
 	present := 0
 	for _, s := range listed {
@@ -97,6 +103,9 @@ func (m *Machine) Verdict(now time.Duration) *Verdict {
 		m.judgeCopies(v, listed)
 	}
 	v.Problems, v.Caveats = m.problems(v, listed), m.caveats(listed)
+	for _, s := range listed {
+		v.Problems = append(v.Problems, s.rounds.problems()...)
+	}
 	return v
 }
 

@@ -72,6 +72,7 @@ func describeStoreAsks(membership *state.Membership) (asks []*api.StoreAsk) {
 			ledger.VerbAddStore:      "add " + a.Order.Store,
 			ledger.VerbDropStore:     "drop " + a.Order.Store,
 			ledger.VerbWriteOffStore: "drop " + a.Order.Store + " --gone",
+			ledger.VerbWaiveStore:    "waive " + a.Order.Store,
 			ledger.VerbCopies:        fmt.Sprint("copies ", a.Order.Copies),
 		}
 		asks = append(asks, &api.StoreAsk{Hospital: a.Hospital, Command: "kestrel archive " + arguments[a.Order.Verb]})

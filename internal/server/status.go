@@ -134,7 +134,7 @@ func (s *statusServer) describe(status *paxos.Status) *api.StatusResponse {
 		Spares:      names(membership, membership.Keys(usable)),
 		Members:     s.members(status),
 		Protocol:    uint32(membership.Protocol), UpgradeAskedBy: membership.UpgradeAskedBy,
-		Notes: anchorNotes(s.lineage.SinceAnchor(status.Committed.Charter)),
+		Notes: append(anchorNotes(s.lineage.SinceAnchor(status.Committed.Charter)), witnessNotes(membership)...),
 	}
 	if scopes := &membership.Scopes; membership.Protocol >= ledger.Protocol7 {
 		res.ScopeDays, res.ScopeAskedBy, res.ScopeAskedDays = uint32(scopes.Days()), scopes.AskedBy, uint32(scopes.AskedDays)

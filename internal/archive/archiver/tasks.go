@@ -16,7 +16,7 @@ import (
 // A driver gives the custody machine a clock and a lock, and carries out its effects. It is safe for concurrent use.
 type driver struct {
 	send    func(to ledger.Key, frame []byte)
-	perform func(context.Context, custody.Task) (verify.Result, error)
+	perform func(context.Context, custody.Task) custody.Done
 	ended   await.Signal // raised when a task ends
 	origin  time.Time
 	tasks   sync.WaitGroup
@@ -28,7 +28,7 @@ type driver struct {
 }
 
 func newDriver(
-	send func(ledger.Key, []byte), perform func(context.Context, custody.Task) (verify.Result, error), ended await.Signal, config custody.Config,
+	send func(ledger.Key, []byte), perform func(context.Context, custody.Task) custody.Done, ended await.Signal, config custody.Config,
 ) *driver {
 	return &driver{send: send, perform: perform, ended: ended, origin: time.Now(), machine: custody.New(config), cancels: map[custody.TaskID]context.CancelFunc{}}
 }
@@ -81,11 +81,12 @@ func (d *driver) start(task custody.Task) {
 	ctx, cancel := context.WithCancel(d.ctx)
 	d.cancels[task.ID] = cancel
 	d.tasks.Go(func() {
-		r, err := d.perform(ctx, task)
+		done := d.perform(ctx, task)
+		done.Task = task.ID
 		d.mu.Lock()
 		d.cancel(task.ID)
 		d.mu.Unlock()
-		d.step(custody.Done{Task: task.ID, Sound: r.Sound, Missing: r.Missing, Withheld: r.Withheld, Wrote: r.Wrote, Err: err})
+		d.step(done)
 		d.ended.Raise()
 	})
 }
@@ -99,16 +100,25 @@ func (d *driver) cancel(id custody.TaskID) {
 }
 
 // perform does one of the machine's tasks.
-func (a *Archiver) perform(ctx context.Context, task custody.Task) (verify.Result, error) {
+func (a *Archiver) perform(ctx context.Context, task custody.Task) custody.Done {
 	s := a.stores[task.Store]
 	if s == nil {
-		return verify.Result{}, fmt.Errorf("this node has no address for the store %s", task.Store)
+		return custody.Done{Err: fmt.Errorf("this node has no address for the store %s", task.Store)}
+	}
+	if task.Kind.OfGroups() { // as an upload, it never waits its turn: it is small, and a release or a start waits for it
+		groups, err := s.performOnGroups(archive.Upload.Apply(ctx), task)
+		return custody.Done{Groups: groups, Err: err}
 	}
 	if task.Check {
 		ctx = a.config.CheckPace.Apply(archive.Check.Apply(ctx))
 	} else {
 		ctx = a.config.SparePace.Apply(ctx)
 	}
+	r, err := s.perform(ctx, task)
+	return custody.Done{Sound: r.Sound, Missing: r.Missing, Withheld: r.Withheld, Wrote: r.Wrote, Err: err}
+}
+
+func (s *store) perform(ctx context.Context, task custody.Task) (verify.Result, error) {
 	switch task.Kind {
 	case custody.Copy:
 		return s.work.Copy(ctx, task.Marker, task.Blocks, task.Sources)

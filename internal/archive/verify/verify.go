@@ -11,6 +11,7 @@
 //	branch.go    whether a segment is of this node's chain
 //	copy.go      storing blocks again from another store; copy_nodes.go takes them from nodes
 //	stock.go     copying every other object
+//	groups.go    keeping each round there, and finding one that is later than this node's
 //
 // What each acceptor does unasked, in every store:
 //

@@ -38,6 +38,7 @@ type env struct {
 	complaints []string
 	unanswered []ledger.Key // see links.go
 	findings   state.Findings
+	recall     recall
 	// complainsOfArchive may outlast holding.ArchiveFault, since the complaints are renewed less often.
 	complainsOfArchive bool
 }

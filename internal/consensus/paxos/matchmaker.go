@@ -53,7 +53,7 @@ func (mm *matchmaker) onBook(from ledger.Key, m *Book) error {
 		mm.view.sendHeartbeat(from) // one of the two is behind, and learns so
 		return nil
 	}
-	if _, seated := mm.signer.SeatIn(mm.membership().Matchmakers); !seated {
+	if seat, seated := mm.signer.SeatIn(mm.membership().Matchmakers); !seated || mm.view.withholds(seat, m.Round, from) {
 		return nil
 	}
 	if m.Round != mm.signer.LastBooking().Round {
@@ -94,6 +94,9 @@ func (mm *matchmaker) onStop(from ledger.Key, m *Stop) {
 	membership := mm.membership()
 	if m.Round.Generation != membership.Generation || certified.Round.Generation+1 != membership.Generation {
 		mm.view.sendHeartbeat(from)
+		return
+	}
+	if seat, seated := mm.signer.SeatIn(certified.Matchmakers()); seated && mm.view.withholds(seat, m.Round, from) {
 		return
 	}
 	mm.signer.RaiseFloor(mm.chain.Committed().Round)

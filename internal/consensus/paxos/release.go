@@ -35,7 +35,7 @@ func (r *reconciler) release() {
 	}
 	blocked := false
 	for _, node := range leavers {
-		if r.view.awaitsReading(membership.Member(node)) {
+		if leaver := membership.Member(node); r.view.awaitsReading(leaver) || r.membership().AwaitsStores(leaver, certified) {
 			continue
 		}
 		p := r.seek(state.Deed{Kind: state.Release, Node: node})

@@ -20,6 +20,7 @@ const leaverGrace = 5 * time.Second
 type departure struct {
 	changed ledger.Height // the block that made it a leaver
 	knownBy ledger.Height // a leaver that has committed this block knows that it has no seat
+	since   time.Duration // when it was noted
 
 	readBelow ledger.Position // the furthest that its reading has got
 	movedAt   time.Duration   // and when
@@ -36,7 +37,7 @@ func (v *view) noteDepartures(leavers []ledger.Key) {
 		}
 		d, ok := known[node]
 		if !ok || d.changed != leaver.Changed {
-			d = departure{changed: leaver.Changed, knownBy: max(leaver.Changed, v.chain.Charter().Base.Height+1), movedAt: v.now}
+			d = departure{changed: leaver.Changed, knownBy: max(leaver.Changed, v.chain.Charter().Base.Height+1), since: v.now, movedAt: v.now}
 		}
 		if from := d.unreadFrom(v.peers[node]); from > d.readBelow {
 			d.readBelow, d.movedAt = from, v.now

@@ -38,7 +38,8 @@ type Machine struct {
 	skew         time.Duration // of its clock
 	hungFrom     time.Duration // its disk finishes no sync from then
 	hungUntil    time.Duration
-	gateway      *gateway // of its process
+	gateway      *gateway   // of its process
+	custodian    *custodian // likewise; nil if the world has no stores
 
 	withUptime func(time.Time, time.Duration) time.Time // if set, it gives the clock a monotonic reading
 
@@ -98,6 +99,7 @@ func (m *Machine) Start() {
 	}
 	m.core, m.booting, m.resumeAt, m.tickAt = core, true, 0, 0
 	m.gateway = newGateway()
+	m.beginCustody()
 	first := core.Effects()
 	w.observe(m, first.Commits)
 	m.write(first.Write, func() {
@@ -190,6 +192,7 @@ func (m *Machine) act(f func()) {
 	}
 	core.Observe(holding, 0)
 	core.ObserveSync(m.syncTime())
+	m.custodian.inform(core)
 	core.Tick(m.clock())
 	f()
 	effects := core.Effects()

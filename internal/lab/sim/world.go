@@ -7,6 +7,7 @@
 // that sends arbitrary messages. The methods of [World] tell short stories.
 //
 //	world.go, machine.go, disk.go   the network, the clock, and each node's process and disk
+//	witness.go, images.go           the stores that witness each round, and images of earlier groups that they must stop
 //	packs.go                        each node's pack store, and fetching
 //	writer.go, stream.go            the writers, which run the production router, and their streams to the acceptors
 //	client.go, anchor.go            the operator and the registrar
@@ -44,6 +45,7 @@ type Options struct {
 	InlineBytes  int             // packs up to this size ride in their blocks; 0 means those of one entry
 	OneCopy      bool            // writers send each pack to one acceptor, which makes the other copies
 	Protocol     ledger.Protocol // the latest that the nodes have; 0 means this program's
+	Stores       int             // how many the log has, to witness its rounds
 	Bug          Bug
 	Trace        io.Writer // if set, is told what happens
 }
@@ -92,6 +94,8 @@ type World struct {
 
 	booked map[ledger.Round]ledger.Group // the acceptors of each round that a candidate has asked to book
 
+	stores []*Store
+
 	weather weather
 	cut     map[[2]*Machine]bool
 	slow    map[[2]*Machine]time.Duration // what a link adds to each message
@@ -133,6 +137,7 @@ func New(o Options) *World {
 		})
 	}
 	w.checker = newChecker(w.genesis)
+	w.makeStores()
 	for _, m := range w.machines {
 		m.Start()
 	}
@@ -148,6 +153,7 @@ func (w *World) newKey() ed25519.PrivateKey {
 func (w *World) enrol() *Machine {
 	m := &Machine{w: w, Name: fmt.Sprintf("n%d", len(w.machines)+1), key: w.newKey(), disk: newDisk(nil), packs: map[ledger.Hash]int{}}
 	m.nodeInfo.Protocol = cmp.Or(w.Protocol, ledger.LatestProtocol)
+	m.nodeInfo.HasArchive = w.Stores > 0
 	m.nodeInfo.Enrolment = ledger.Enrolment{Role: ledger.RoleNode, Name: m.Name, Hospital: m.Name, Key: ledger.KeyOf(m.key), Seatable: true}.Sign(w.root)
 	w.machines, w.byKey[m.Key()] = append(w.machines, m), m
 	return m

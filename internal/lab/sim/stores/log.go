@@ -255,7 +255,7 @@ func (l *log) pursue(p *petition) {
 
 var factNames = map[state.Fact]string{
 	state.Checked: "Checked", state.Damaged: "Damaged", state.Sealed: "Sealed", state.Configured: "Configured",
-	state.Marked: "Marked", state.Stored: "Stored", state.Wanting: "Wanting", state.Stocked: "Stocked",
+	state.Marked: "Marked", state.Stored: "Stored", state.Wanting: "Wanting", state.Stocked: "Stocked", state.Chartered: "Chartered",
 }
 
 func (l *log) noteDeed(deed state.Deed) {

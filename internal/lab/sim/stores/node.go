@@ -73,7 +73,7 @@ func (n *node) tick(follows bool) {
 		n.follow()
 	}
 	n.step(custody.Holding{Held: n.held, Due: n.due()})
-	n.step(custody.Observed{Membership: n.view, Height: n.viewHeight, Leader: n.log.leader.key, Following: true, Seated: n.seated()})
+	n.step(custody.Observed{Membership: n.view, Height: n.viewHeight, Leader: n.log.leader.key, Following: true, Seated: n.seated(), Round: n.log.charter.Round, RoundBegan: 1, EraBegan: 1})
 	if n.now >= n.lookAt {
 		n.lookAt = n.now + time.Second
 		for _, s := range n.stores {

@@ -26,6 +26,7 @@ type store struct {
 type contents struct {
 	marker        ledger.Hash
 	listed, sound ranges.Ranges // a block that has rotted is still listed
+	groupsAt      ledger.Height // the highest block under groups/. The log has one round; package sim has the others
 	objects       ranges.Ranges // those that are no segments, such as records of access, by the heights at which they were made
 }
 
@@ -133,6 +134,11 @@ func (n *node) perform(task custody.Task) (done custody.Done, ends bool) {
 			s.marker = n.newMarker()
 			n.note("mark", "%s by %s", s.name, n.name)
 		}
+	case custody.KeepRound, custody.CheckRound:
+		if task.Kind == custody.KeepRound && s.groupsAt < task.Blocks.Low {
+			s.groupsAt = n.viewHeight
+		}
+		done.Groups.Found = s.groupsAt >= task.Blocks.Low
 	case custody.List:
 		done.Missing = blocks.Minus(s.listed)
 	case custody.Stock, custody.CheckStock:

@@ -130,7 +130,7 @@ func (w *World) unsettled() string {
 	}
 	for _, record := range membership.ListedStores() {
 		lacking := membership.Trimmed().Minus(record.Has.Common(w.store(record.Name).sound))
-		if len(lacking) > 0 || record.Leaving() || membership.AwaitsStocking(&record) {
+		if len(lacking) > 0 || record.Leaving() || membership.AwaitsStocking(&record) || !membership.ReadsBack() && w.store(record.Name).groupsAt == 0 {
 			return fmt.Sprintf("the store %s lacks %v (leaving since %d, marked at %d, stocked at %d)", record.Name, lacking, record.LeavingSince, record.MarkedAt, record.StockedAt)
 		}
 	}
