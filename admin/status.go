@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"time"
+
 	"example.com/kestrel/ledger"
 )
 
@@ -38,6 +40,10 @@ type Status struct {
 	SilentReplicas []string `json:"silent_replicas"`
 
 	Room Room `json:"room"`
+
+	// ProfileCharter is the round whose groups this client began with, or nil if those were the founders.
+	// The keys of most of those acceptors, if they have left since, could feign a quorum while no honest node answers.
+	ProfileCharter *ProfileCharter `json:"profile_charter,omitempty"`
 
 	// Archive is nil if the log has none, or the node that answered takes no part in filling it.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
@@ -115,4 +121,10 @@ type Heartbeat struct {
 	HoldsFrom    uint64 `json:"holds_from"`
 	HoldsThrough uint64 `json:"holds_through"`
 	Whole        bool   `json:"whole"`
+}
+
+// A ProfileCharter is the anchored charter that came with a profile.
+type ProfileCharter struct {
+	Round string    `json:"round"`
+	Began time.Time `json:"began,omitzero"` // the time of the last block before it; zero for the log's first round
 }

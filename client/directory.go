@@ -104,7 +104,7 @@ func newDirectory(c *core, profile *Profile) *directory {
 			d.add(info)
 		}
 	}
-	d.seat(c.verifier.lineage.Charter(c.verifier.lineage.ID()))
+	d.seat(c.verifier.first)
 	return d
 }
 

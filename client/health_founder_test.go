@@ -90,13 +90,32 @@ func TestAFoundersDiscardedKeyConvictsNoOne(t *testing.T) {
 }
 
 // To a client that knows only genesis, this is the sound log in which n2 was never replaced, and n3 is down.
-func TestKnownBugMostFoundersKeysFeignAQuorumToANewClient(t *testing.T) {
+func TestLimitMostFoundersKeysFeignAQuorumToANewClient(t *testing.T) {
 	t.Parallel()
 	status, err := withDiscardedFounder(t, nil, nil).dial(client.Options{}).Status(deadline(t))
 	if check(t, err); status.Fresh {
 		err = errors.New("with no quorum, the status is fresh")
 	}
 	knownbug.Expect(t, err, "the status is fresh")
+}
+
+func TestAProfilesCharterKeepsFormerFoundersFromFeigningAQuorum(t *testing.T) {
+	t.Parallel()
+	f := withDiscardedFounder(t, nil, nil)
+	f.do(func() { f.profile.Charter = f.log.Anchor() })
+	status, err := f.dial(client.Options{}).Status(deadline(t))
+	if check(t, err); status.Fresh || status.ProfileCharter == nil || status.ProfileCharter.Round != f.profile.Charter.Round.String() {
+		t.Errorf("with no quorum, the status is %+v", *status)
+	}
+}
+
+func TestAProfilesCharterMustBeAnchored(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t, 3)
+	f.do(func() { f.profile.Charter = f.log.Charter() })
+	if _, err := client.Dial(deadline(t), f.profile, client.Options{DialContext: f.dialNode}); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("it gives %v", err)
+	}
 }
 
 // With no quorum an honest node takes over a second to answer, and the liars claim nothing else that the client would wait for.

@@ -24,6 +24,9 @@ type Profile struct {
 	Key         ed25519.PrivateKey
 	Enrolment   *ledger.Enrolment // only operators have one, and sign with it
 
+	// Charter, if set, is an anchored charter. The client then begins with that round's acceptors, and not with the founders.
+	Charter *ledger.Charter
+
 	// Addresses are "host:port" of some nodes. One that answers is enough.
 	Addresses []string
 	// CacheFile, if set, is where the members' last known addresses are kept, so
@@ -63,6 +66,7 @@ type profileFile struct {
 //	addresses   = ["log.north.example:7400"]
 //	kept        = "/var/lib/pharmacy/kestrel" # optional
 //
+// Its Charter is the file of path with ".charter" added, if there is one.
 // Its CacheFile is path with ".members" added. Unless it sets kept, its KeptDir is path with ".kept" added.
 // Its LineageDir is inside its KeptDir, so that an audit of that one folder has every charter that the commits need.
 func LoadProfile(path string) (*Profile, error) {
@@ -81,6 +85,9 @@ func LoadProfile(path string) (*Profile, error) {
 		return nil, fmt.Errorf("profile %s: it must set genesis, root, certificate and key", path)
 	}
 	p, err := f.load(filepath.Dir(path))
+	if err == nil {
+		p.Charter, err = loadCharter(path + ".charter")
+	}
 	if err != nil {
 		return nil, fmt.Errorf("profile %s: %w", path, err)
 	}

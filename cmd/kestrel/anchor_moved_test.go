@@ -1,11 +1,13 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/enrol"
@@ -39,4 +41,17 @@ func TestAnAnchorIsSignedOnceEveryNodeHasMoved(t *testing.T) {
 	if !strings.Contains(string(profile), addresses[3]) {
 		t.Errorf("a new profile has only the old addresses:\n%s", profile)
 	}
+}
+
+func TestANewProfileComesWithTheLastAnchoredCharter(t *testing.T) {
+	d := newDisaster(t, 3, false)
+	check(t, d.Stop("n1"))
+	check(t, d.Start(t.Context(), "n1"))
+	await(t, "a profile has a charter with its age", func() bool {
+		d.consortium("anchor", "--timeout", "1m").exits(cli.ExitDone)
+		profile, err := d.OperatorFor(fmt.Sprint("hospital-", time.Now().UnixNano()))
+		check(t, err)
+		status := kestrel(t, "", "status", "--profile", profile)
+		return strings.Contains(status.stdout, "This profile begins with the groups of round")
+	})
 }

@@ -159,8 +159,16 @@ func describeHealth(s *admin.Status) string {
 	}
 	text += describeRelayed(s, "replicas are following", func(m admin.Member) bool { return m.Replica })
 	text += describeRelayed(s, "gateways are up", func(m admin.Member) bool { return m.GatewayOnly })
-	return text + describeProtocol(s) + describeScope(s) + describeArchive(s.Archive) + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
+	return text + describeProtocol(s) + describeScope(s) + describeArchive(s.Archive) + describeProfile(s.ProfileCharter) + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
 		cmp.Or(s.Leader, "unknown"), s.Round, s.NextPosition, s.Node)
+}
+
+func describeProfile(c *admin.ProfileCharter) string {
+	if c == nil || c.Began.IsZero() {
+		return "This profile begins with the founders' groups.\n"
+	}
+	age := uint64(max(time.Since(c.Began), 0).Seconds())
+	return fmt.Sprintf("This profile begins with the groups of round %s, from %s ago.\n", c.Round, roughly(age))
 }
 
 func describeArchive(a *admin.ArchiveStatus) string {

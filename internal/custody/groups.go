@@ -60,11 +60,10 @@ func (k *roundKeeper) tick() {
 		k.cancel(k.task)
 		*k = roundKeeper{store: k.store, goal: goal, since: k.now}
 	}
-	recorded := k.record.GroupsAt >= k.goal.from
 	switch {
 	case k.goal == roundGoal{}, k.running[k.task] != nil, k.now < k.restUntil:
 		return
-	case !k.leads() && (k.held || recorded), k.held && k.now < k.heldAt+recheckRoundEvery:
+	case k.done(), k.held && k.now < k.heldAt+recheckRoundEvery:
 		return
 	}
 	task := Task{Kind: CheckRound, Store: k.name, Marker: k.goal.marker, Round: k.goal.round, Blocks: onwards(k.goal.from), Check: true}
@@ -82,6 +81,9 @@ func (k *roundKeeper) tick() {
 	})
 }
 
+// done reports whether this node has no more to do for the goal. The leader never has, since a store may lose the round again.
+func (k *roundKeeper) done() bool { return !k.leads() && (k.held || k.record.GroupsAt >= k.goal.from) }
+
 // doubt has the round read back again, since the store has lost other objects.
 func (k *roundKeeper) doubt() { k.held = false }
 
@@ -97,7 +99,7 @@ func (k *roundKeeper) findings() state.Findings {
 
 // problems says why a listed store has gone without the present round, unless that has only just begun.
 func (k *roundKeeper) problems() []string {
-	if k.failure == nil || k.archivers == nil || k.now < k.since+standInAfter {
+	if k.failure == nil || k.held || k.done() || k.archivers == nil || k.now < k.since+standInAfter {
 		return nil
 	}
 	return []string{fmt.Sprintf("the archive's store %s is failing to keep the groups, so no leaver can be released: %v", k.name, k.failure)}

@@ -43,7 +43,7 @@ func members(acceptors, replicas int, stores ...string) *state.Membership {
 }
 
 // A rig is one machine, in a log of five acceptors and a replica that the test changes by hand. Node 0 leads.
-// The stores have the blocks up to 20,000, which are all trimmed. Tasks stay open until the test ends them, but for listings, which find nothing missing.
+// The stores have the blocks up to 20,000, which are all trimmed. Tasks stay open until the test ends them, but for listings, which find nothing missing, and those on groups/.
 type rig struct {
 	*testing.T
 	*Machine
@@ -51,6 +51,8 @@ type rig struct {
 	membership *state.Membership
 	looks      map[string]Looked
 	keepLists  bool
+	keepGroups bool
+	observe    func(*Observed) // may be nil
 	tasks      []Task
 	sent       []Envelope
 }
@@ -89,6 +91,9 @@ func (r *rig) give(event Event) {
 	if i := slices.IndexFunc(r.tasks, func(t Task) bool { return t.Kind == List }); i >= 0 && !r.keepLists {
 		r.finish(r.tasks[i], Done{})
 	}
+	if i := slices.IndexFunc(r.tasks, func(t Task) bool { return t.Kind.OfGroups() }); i >= 0 && !r.keepGroups {
+		r.finish(r.tasks[i], Done{Groups: Groups{Found: true}})
+	}
 }
 
 // wait lets time pass, with a look at each store in each tick.
@@ -97,7 +102,11 @@ func (r *rig) wait(d time.Duration) {
 		for _, name := range r.config.Stores {
 			r.give(r.looks[name])
 		}
-		r.give(Observed{Membership: r.membership, Height: 2 * trimmed, Leader: key(0), Following: true, Seated: r.membership.Member(r.config.Self).Acceptor})
+		log := Observed{Membership: r.membership, Height: 2 * trimmed, Leader: key(0), Following: true, Seated: r.membership.Member(r.config.Self).Acceptor}
+		if r.observe != nil {
+			r.observe(&log)
+		}
+		r.give(log)
 	}
 }
 

@@ -69,7 +69,8 @@ func (r *recall) tick() {
 			*q = inquiry{name: q.name}
 		}
 	}
-	if r.judge(); r.cleared {
+	r.judge()
+	if r.cleared {
 		return
 	}
 	for _, q := range r.inquiries {

@@ -22,6 +22,9 @@ const lineageDir = "lineage"
 // addressesFile has the nodes' client addresses as of the last anchor. Nodes may have moved since they were enrolled.
 const addressesFile = "addresses.members"
 
+// lastAnchorFile has the charter that was last anchored. Each profile that is issued comes with a copy.
+const lastAnchorFile = "anchored.charter"
+
 // lastAddresses returns those of addressesFile. They are only hints: a node is known by its certificate.
 func (c *Consortium) lastAddresses() []string {
 	text, _ := textfile.Read(filepath.Join(c.dir, addressesFile)) // there is none before the first anchor
@@ -96,6 +99,9 @@ func (c *Consortium) Anchor(ctx context.Context, options client.Options, address
 		return nil, 0, err
 	}
 	if err := published.Put(anchored); err != nil {
+		return nil, 0, err
+	}
+	if err := writeFiles(c.dir, file{lastAnchorFile, ledger.Marshal(anchored), public}); err != nil {
 		return nil, 0, err
 	}
 	return anchored, added, conn.Anchor(ctx, anchored)

@@ -279,6 +279,12 @@ func (c *Consortium) complete(id enrol.Identity, genesis *ledger.Genesis) error 
 			return err
 		}
 		files = append(files, file{ProfileFile, profile, public})
+		charter, err := os.ReadFile(filepath.Join(c.dir, lastAnchorFile))
+		if err == nil {
+			files = append(files, file{charterFile, charter, public})
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return writeFiles(c.Issued(id.Name), files...)
 }

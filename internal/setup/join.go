@@ -37,7 +37,7 @@ var errWrongRegistrar = inputf("another key than the registrar's answers at the 
 
 // issuedFiles are all that a registrar may write in a member's folder.
 var issuedFiles = []string{
-	rootFile, certificateFile, enrol.P256RootFile, enrol.P256CertificateFile, enrolmentFile, GenesisFile, ProfileFile,
+	rootFile, certificateFile, enrol.P256RootFile, enrol.P256CertificateFile, enrolmentFile, GenesisFile, ProfileFile, charterFile,
 }
 
 // A Joiner sets up one member's folder, on the member's own machine.

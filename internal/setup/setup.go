@@ -33,6 +33,7 @@ const (
 	keyFile         = "key.pem"
 	rootFile        = "root.pem"
 	certificateFile = "certificate.pem"
+	charterFile     = ProfileFile + ".charter"
 	enrolmentFile   = "enrolment.json"
 )
 

@@ -38,13 +38,14 @@ type cluster struct {
 	strict bool     // the nodes have the default settings, and so do not rely on a folder
 	query  string   // of each address
 
-	mu       sync.Mutex
-	log      *ledgertest.Log
-	nodes    []*node
-	snapshot *state.Snapshot
-	top      ledger.Height // the last block that the test has made
-	dropped  ledger.Height // no node has the blocks below
-	adjust   func(node int, status *paxos.Status)
+	mu          sync.Mutex
+	log         *ledgertest.Log
+	nodes       []*node
+	snapshot    *state.Snapshot
+	certificate *ledger.Certificate // of the head
+	top         ledger.Height       // the last block that the test has made
+	dropped     ledger.Height       // no node has the blocks below
+	adjust      func(node int, status *paxos.Status)
 }
 
 type node struct {
@@ -151,7 +152,11 @@ func (c *cluster) deliver(from int, to ledger.Key, frame []byte) {
 func (c *cluster) status(i int) *paxos.Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if head := c.log.Head(); c.certificate == nil || c.certificate.Tip.Height != head.Height || c.certificate.Tip.Round != head.Round {
+		c.certificate = new(c.log.Certificate(head.Height))
+	}
 	status := &paxos.Status{
+		Signature: c.log.Head().Signature, Certificate: c.certificate,
 		Seat: c.log.Seat(i), Leader: c.log.Seat(0), Following: true,
 		Committed: c.log.Head().Header, Charter: c.log.Charter(), Membership: c.log.State.Membership, Snapshot: c.snapshot,
 	}

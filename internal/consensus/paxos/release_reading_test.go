@@ -132,7 +132,7 @@ func TestALeaverThatCannotReadIsKeptOnlyUntilItIsWaivedOrStoresAreListed(t *test
 				t.Error("it is kept after two hospitals have waived its copies")
 			}
 			leaver.WaivedBy = [2]string{}
-			membership.Stores, membership.Copies = []state.Store{{Name: state.MainStore}}, 1
+			membership.Stores, membership.Copies = []state.Store{{Name: state.MainStore, GroupsAt: p.view.chain.Height()}}, 1
 			if !p.seeksReleaseAfter(0) {
 				t.Error("it is kept though the log lists its stores")
 			}

@@ -451,7 +451,7 @@ func TestABlockOfAnotherRoundDoesNotStopTheVotes(t *testing.T) {
 }
 
 // Both copies have one seat, and neither knows what the other has signed.
-func TestKnownBugAProcessThatIsResumedTwiceIsConvicted(t *testing.T) {
+func TestLimitAProcessThatIsResumedTwiceIsConvicted(t *testing.T) {
 	n := newNode(t)
 	image := *n.Signer
 	first, err := n.Propose(child(&start, n.round(0, 1), 0).Header)

@@ -38,6 +38,7 @@ func (c clerk) stock(names ...string) {
 	c.t.Helper()
 	for _, name := range names {
 		check(c.t, c.find(c.finding(state.Stocked, name, 0, 0)))
+		c.charter(name)
 	}
 }
 

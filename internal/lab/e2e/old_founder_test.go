@@ -129,22 +129,56 @@ func TestAFounderThatKeepsNothingBesideItsSettingsOpensNoRound(t *testing.T) {
 	s.end("n1")
 }
 
-// An image of a disk puts back even the times at which its files were made. Here the same is done by making the birthmark anew.
-func TestKnownBugAnEarlierGroupOfDiskImagesForksTheLog(t *testing.T) {
-	s := beginWith(t, dev.Options{Acceptors: 1, Spares: 2}, 100)
+// restoreImage is restoreFounder from an image of the disk, which puts back even the times at which files were made.
+// Here the same is done by making the birthmark anew.
+func (s *story) restoreImage() {
 	s.restoreFounder(s.home(""), s.home("reached"))
 	s.must(birthmark.Make(s.home("birthmark")))
-	knownbug.Expect(t, s.founderGoesOnAlone(), "certified a round alone")
 }
 
-// Before its first start, a founder's folder has no birthmark, and its data only the seat that genesis names.
-func TestKnownBugCopiesFromBeforeTheFirstStartForkTheLog(t *testing.T) {
-	s := beginWith(t, dev.Options{Acceptors: 1, Spares: 2}, 100)
+// restoreUnstarted is restoreFounder from before the first start. The folder has no birthmark, and its data only the seat that genesis names.
+func (s *story) restoreUnstarted() {
 	s.restoreFounder(s.home(""), s.home("reached"))
 	genesis, err := config.ReadGenesis(s.cluster.GenesisPath())
 	s.must(errors.Join(err, os.Remove(s.home("birthmark")), os.RemoveAll(s.dataDir("n1"))))
 	founder := slices.IndexFunc(genesis.Founders, func(f ledger.Founder) bool { return f.Acceptor })
 	s.must(blockstore.Create(s.dataDir("n1"), safety.NewHardState(genesis.Founders[founder].Incarnation)))
+}
+
+func TestAnEarlierGroupOfDiskImagesOpensNoRound(t *testing.T) {
+	s := beginWitnessed(t, 1, 2)
+	s.restoreImage()
+	s.founderLearnsThatItIsOld()
+	s.wantHealthy()
+	s.end("n1")
+}
+
+func TestCopiesFromBeforeTheFirstStartOpenNoRound(t *testing.T) {
+	s := beginWitnessed(t, 1, 2)
+	s.restoreUnstarted()
+	s.founderLearnsThatItIsOld()
+	s.vouch("n2", "n3") // the founder's seat has gone with its disk
+	s.wantHealthy()
+	s.end("n1")
+}
+
+// founderLearnsThatItIsOld requires that the founder waits alone and says why. It then starts the others.
+func (s *story) founderLearnsThatItIsOld() {
+	s.must(s.founderWaits())
+	s.awaitLogged("n1", "a store of the archive has a later round")
+	s.start("n2", "n3")
+}
+
+func TestLimitWithNoStoreAnEarlierGroupOfDiskImagesForksTheLog(t *testing.T) {
+	s := beginWith(t, dev.Options{Acceptors: 1, Spares: 2}, 100)
+	s.awaitStatus(func(status *client.Status) bool { return says(status.Notes, "no witness") })
+	s.restoreImage()
+	knownbug.Expect(t, s.founderGoesOnAlone(), "certified a round alone")
+}
+
+func TestLimitWithNoStoreCopiesFromBeforeTheFirstStartForkTheLog(t *testing.T) {
+	s := beginWith(t, dev.Options{Acceptors: 1, Spares: 2}, 100)
+	s.restoreUnstarted()
 	knownbug.Expect(t, s.founderGoesOnAlone(), "certified a round alone")
 }
 

@@ -47,7 +47,7 @@ func (s *story) addSecondStore() {
 	}
 }
 
-func (s *story) switchTo(to ledger.Protocol) {
+func (s *story) byTwoHospitals(ask func(operator *client.Client) (bool, error)) {
 	for _, hospital := range []string{"hospital-01", "hospital-02"} {
 		path, err := s.cluster.OperatorFor(hospital)
 		s.must(err)
@@ -55,9 +55,13 @@ func (s *story) switchTo(to ledger.Protocol) {
 		s.must(err)
 		operator, err := client.Dial(s.ctx, profile, client.Options{Timeout: timeout})
 		s.must(err)
-		_, err = operator.Upgrade(s.ctx, to)
+		_, err = ask(operator)
 		s.must(errors.Join(err, operator.Close()))
 	}
+}
+
+func (s *story) switchTo(to ledger.Protocol) {
+	s.byTwoHospitals(func(operator *client.Client) (bool, error) { return operator.Upgrade(s.ctx, to) })
 	s.awaitStatus(func(status *client.Status) bool { return status.Protocol == to && status.Healthy })
 }
 
@@ -68,7 +72,9 @@ func TestWhatTheReleaseStoredIsLiftedAndSwitchedUnderLoad(t *testing.T) {
 		t.Fatalf("the log is at version %d before anyone has asked", status.Protocol)
 	}
 	s.addSecondStore()
+	s.awaitStatus(func(status *client.Status) bool { return says(status.Notes, "no witness") })
 	s.switchTo(ledger.Protocol9)
+	s.awaitStatus(func(status *client.Status) bool { return !says(status.Notes, "no witness") })
 	s.replace(swaps([]string{"n1"}, "n5"))
 	s.wantHealthy()
 	s.kill("n2", "n6")

@@ -195,6 +195,9 @@ func (m *Machine) act(f func()) {
 	m.custodian.inform(core)
 	core.Tick(m.clock())
 	f()
+	if core.Resumed() && !m.keepsSeat && len(w.liars) == 0 && w.Bug == "" {
+		w.fail("%s takes its seat for another process's", m.Name)
+	}
 	effects := core.Effects()
 	w.signed(m, &effects)
 	w.reported(m, effects.Proofs)

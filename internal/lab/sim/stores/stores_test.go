@@ -21,7 +21,7 @@ var (
 // reached is what a few hundred seeds must all come to, or the runs would pass by doing nothing.
 var reached = []string{
 	"rot", "rot of the last store's copy", "outage", "wipe", "restore of a store", "loosening", "restart", "pause", "pressure", "lie of 1", "lie of 2",
-	"recovery", "release", "election", "drop", "copy", "trim", "Configured", "Marked", "Stored", "Wanting", "Stocked", "Sealed", "Damaged", "Checked",
+	"recovery", "release", "election", "drop", "copy", "trim", "Configured", "Marked", "Stored", "Wanting", "Stocked", "Chartered", "Sealed", "Damaged", "Checked",
 	string(ledger.VerbAddStore), string(ledger.VerbDropStore), string(ledger.VerbWriteOffStore), string(ledger.VerbCopies), string(ledger.VerbUpgrade),
 }
 
