@@ -43,7 +43,7 @@ lint-python:
 		xargs -r -I {} mypy --config-file mypy.ini .{}
 
 sim:
-	go test ./internal/lab/sim -run 'TestExplore$$|TestForks$$|TestGhosts$$|TestRogues$$' -timeout 60m -seeds $(SEEDS)
+	go test ./internal/lab/sim -run 'TestExplore$$|TestExploreImages$$|TestForks$$|TestGhosts$$|TestRogues$$' -timeout 60m -seeds $(SEEDS)
 	go test ./internal/lab/sim/stores -run 'LastCopy$$' -timeout 60m -seeds $(SEEDS)
 
 # Every fuzz target, for a number of runs and not a time, so that a busy machine does the same work.

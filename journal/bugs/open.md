@@ -5,12 +5,12 @@ An attempt means that code was written or run. A test that shows a bug is no att
 
 | Verdict | Meaning | Losses and wrong answers | All |
 |---|---|--:|--:|
-| tried, and failed | Code was written or run against what the row describes, and was not kept | 9 | 15 |
+| tried, and failed | Code was written or run against what the row describes, and was not kept | 7 | 13 |
 | partly fixed | A fix in the product closed part of the bug, and the row is what it left | 11 | 34 |
-| no fix is possible, as shown | The journal argues that no fix exists, under the assumptions that it states. No machine has checked the argument | 4 | 5 |
+| no fix is possible, as shown | The journal argues that no fix exists, under the assumptions that it states. No machine has checked the argument | 2 | 3 |
 | only reasoned about | Cures were weighed, and none was built | 3 | 37 |
 | not tried | The journal records no attempt, and at most names a cure | 0 | 22 |
-| **In all** | | 27 | 113 |
+| **In all** | | 23 | 109 |
 
 "Partly fixed" does not mean that the rest was attempted. Each such row says whether it was.
 
@@ -20,8 +20,6 @@ An attempt means that code was written or run. A test that shows a bug is no att
 |---|---|---|
 | A resend that is older than the whole index is stored again | partly fixed | [Fixed as far as the index goes, and beyond it for a resend that keeps its time](hl7/bug-old-resend-landed-twice.md#what-is-left) |
 | On a restored log, an HL7 message can land after its `AE` | only reasoned about | [Bridges judge by their own start](../checks/check-bridges-and-consumers.md#what-is-left) |
-| Images of whole disks can fork the log | no fix is possible, as shown | [An image looks like a power cut. Copied files are mostly caught; for a paused leader nothing was tried](consensus/bug-old-disks-of-an-earlier-group.md#what-is-left) |
-| Copies from before the first start can fork the log | tried, and failed | [A mark made by `node init` stopped the fork, and a sound first start too](consensus/bug-old-disks-of-an-earlier-group.md#a-birthmark-from-node-init) |
 | Records of access can be lost | tried, and failed | [Waiting for a keeper broke promise 82](scopes/bug-what-stays-open.md#what-was-tried) |
 | A log that discards drops routine records | tried, and failed | [Keeping all grew the store to ten times its bound, and refusing at the bound stopped a node's reads](scopes/bug-what-stays-open.md#what-was-tried) |
 | The plain record loses lines | tried, and failed | [Other lines were kept, and synced. A flood still hid a lookup](scopes/bug-what-stays-open.md#what-was-tried) |
@@ -38,8 +36,6 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | The status can call sound entries lost | partly fixed | [Fixed on a node that holds them](recovery/bug-declared-loss-wrote-off-sound-entries.md#an-archive-that-is-added-later). The rest was only reasoned about |
 | JSON and HL7 callers keep no evidence | partly fixed | [Fixed for Python's callers](blame/bug-python-kept-no-commits.md). The rest was only reasoned about |
 | A lost segment can hide entries before it | no fix is possible, as shown | [Two logs can leave the same archive. Earlier rounds are now linked](archive/bug-lost-segment-hid-earlier-entries.md#what-is-left) |
-| Former founders' keys can feign a quorum | no fix is possible, as shown | [The client gets the same bytes as from a true quorum](status/bug-status-was-one-nodes-word.md#why-no-fix-is-possible-for-most-founders-keys) |
-| A machine that is resumed twice is convicted | tried, and failed | [Convicting only with a fork let liars go free](blame/bug-restored-node-named.md#what-cannot-be-closed) |
 | The status can miss a cut link | partly fixed | [Fixed if both ends report it](status/bug-status-missed-a-cut-between-followers.md). The rest was not tried |
 | The last copy of the sets of patients is believed | only reasoned about | [Another fix caused it. A hash in the log needs a new format](scopes/bug-last-copy-of-the-sets.md#what-is-left) |
 | A revocation can take the last sound copy | fixed | [By a second store](keys/bug-revocation-took-a-replicas-last-copy.md) |

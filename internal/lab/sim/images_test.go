@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -12,6 +13,7 @@ import (
 	"example.com/kestrel/internal/consensus/paxos"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/faults/plant"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/ledger"
 )
@@ -257,4 +259,41 @@ func TestAWipedStoreIsGivenThePresentRound(t *testing.T) {
 	s.append()
 	s.StartImage(image)
 	s.wantNoRound()
+}
+
+// To the images, this is a power cut beside one store, after which promise 31 has the log go on.
+func TestLimitAStaleStoreAloneBearsImagesOut(t *testing.T) {
+	s := tellWithStores(t, 3)
+	image := s.TakeImage()
+	s.stores[0].Away = true
+	s.waive(s.stores[0])
+	s.replaceAll()
+	s.stores[0].Away, s.stores[1].Away = false, true
+	s.StartImage(image)
+	var broken error
+	if s.Await(timeout, func() bool { return s.Seated() != nil }) {
+		broken = errors.New("the images have opened a round")
+	}
+	knownbug.Expect(t, broken, "opened a round")
+}
+
+func TestAProgramOfVersion8IsNotToldThatASeatIsWithheld(t *testing.T) {
+	t.Parallel()
+	s := story{New(Options{Acceptors: 3, Stores: 2, Protocol: ledger.Protocol8}), t}
+	s.stores[0].Away, s.stores[1].Away = true, true
+	asked := false
+	s.Intercept = func(from, to *Machine, m paxos.Message) bool {
+		switch m.(type) {
+		case *paxos.Book:
+			asked = asked || from != to
+		case *paxos.Withheld, *paxos.Vouched:
+			if from != to {
+				t.Errorf("%s sends %s a %T", from.Name, to.Name, m)
+			}
+		}
+		return true
+	}
+	if s.Run(5 * time.Second); !asked || s.Seated() != nil {
+		t.Errorf("no seat was withheld:\n%s", s.describe())
+	}
 }

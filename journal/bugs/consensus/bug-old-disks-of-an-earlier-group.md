@@ -59,6 +59,8 @@ So too if a moved node has no seat yet, and the others that are up are no majori
 
 ## What is left
 
+This now holds only of a log with no store: [the stores witness the groups](../../design/stores-witness-the-groups.md).
+
 An image of the disk: `TestKnownBugAnEarlierGroupOfDiskImagesForksTheLog`. Take a log of three founders that all lose power, and start again. Promise 31 says that it goes on with no person.
 Take another, whose founders' disks were imaged at that moment, and are put back after the log has grown, while they hear no newer node.
 Every bit that the founders can read is the same in both, and the clock can be too. So whatever goes on in the first forks the second.

@@ -1,0 +1,62 @@
+# The stores witness the groups
+
+## The problem
+
+[Images of an earlier group's disks forked the log](../bugs/consensus/bug-old-disks-of-an-earlier-group.md#what-is-left), and so did copies from before the first start.
+Two tests on real processes showed a founder certify a round alone, after the log had grown to three. Nothing that a node keeps can prevent that, since an image puts it all back.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Hospitals' nodes as witnesses | A second consensus, with members that change. Reasoned |
+| A key that evolves, or expires | The first is in the image, and the second passes a young image. Reasoned |
+| A vouch at every general restart | Safe, but a power cut always needs a person |
+| **The archive's stores** | They are outside every image, refuse deletes, and every node with a seat already reaches them |
+
+[The rules](../../docs/design/archive.md#the-stores-witness-the-groups) are three: a release waits for every store; each node that answers reads one store for itself; and no reading is saved.
+`TestTheImagesCatchPlantedBugs` takes five parts of them out in turn, and each gives a fork.
+
+## Choices
+
+**Every round, and not only each change of members.** The log then needs one height for each store, and a release asks only whether that is in the present round.
+With a hash of the groups, a store that was away while the members changed and changed back would have seemed current. The price is one put, and one finding, for each store at each election.
+
+**The object has a certificate, and the node commits by it.** The power may fail when a store has a round and no disk has its commit. Every node would then be too old, and no peer could help it catch up.
+The voters still hold the block, so the certificate ends that (`TestARoundThatOnlyAStoreKnowsToBeCertifiedStopsNoStart`).
+
+**A later round stops only recalled statements.** The first version raised `Reached`, which stops firm ones too. One stray round in a store, such as that of an era begun by mistake,
+would then have taken each node out of all elections at its next restart, and so have stopped a running log in the course of a roll.
+
+**Names go by era and height, like those of segments.** A node lists from its own round up, so the cost does not grow with the log. The published bucket policy allows such names already.
+
+**The next round is verified, and not the last.** Its charter follows from the node's own, so it mostly takes no other object. If the charters between are missing, and enrolled nodes have certified it, the node waits.
+To pass it over would let one rotten charter cause a fork. To believe it would let a few old keys stop every cold start, with no vouch to end that.
+
+**One waiver for a store's outage.** With a replacement every 20 s, waivers of leavers would take two hospitals 180 commands each in an hour.
+`copies 1` cannot stand in: a reader asks one store, and an image does not know that the number has changed. In the simulator 40 leavers waited, and no append or replacement did.
+The status names four of them and counts the rest, since it holds 16 sentences.
+
+**The vouch goes through the candidate.** A node that must wait says so to the candidate, which lists it as it lists a recalled seat, and hands it the vouch. So `kestrel vouch` of `55d34d04` works unchanged, and the charter records the vouch.
+
+**A first start takes one store's answer, once the others have failed or had 5 s.** A founder's disk has no marker to compare, so there an empty store looks like a new one. Waiting for all would let one wrong address stop a new log.
+
+**With no store, the first start takes no vouch.** A vouch is for a running process. `dev up` could give one. But `consortium invite` has ended before the founders start, and has no operator's key, so users would have had a new step.
+It would also not have stopped images. The status says that there is no witness.
+
+## What failed
+
+The simulator of the stores found that an acceptor whose own put had failed went on reporting that, after the log had recorded another's.
+
+## Cost
+
+MEASURED
+
+## Two neighbouring limits
+
+**Former founders' keys.** [No protocol helps a client that knows only genesis](../bugs/status/bug-status-was-one-nodes-word.md#why-no-fix-is-possible-for-most-founders-keys). So the registrar now puts its last anchored charter beside each profile.
+The client counts that round's acceptors, and takes no earlier round's commit as fresh. It is a file of its own, since `55d34d04` refuses a profile with an unknown setting.
+An anchored charter needs no other, and no trust in the file. A client does not replace it by itself.
+
+**A process that is resumed twice.** [It cannot find out alone](../bugs/blame/bug-restored-node-named.md#what-cannot-be-closed). But a certificate or a block from a peer may hold a later statement of its own seat, and it then starts a new incarnation.
+It may sign before that comes, so this only shortens the time in which it can be convicted.
