@@ -74,6 +74,17 @@ func (f forked) awaitProblem(words string) *client.Status {
 	})
 }
 
+// waiveMain has two hospitals let releases go on without the main store's word on the groups. It gives up no copy of an entry.
+func (f forked) waiveMain() {
+	folder, err := dev.Open(f.Dir())
+	check(f.t, err)
+	for _, hospital := range []string{"hospital-01", "hospital-02"} {
+		profile, err := folder.OperatorFor(hospital)
+		check(f.t, err)
+		kestrel(f.t, "", "archive", "waive", "main", "--profile", profile, "--timeout", "1m").exits(cli.ExitDone)
+	}
+}
+
 // reconfigure restarts a node with other settings.
 func (f forked) reconfigure(name string, change func(*config.File)) {
 	check(f.t, f.Stop(name))
@@ -162,6 +173,7 @@ func TestEveryAcceptorIsReplacedWhileAStoreFailsAndNoEntryIsLost(t *testing.T) {
 	orders := f.archiveOrders(400)
 	check(t, f.SetArchiveDown(true))
 	f.awaitProblem("archive")
+	f.waiveMain()
 	leavers := []string{"n1", "n2", "n3"}
 	check(t, f.SetLink(leavers, []string{"n4", "n5", "n6"}, faults.Link{BytesPerSecond: 500 << 10})) // so the copy takes seconds
 	f.run("", "member", "replace", "n1=n4", "n2=n5", "n3=n6").exits(cli.ExitDone)

@@ -99,7 +99,7 @@ func TestALeaverIsReleasedWhileOneOfTwoStoresFailsAndNoEntryIsLost(t *testing.T)
 	slowtest.Mark(t)
 	t.Parallel()
 	for name, harm := range map[string]func(forked){
-		"away":    func(f forked) { check(f.t, f.SetArchiveDown(true)); f.awaitProblem("store main") },
+		"away":    func(f forked) { check(f.t, f.SetArchiveDown(true)); f.awaitProblem("store main"); f.waiveMain() },
 		"damaged": func(f forked) { f.loseOldestBodies() },
 	} {
 		t.Run(name, func(t *testing.T) {

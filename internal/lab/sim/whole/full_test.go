@@ -160,6 +160,7 @@ func TestAppendsAreRefusedWhileAStoresOutageHasFilledTheDisks(t *testing.T) {
 		f.wantRefusal(enrol.Identity{Name: "at-its-node", Hospital: "at-h1", Writer: true}, "h1")
 		f.wantRefusal(enrol.Identity{Name: "signs-for-itself", Hospital: "elsewhere", Writer: true}, "")
 
+		f.twoHospitals(func(operator *client.Client) (bool, error) { return operator.WaiveStore(f.ctx, f.stores[0].Name) })
 		leader, followers := f.roles()
 		took, err := f.operator.Replace(f.ctx, []client.Swap{{Old: leader.Name, New: f.seats[acceptors].Name}, {Old: followers[0].Name, New: f.seats[acceptors+1].Name}}, nil)
 		f.must(err)
