@@ -16,6 +16,7 @@ import (
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/setup"
+	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
 
@@ -164,6 +165,7 @@ func TestAResendGetsARWhileItsFirstCopyIsOutOfReach(t *testing.T) {
 		c.takeArchiveAway(archive)
 		check(t, c.Stop("n1")) // it may have that copy in memory
 		check(t, c.Start(deadline(t), "n1"))
+		await(t, "n1 is vouched for, since its only store is away", func() bool { return c.run("", "vouch n1").code == cli.ExitDone })
 		c.awaitDigests("n1", "SECRET-ann", 1)
 		lowest := c.metric(n1, "lowest_block_height")
 		if lowest > height && kestrel(t, "", "read", "--raw", "--limit", "1", "--profile", c.ProfilePath(), "--timeout", "3s").stdout == "" {
