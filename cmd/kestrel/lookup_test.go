@@ -160,6 +160,7 @@ func TestUpdateDecidesAgainAndRefusesAShortHistory(t *testing.T) {
 	const hospitals, each, indexed = 3, 8, 100
 	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, DieWithParent: true, Configure: func(_ string, f *config.File) error {
 		f.Index.RetainEntries = indexed
+		f.History.Discard, f.History.RetainBytes = true, 1<<30 // or else the index would forget nothing
 		return nil
 	}})
 	count := func(h *client.History) ([]byte, error) { return fmt.Append(nil, len(h.Entries)), nil }

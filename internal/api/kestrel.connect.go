@@ -60,6 +60,8 @@ const (
 	LogEntriesProcedure = "/kestrel.v1.Log/Entries"
 	// LogCopyIndexProcedure is the fully-qualified name of the Log's CopyIndex RPC.
 	LogCopyIndexProcedure = "/kestrel.v1.Log/CopyIndex"
+	// LogIndexBucketProcedure is the fully-qualified name of the Log's IndexBucket RPC.
+	LogIndexBucketProcedure = "/kestrel.v1.Log/IndexBucket"
 	// LogCopyPatientsProcedure is the fully-qualified name of the Log's CopyPatients RPC.
 	LogCopyPatientsProcedure = "/kestrel.v1.Log/CopyPatients"
 	// LogReceiptProcedure is the fully-qualified name of the Log's Receipt RPC.
@@ -126,6 +128,8 @@ type LogClient interface {
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
 	// cover the position before `until`. A node of the same hospital.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
+	// IndexBucket reads from the stores one bucket of a closed stretch of the index, with its proof. A node.
+	IndexBucket(context.Context, *IndexBucketRequest) (*IndexBucketResponse, error)
 	// CopyPatients returns a page of the hospitals' sets of patients, which hold only what outlines show. A node.
 	CopyPatients(context.Context, *CopyPatientsRequest) (*CopyPatientsResponse, error)
 	// Receipt proves which entry holds a position. Reader.
@@ -223,6 +227,12 @@ func NewLogClient(httpClient connect.HTTPClient, baseURL string, opts ...connect
 			connect.WithSchema(logMethods.ByName("CopyIndex")),
 			connect.WithClientOptions(opts...),
 		),
+		indexBucket: connect.NewClient[IndexBucketRequest, IndexBucketResponse](
+			httpClient,
+			baseURL+LogIndexBucketProcedure,
+			connect.WithSchema(logMethods.ByName("IndexBucket")),
+			connect.WithClientOptions(opts...),
+		),
 		copyPatients: connect.NewClient[CopyPatientsRequest, CopyPatientsResponse](
 			httpClient,
 			baseURL+LogCopyPatientsProcedure,
@@ -292,6 +302,7 @@ type logClient struct {
 	lookup       *connect.Client[LookupRequest, LookupResponse]
 	entries      *connect.Client[EntriesRequest, ProvedEntries]
 	copyIndex    *connect.Client[CopyIndexRequest, CopyIndexResponse]
+	indexBucket  *connect.Client[IndexBucketRequest, IndexBucketResponse]
 	copyPatients *connect.Client[CopyPatientsRequest, CopyPatientsResponse]
 	receipt      *connect.Client[ReceiptRequest, ReceiptResponse]
 	gaps         *connect.Client[GapsRequest, GapsResponse]
@@ -379,6 +390,15 @@ func (c *logClient) Entries(ctx context.Context, req *EntriesRequest) (*ProvedEn
 // CopyIndex calls kestrel.v1.Log.CopyIndex.
 func (c *logClient) CopyIndex(ctx context.Context, req *CopyIndexRequest) (*CopyIndexResponse, error) {
 	response, err := c.copyIndex.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// IndexBucket calls kestrel.v1.Log.IndexBucket.
+func (c *logClient) IndexBucket(ctx context.Context, req *IndexBucketRequest) (*IndexBucketResponse, error) {
+	response, err := c.indexBucket.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -500,6 +520,8 @@ type LogHandler interface {
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
 	// cover the position before `until`. A node of the same hospital.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
+	// IndexBucket reads from the stores one bucket of a closed stretch of the index, with its proof. A node.
+	IndexBucket(context.Context, *IndexBucketRequest) (*IndexBucketResponse, error)
 	// CopyPatients returns a page of the hospitals' sets of patients, which hold only what outlines show. A node.
 	CopyPatients(context.Context, *CopyPatientsRequest) (*CopyPatientsResponse, error)
 	// Receipt proves which entry holds a position. Reader.
@@ -593,6 +615,12 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 		connect.WithSchema(logMethods.ByName("CopyIndex")),
 		connect.WithHandlerOptions(opts...),
 	)
+	logIndexBucketHandler := connect.NewUnaryHandlerSimple(
+		LogIndexBucketProcedure,
+		svc.IndexBucket,
+		connect.WithSchema(logMethods.ByName("IndexBucket")),
+		connect.WithHandlerOptions(opts...),
+	)
 	logCopyPatientsHandler := connect.NewUnaryHandlerSimple(
 		LogCopyPatientsProcedure,
 		svc.CopyPatients,
@@ -669,6 +697,8 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 			logEntriesHandler.ServeHTTP(w, r)
 		case LogCopyIndexProcedure:
 			logCopyIndexHandler.ServeHTTP(w, r)
+		case LogIndexBucketProcedure:
+			logIndexBucketHandler.ServeHTTP(w, r)
 		case LogCopyPatientsProcedure:
 			logCopyPatientsHandler.ServeHTTP(w, r)
 		case LogReceiptProcedure:
@@ -734,6 +764,10 @@ func (UnimplementedLogHandler) Entries(context.Context, *EntriesRequest) (*Prove
 
 func (UnimplementedLogHandler) CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.CopyIndex is not implemented"))
+}
+
+func (UnimplementedLogHandler) IndexBucket(context.Context, *IndexBucketRequest) (*IndexBucketResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.IndexBucket is not implemented"))
 }
 
 func (UnimplementedLogHandler) CopyPatients(context.Context, *CopyPatientsRequest) (*CopyPatientsResponse, error) {
