@@ -280,7 +280,7 @@ func TestAStoreLeavesOnlyWhileItsHeirIsPresentAndProtected(t *testing.T) {
 	} {
 		r := newRig(t, 1, "main", "second")
 		r.change(func(m *state.Membership) {
-			m.Copies, m.Store("main").LeavingSince, m.Store("second").StockedAt = 1, 40, 40
+			m.Copies, m.Store("main").LeavingSince, m.Store("second").StockedAt, m.Store("second").GroupsAt = 1, 40, 40, 40
 		})
 		c.happen(r)
 		leaves := state.Finding{Fact: state.Inherited, At: 40, Store: "main", Marker: markers["main"]}

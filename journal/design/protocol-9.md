@@ -11,6 +11,7 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 |---|---|
 | Messages that can grow | any peer message may end in tagged fields, which a reader skips if it does not know them |
 | The stores | `Membership.Stores` and `Copies`, five new facts, and four commands of two hospitals |
+| The stores' word on the groups | `Store.GroupsAt` and `WaivedAt`, the fact `Chartered`, a command to waive a store, the messages `Withheld` and `Vouched`, and `groups/`. See [the design](stores-witness-the-groups.md) |
 | The deal of the pairs | `Membership.DealtAt` and `LastDeal`, which each block derives. See [two liars across a deal](../bugs/archive/bug-two-liars-across-a-deal.md) |
 | A store's leaving | the fact `Inherited`. See [a store left too soon](../bugs/archive/bug-a-store-left-too-soon.md) |
 | A pending revocation | an ask, and the deed `Enforce` |
@@ -48,7 +49,6 @@ No field is added before its rule, since an unused field would have to be kept f
 
 | For | Where |
 |---|---|
-| The last witnessed round of the groups | a field of each `Store`, and a fact |
 | Lost ranges with positions; `Forget`; the last change by an operator | `Custody`; a recovery's changes; `Controls` |
 | The hash of the sets of patients | the trim |
 | Links and linkers | bits 60 to 62 of a mark's era; chunks of the snapshot; the membership |

@@ -35,6 +35,8 @@ func (r *Membership) isNewsOfStores(f Finding) bool {
 		return false
 	case f.Fact == Stocked:
 		return r.AwaitsStocking(s) && f.At >= r.stockingDue(s)
+	case f.Fact == Chartered:
+		return f.At > s.GroupsAt
 	case f.Blocks.Low == 0 || f.Blocks.Low > f.Blocks.High:
 		return false
 	case f.Fact == Stored: // a reading from before some damage was recorded does not end that damage
@@ -81,6 +83,8 @@ func (r *Membership) attestStores(f Finding, at ledger.Height) {
 		s.Has = boundHeld(s.Has.Without(f.Blocks))
 	case Stocked:
 		s.StockedAt = f.At
+	case Chartered:
+		s.GroupsAt = f.At
 	case Inherited:
 		r.Stores = r.otherStores(s.Name)
 	}
@@ -106,10 +110,10 @@ func (r *Membership) forgetDamage(lost ranges.Range) {
 	}
 }
 
-// Heirs returns, in a list of the caller's own, the stores that stay and that have been stocked since any other began to leave.
+// Heirs returns, in a list of the caller's own, the stores that stay and that have been stocked and given the groups since any other began to leave.
 func (r *Membership) Heirs() []Store {
 	heirs := slices.DeleteFunc(slices.Clone(r.Stores), func(s Store) bool { return s.Leaving() || s.StockedAt < r.stockingDue(&s) })
-	return heirs
+	return slices.DeleteFunc(heirs, func(s Store) bool { return s.GroupsAt < r.stockingDue(&s) })
 }
 
 // MayLeave reports whether a store is leaving, and enough of some heirs have everything. The log knows nothing of probes, so it also takes the finding [Inherited].
