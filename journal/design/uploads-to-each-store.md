@@ -61,7 +61,7 @@ Filling now goes on at the foot of each tooth, with no rests. A task begins with
 | **under 4 s, and a lot is cut where the deal began** | 34 | 62, and all in 74 | 7.0 |
 
 The story caps the wiped store only once its uploads have caught up, which on that link takes four times the outage. The steps and the window were not measured apart, and none of this was tried at the peak's scale.
-The slow start costs an ample link little: in the seeded simulator a new store got 564 lots in its first 30 s, with two readers for each, where it had got 736 with one.
+The slow start costs an ample link little: in the seeded simulator a new store got 543 lots in its first 30 s, with two readers for each, where it had got 736 with one.
 
 ## Rot comes in runs
 
