@@ -5,12 +5,14 @@ import "time"
 // A DisclosureKind says what a [Disclosure] stands for.
 type DisclosureKind string
 
-// The first three come from the nodes' signed records, and the next two from the log.
+// The first three come from the nodes' signed records, and the next four from the log.
 const (
 	DisclosedByLookup  DisclosureKind = "lookup"
 	DisclosedByRead    DisclosureKind = "read" // of a range that covered some of the entries
 	DisclosedByReceipt DisclosureKind = "receipt"
-	PatientGained      DisclosureKind = "gained"  // the hospital wrote on the key, and so is owed others' entries on it
+	PatientGained      DisclosureKind = "gained" // the hospital wrote on the key or on a linked one, and so is owed others' entries on it
+	KeysLinked         DisclosureKind = "linked" // the hospital joined two keys in one chart, whose hospitals are owed its new entries
+	KeysUnlinked       DisclosureKind = "unlinked"
 	HoldsEverything    DisclosureKind = "holds"   // the node has every patient's entries, or may have
 	RecordsMissing     DisclosureKind = "missing" // the node may have given the entries to others too
 )

@@ -20,8 +20,8 @@ func accessCommand() *cobra.Command {
 		Use:   "access --key KEY",
 		Short: "Say who was given a patient's entries",
 		Long: `Say who was given a patient's entries: each lookup with its user and purpose, the
-reads and receipts that covered them, the hospitals that have gained the patient,
-and the nodes that hold everything. Last, name any node whose records are missing.
+reads and receipts that covered them, each link and undo, the hospitals that have gained
+the patient, and the nodes that hold everything. Last, name any node whose records are missing.
 
 A reader that is not scoped may ask about any patient. A scoped reader or an
 operator may ask about its own hospital's.`,
@@ -55,7 +55,12 @@ func visible(r rune) rune {
 func describeDisclosure(d admin.Disclosure) string {
 	from, until := d.Time.Format(time.RFC3339), d.Until.Format(time.RFC3339)
 	switch d.Kind {
+	case admin.KeysLinked, admin.KeysUnlinked:
+		return only(!d.Time.IsZero(), from+"  ") + fmt.Sprintf("%s by %s: %s", strings.ToUpper(string(d.Kind)), cmp.Or(d.Hospital, "a hospital"), d.Detail)
 	case admin.PatientGained:
+		if d.Detail != "" {
+			return fmt.Sprintf("%s  %s gained the patient %s", from, d.Hospital, d.Detail) + only(!d.Until.IsZero(), ", until "+until)
+		}
 		return fmt.Sprintf("%s  %s gained the patient, and last wrote at %s", from, d.Hospital, until)
 	case admin.HoldsEverything:
 		return fmt.Sprintf("%s of %s can hold every entry: %s", d.Node, d.Hospital, d.Detail)

@@ -145,7 +145,7 @@ func (x *DisclosuresRequest) GetPaged() bool {
 type DisclosuresResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Disclosures []*Disclosure          `protobuf:"bytes,1,rep,name=disclosures,proto3" json:"disclosures,omitempty"`
-	// Set if there are more lines than one page holds. Each page repeats the lines gained, holds and missing.
+	// Set if there are more lines than one page holds. Each page repeats the lines gained, linked, unlinked, holds and missing.
 	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -198,9 +198,9 @@ func (x *DisclosuresResponse) GetNext() []byte {
 // A Disclosure is one way in which a key's entries were given out, or a gap in what is known of that.
 type Disclosure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of lookup, read, receipt, gained, holds and missing.
+	// One of lookup, read, receipt, gained, linked, unlinked, holds and missing.
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
-	// Whose key was given the entries. For holds and missing, whose node it is.
+	// Whose key was given the entries. For holds and missing, whose node it is. For linked and unlinked, who did that.
 	Hospital string `protobuf:"bytes,2,opt,name=hospital,proto3" json:"hospital,omitempty"`
 	// The name in that key's certificate.
 	System string `protobuf:"bytes,3,opt,name=system,proto3" json:"system,omitempty"`
@@ -218,7 +218,7 @@ type Disclosure struct {
 	LastUnixMs uint64 `protobuf:"varint,10,opt,name=last_unix_ms,json=lastUnixMs,proto3" json:"last_unix_ms,omitempty"`
 	// How many records of one day the line stands for.
 	Count uint64 `protobuf:"varint,11,opt,name=count,proto3" json:"count,omitempty"`
-	// For holds, the node's role. For missing, the cause.
+	// For holds, the node's role. For missing, the cause. For linked and unlinked, the position.
 	Detail        string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

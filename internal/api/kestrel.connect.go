@@ -84,6 +84,8 @@ const (
 	AdminShutOutProcedure = "/kestrel.v1.Admin/ShutOut"
 	// AdminActionsProcedure is the fully-qualified name of the Admin's Actions RPC.
 	AdminActionsProcedure = "/kestrel.v1.Admin/Actions"
+	// AdminLinkersProcedure is the fully-qualified name of the Admin's Linkers RPC.
+	AdminLinkersProcedure = "/kestrel.v1.Admin/Linkers"
 )
 
 // LogClient is a client for the kestrel.v1.Log service.
@@ -753,6 +755,8 @@ type AdminClient interface {
 	ShutOut(context.Context, *ShutOutRequest) (*ShutOutResponse, error)
 	// Actions lists what operators and the cluster itself have done, as the log records it.
 	Actions(context.Context, *ActionsRequest) (*ActionsResponse, error)
+	// Linkers lists the systems that may link keys, and those whose lookups at this node a link would refuse.
+	Linkers(context.Context, *LinkersRequest) (*LinkersResponse, error)
 }
 
 // NewAdminClient constructs a client for the kestrel.v1.Admin service. By default, it uses the
@@ -790,6 +794,12 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("Actions")),
 			connect.WithClientOptions(opts...),
 		),
+		linkers: connect.NewClient[LinkersRequest, LinkersResponse](
+			httpClient,
+			baseURL+AdminLinkersProcedure,
+			connect.WithSchema(adminMethods.ByName("Linkers")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -799,6 +809,7 @@ type adminClient struct {
 	vouch   *connect.Client[VouchRequest, VouchResponse]
 	shutOut *connect.Client[ShutOutRequest, ShutOutResponse]
 	actions *connect.Client[ActionsRequest, ActionsResponse]
+	linkers *connect.Client[LinkersRequest, LinkersResponse]
 }
 
 // Submit calls kestrel.v1.Admin.Submit.
@@ -833,6 +844,15 @@ func (c *adminClient) Actions(ctx context.Context, req *ActionsRequest) (*Action
 	return nil, err
 }
 
+// Linkers calls kestrel.v1.Admin.Linkers.
+func (c *adminClient) Linkers(ctx context.Context, req *LinkersRequest) (*LinkersResponse, error) {
+	response, err := c.linkers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AdminHandler is an implementation of the kestrel.v1.Admin service.
 type AdminHandler interface {
 	// Submit hands in an operator's signed command: to replace, add or remove members, to
@@ -850,6 +870,8 @@ type AdminHandler interface {
 	ShutOut(context.Context, *ShutOutRequest) (*ShutOutResponse, error)
 	// Actions lists what operators and the cluster itself have done, as the log records it.
 	Actions(context.Context, *ActionsRequest) (*ActionsResponse, error)
+	// Linkers lists the systems that may link keys, and those whose lookups at this node a link would refuse.
+	Linkers(context.Context, *LinkersRequest) (*LinkersResponse, error)
 }
 
 // NewAdminHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -883,6 +905,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("Actions")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminLinkersHandler := connect.NewUnaryHandlerSimple(
+		AdminLinkersProcedure,
+		svc.Linkers,
+		connect.WithSchema(adminMethods.ByName("Linkers")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/kestrel.v1.Admin/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminSubmitProcedure:
@@ -893,6 +921,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminShutOutHandler.ServeHTTP(w, r)
 		case AdminActionsProcedure:
 			adminActionsHandler.ServeHTTP(w, r)
+		case AdminLinkersProcedure:
+			adminLinkersHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -916,4 +946,8 @@ func (UnimplementedAdminHandler) ShutOut(context.Context, *ShutOutRequest) (*Shu
 
 func (UnimplementedAdminHandler) Actions(context.Context, *ActionsRequest) (*ActionsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.Actions is not implemented"))
+}
+
+func (UnimplementedAdminHandler) Linkers(context.Context, *LinkersRequest) (*LinkersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.Linkers is not implemented"))
 }

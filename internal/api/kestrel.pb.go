@@ -2744,7 +2744,15 @@ type LookupRequest struct {
 	// Set it to learn whether a read would give all of the key's entries.
 	OwedOnly bool `protobuf:"varint,12,opt,name=owed_only,json=owedOnly,proto3" json:"owed_only,omitempty"`
 	// The last_block of the page before. If a recovery has given that up, the call fails with REASON_ABANDONED: begin the lookup again.
-	AfterBlock    string `protobuf:"bytes,13,opt,name=after_block,json=afterBlock,proto3" json:"after_block,omitempty"`
+	// So does a call that has neither this nor as_of, if its from is beyond where any recovery went on from.
+	AfterBlock string `protobuf:"bytes,13,opt,name=after_block,json=afterBlock,proto3" json:"after_block,omitempty"`
+	// Give the entries of the key's whole chart: the key, and all that are linked to it. Without it, a linked key gets REASON_INVALID.
+	Links bool `protobuf:"varint,14,opt,name=links,proto3" json:"links,omitempty"`
+	// With links: the chart.changed of the pages that the caller holds. If the chart has changed since, and after `from`, those pages are of
+	// other keys, and the call fails with REASON_ABANDONED. Its first_position is the new value. A caller that sets selections must check for itself.
+	ChartChanged uint64 `protobuf:"varint,15,opt,name=chart_changed,json=chartChanged,proto3" json:"chart_changed,omitempty"`
+	// With links: take the chart as it was at this length of the log, if that is later than the lookup's mark.
+	ChartAt       uint64 `protobuf:"varint,16,opt,name=chart_at,json=chartAt,proto3" json:"chart_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2870,20 +2878,177 @@ func (x *LookupRequest) GetAfterBlock() string {
 	return ""
 }
 
+func (x *LookupRequest) GetLinks() bool {
+	if x != nil {
+		return x.Links
+	}
+	return false
+}
+
+func (x *LookupRequest) GetChartChanged() uint64 {
+	if x != nil {
+		return x.ChartChanged
+	}
+	return 0
+}
+
+func (x *LookupRequest) GetChartAt() uint64 {
+	if x != nil {
+		return x.ChartAt
+	}
+	return 0
+}
+
+// A Chart is the keys that are linked together. The log keeps only their hashes: the first 16 bytes of SHA-256.
+type Chart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ascending. Empty if the key is not linked now.
+	Keys [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The latest link or undo of each pair that has a key in the chart, in order. Of over 248 undos, the oldest are left out.
+	Links []*ChartLink `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	// The position after the last of those.
+	Changed       uint64 `protobuf:"varint,3,opt,name=changed,proto3" json:"changed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Chart) Reset() {
+	*x = Chart{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Chart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Chart) ProtoMessage() {}
+
+func (x *Chart) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Chart.ProtoReflect.Descriptor instead.
+func (*Chart) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Chart) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Chart) GetLinks() []*ChartLink {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *Chart) GetChanged() uint64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
+type ChartLink struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys of its two entries, in order.
+	Old      []byte `protobuf:"bytes,1,opt,name=old,proto3" json:"old,omitempty"`
+	Survivor []byte `protobuf:"bytes,2,opt,name=survivor,proto3" json:"survivor,omitempty"`
+	// Of the first entry.
+	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Undone        bool   `protobuf:"varint,4,opt,name=undone,proto3" json:"undone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChartLink) Reset() {
+	*x = ChartLink{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChartLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChartLink) ProtoMessage() {}
+
+func (x *ChartLink) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChartLink.ProtoReflect.Descriptor instead.
+func (*ChartLink) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ChartLink) GetOld() []byte {
+	if x != nil {
+		return x.Old
+	}
+	return nil
+}
+
+func (x *ChartLink) GetSurvivor() []byte {
+	if x != nil {
+		return x.Survivor
+	}
+	return nil
+}
+
+func (x *ChartLink) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ChartLink) GetUndone() bool {
+	if x != nil {
+		return x.Undone
+	}
+	return false
+}
+
 // A Brief is the word of a node's index on an entry, which may be only in the archive. It has no proof.
 type Brief struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Origin   string                 `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
 	// What the HL7 bridge needs of the payload, in its own encoding. Empty if that is no HL7 message.
-	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The hash of the entry's key, if the chart has several.
+	Key           []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Brief) Reset() {
 	*x = Brief{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +3060,7 @@ func (x *Brief) String() string {
 func (*Brief) ProtoMessage() {}
 
 func (x *Brief) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3073,7 @@ func (x *Brief) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Brief.ProtoReflect.Descriptor instead.
 func (*Brief) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Brief) GetPosition() uint64 {
@@ -2932,12 +3097,19 @@ func (x *Brief) GetDigest() []byte {
 	return nil
 }
 
-// A LookupResponse has every entry of the key from complete_from up to, but not, next.
+func (x *Brief) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+// A LookupResponse has every entry of the key's chart from complete_from up to, but not, next.
 // That none is left out is the node's word.
 type LookupResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	// The mark to give as unchanged_since. It is empty unless this is the last page.
+	// The mark to give as unchanged_since. It is empty unless this is the last page, and begins with L if the key is linked.
 	AsOf string `protobuf:"bytes,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// Later than the request's from if the index does not reach so far back, or an entry has been discarded.
 	CompleteFrom uint64 `protobuf:"varint,3,opt,name=complete_from,json=completeFrom,proto3" json:"complete_from,omitempty"`
@@ -2951,15 +3123,17 @@ type LookupResponse struct {
 	Receipts []string `protobuf:"bytes,7,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// In order, for the entries that are in no selection.
 	Briefs []*Brief `protobuf:"bytes,8,rep,name=briefs,proto3" json:"briefs,omitempty"`
-	// Names a block of the log that this page is of. It is empty on the last page.
-	LastBlock     string `protobuf:"bytes,9,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
+	// Names a block of the log that this page is of. Keep the last page's too, if you will ask for later entries.
+	LastBlock string `protobuf:"bytes,9,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
+	// Unset if the key has never been linked.
+	Chart         *Chart `protobuf:"bytes,10,opt,name=chart,proto3" json:"chart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3145,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3158,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LookupResponse) GetEntries() []*Entry {
@@ -3050,6 +3224,13 @@ func (x *LookupResponse) GetLastBlock() string {
 	return ""
 }
 
+func (x *LookupResponse) GetChart() *Chart {
+	if x != nil {
+		return x.Chart
+	}
+	return nil
+}
+
 type CopyIndexRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Copy the table of digests, and not that of keys.
@@ -3069,7 +3250,7 @@ type CopyIndexRequest struct {
 
 func (x *CopyIndexRequest) Reset() {
 	*x = CopyIndexRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3262,7 @@ func (x *CopyIndexRequest) String() string {
 func (*CopyIndexRequest) ProtoMessage() {}
 
 func (x *CopyIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3275,7 @@ func (x *CopyIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyIndexRequest.ProtoReflect.Descriptor instead.
 func (*CopyIndexRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CopyIndexRequest) GetDigests() bool {
@@ -3161,7 +3342,7 @@ type CopyIndexResponse struct {
 
 func (x *CopyIndexResponse) Reset() {
 	*x = CopyIndexResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3354,7 @@ func (x *CopyIndexResponse) String() string {
 func (*CopyIndexResponse) ProtoMessage() {}
 
 func (x *CopyIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3367,7 @@ func (x *CopyIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyIndexResponse.ProtoReflect.Descriptor instead.
 func (*CopyIndexResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CopyIndexResponse) GetFrom() uint64 {
@@ -3235,7 +3416,7 @@ type CopyPatientsRequest struct {
 
 func (x *CopyPatientsRequest) Reset() {
 	*x = CopyPatientsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3428,7 @@ func (x *CopyPatientsRequest) String() string {
 func (*CopyPatientsRequest) ProtoMessage() {}
 
 func (x *CopyPatientsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3441,7 @@ func (x *CopyPatientsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPatientsRequest.ProtoReflect.Descriptor instead.
 func (*CopyPatientsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CopyPatientsRequest) GetHeight() uint64 {
@@ -3321,7 +3502,7 @@ type CopyPatientsResponse struct {
 
 func (x *CopyPatientsResponse) Reset() {
 	*x = CopyPatientsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3514,7 @@ func (x *CopyPatientsResponse) String() string {
 func (*CopyPatientsResponse) ProtoMessage() {}
 
 func (x *CopyPatientsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3527,7 @@ func (x *CopyPatientsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPatientsResponse.ProtoReflect.Descriptor instead.
 func (*CopyPatientsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CopyPatientsResponse) GetPage() []byte {
@@ -3389,7 +3570,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3401,7 +3582,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3414,7 +3595,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReceiptRequest) GetPosition() uint64 {
@@ -3441,7 +3622,7 @@ type ReceiptResponse struct {
 
 func (x *ReceiptResponse) Reset() {
 	*x = ReceiptResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3634,7 @@ func (x *ReceiptResponse) String() string {
 func (*ReceiptResponse) ProtoMessage() {}
 
 func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3647,7 @@ func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReceiptResponse) GetReceipt() string {
@@ -3491,7 +3672,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3503,7 +3684,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3516,7 +3697,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -3569,7 +3750,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3762,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3775,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -3653,7 +3834,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3846,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3859,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -3710,7 +3891,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3903,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3916,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 type LineageRequest struct {
@@ -3758,7 +3939,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3770,7 +3951,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3783,7 +3964,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -3835,7 +4016,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +4028,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +4041,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -3894,7 +4075,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +4087,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +4100,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *EvidenceRequest) GetPart() *EvidencePart {
@@ -3941,7 +4122,7 @@ type EvidencePart struct {
 
 func (x *EvidencePart) Reset() {
 	*x = EvidencePart{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4134,7 @@ func (x *EvidencePart) String() string {
 func (*EvidencePart) ProtoMessage() {}
 
 func (x *EvidencePart) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4147,7 @@ func (x *EvidencePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidencePart.ProtoReflect.Descriptor instead.
 func (*EvidencePart) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EvidencePart) GetHeights() []*HeightRun {
@@ -3995,7 +4176,7 @@ type HeightRun struct {
 
 func (x *HeightRun) Reset() {
 	*x = HeightRun{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4007,7 +4188,7 @@ func (x *HeightRun) String() string {
 func (*HeightRun) ProtoMessage() {}
 
 func (x *HeightRun) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4020,7 +4201,7 @@ func (x *HeightRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRun.ProtoReflect.Descriptor instead.
 func (*HeightRun) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *HeightRun) GetLow() uint64 {
@@ -4049,7 +4230,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4061,7 +4242,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4074,7 +4255,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -4104,7 +4285,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4116,7 +4297,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4129,7 +4310,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -4165,7 +4346,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4177,7 +4358,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4190,7 +4371,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -4270,7 +4451,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4463,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4476,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Member) GetName() string {
@@ -4425,7 +4606,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4437,7 +4618,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4450,7 +4631,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
 }
 
 type StatusResponse struct {
@@ -4520,7 +4701,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4532,7 +4713,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4545,7 +4726,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -4792,7 +4973,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4804,7 +4985,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4817,7 +4998,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -4925,7 +5106,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4937,7 +5118,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4950,7 +5131,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *StoreStatus) GetName() string {
@@ -5041,7 +5222,7 @@ type StoreAsk struct {
 
 func (x *StoreAsk) Reset() {
 	*x = StoreAsk{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5053,7 +5234,7 @@ func (x *StoreAsk) String() string {
 func (*StoreAsk) ProtoMessage() {}
 
 func (x *StoreAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5066,7 +5247,7 @@ func (x *StoreAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
 func (*StoreAsk) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StoreAsk) GetHospital() string {
@@ -5103,7 +5284,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5115,7 +5296,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5128,7 +5309,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Peer) GetName() string {
@@ -5200,7 +5381,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5212,7 +5393,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5225,7 +5406,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -5253,7 +5434,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5265,7 +5446,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5278,7 +5459,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Seat) GetName() string {
@@ -5307,7 +5488,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5319,7 +5500,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5332,7 +5513,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -5358,7 +5539,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5370,7 +5551,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5383,7 +5564,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -5417,7 +5598,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5429,7 +5610,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5442,7 +5623,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -5460,7 +5641,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5472,7 +5653,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5485,7 +5666,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
 }
 
 type ShutOutRequest struct {
@@ -5500,7 +5681,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5512,7 +5693,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5525,7 +5706,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -5552,7 +5733,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5564,7 +5745,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5577,7 +5758,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -5585,6 +5766,222 @@ func (x *ShutOutResponse) GetAnyHospital() bool {
 		return x.AnyHospital
 	}
 	return false
+}
+
+type LinkersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkersRequest) Reset() {
+	*x = LinkersRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkersRequest) ProtoMessage() {}
+
+func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkersRequest.ProtoReflect.Descriptor instead.
+func (*LinkersRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+}
+
+type LinkersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As of the last block that this node has. A gateway-only node gives none.
+	Allowed []*Linker `protobuf:"bytes,1,rep,name=allowed,proto3" json:"allowed,omitempty"`
+	// Each awaits an operator of another hospital.
+	Asked []*Linker `protobuf:"bytes,2,rep,name=asked,proto3" json:"asked,omitempty"`
+	// The systems that have made a lookup without `links` at this node in the last week.
+	PlainLookups  []*PlainLookup `protobuf:"bytes,3,rep,name=plain_lookups,json=plainLookups,proto3" json:"plain_lookups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkersResponse) Reset() {
+	*x = LinkersResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkersResponse) ProtoMessage() {}
+
+func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkersResponse.ProtoReflect.Descriptor instead.
+func (*LinkersResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *LinkersResponse) GetAllowed() []*Linker {
+	if x != nil {
+		return x.Allowed
+	}
+	return nil
+}
+
+func (x *LinkersResponse) GetAsked() []*Linker {
+	if x != nil {
+		return x.Asked
+	}
+	return nil
+}
+
+func (x *LinkersResponse) GetPlainLookups() []*PlainLookup {
+	if x != nil {
+		return x.PlainLookups
+	}
+	return nil
+}
+
+type Linker struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// HOSPITAL/SYSTEM.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Links in a UTC day. An ask for 0 is to bar the system.
+	PerDay uint64 `protobuf:"varint,2,opt,name=per_day,json=perDay,proto3" json:"per_day,omitempty"`
+	// Of an ask: whose it is.
+	AskedBy       string `protobuf:"bytes,3,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Linker) Reset() {
+	*x = Linker{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Linker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Linker) ProtoMessage() {}
+
+func (x *Linker) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Linker.ProtoReflect.Descriptor instead.
+func (*Linker) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *Linker) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Linker) GetPerDay() uint64 {
+	if x != nil {
+		return x.PerDay
+	}
+	return 0
+}
+
+func (x *Linker) GetAskedBy() string {
+	if x != nil {
+		return x.AskedBy
+	}
+	return ""
+}
+
+type PlainLookup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// HOSPITAL/SYSTEM.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Of its latest, to within an hour.
+	UnixMs        uint64 `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlainLookup) Reset() {
+	*x = PlainLookup{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlainLookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlainLookup) ProtoMessage() {}
+
+func (x *PlainLookup) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlainLookup.ProtoReflect.Descriptor instead.
+func (*PlainLookup) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
+}
+
+func (x *PlainLookup) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PlainLookup) GetUnixMs() uint64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 type ActionsRequest struct {
@@ -5598,7 +5995,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5610,7 +6007,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5623,7 +6020,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -5651,7 +6048,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5663,7 +6060,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5676,7 +6073,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -5725,7 +6122,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5737,7 +6134,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5750,7 +6147,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -5979,7 +6376,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12\x16\n" +
 	"\x06system\x18\a \x01(\tR\x06system\x12'\n" +
 	"\x0funchanged_since\x18\b \x01(\tR\x0eunchangedSince\x12\x17\n" +
-	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\xef\x02\n" +
+	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\xc5\x03\n" +
 	"\rLookupRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x12\n" +
@@ -5997,11 +6394,24 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\apurpose\x18\v \x01(\tR\apurpose\x12\x1b\n" +
 	"\towed_only\x18\f \x01(\bR\bowedOnly\x12\x1f\n" +
 	"\vafter_block\x18\r \x01(\tR\n" +
-	"afterBlock\"S\n" +
+	"afterBlock\x12\x14\n" +
+	"\x05links\x18\x0e \x01(\bR\x05links\x12#\n" +
+	"\rchart_changed\x18\x0f \x01(\x04R\fchartChanged\x12\x19\n" +
+	"\bchart_at\x18\x10 \x01(\x04R\achartAt\"b\n" +
+	"\x05Chart\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12+\n" +
+	"\x05links\x18\x02 \x03(\v2\x15.kestrel.v1.ChartLinkR\x05links\x12\x18\n" +
+	"\achanged\x18\x03 \x01(\x04R\achanged\"m\n" +
+	"\tChartLink\x12\x10\n" +
+	"\x03old\x18\x01 \x01(\fR\x03old\x12\x1a\n" +
+	"\bsurvivor\x18\x02 \x01(\fR\bsurvivor\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06undone\x18\x04 \x01(\bR\x06undone\"e\n" +
 	"\x05Brief\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xbc\x02\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\"\xe5\x02\n" +
 	"\x0eLookupResponse\x12+\n" +
 	"\aentries\x18\x01 \x03(\v2\x11.kestrel.v1.EntryR\aentries\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\tR\x04asOf\x12#\n" +
@@ -6014,7 +6424,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\breceipts\x18\a \x03(\tR\breceipts\x12)\n" +
 	"\x06briefs\x18\b \x03(\v2\x11.kestrel.v1.BriefR\x06briefs\x12\x1d\n" +
 	"\n" +
-	"last_block\x18\t \x01(\tR\tlastBlock\"\xa6\x01\n" +
+	"last_block\x18\t \x01(\tR\tlastBlock\x12'\n" +
+	"\x05chart\x18\n" +
+	" \x01(\v2\x11.kestrel.v1.ChartR\x05chart\"\xa6\x01\n" +
 	"\x10CopyIndexRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\bR\adigests\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +
@@ -6217,7 +6629,19 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\"4\n" +
 	"\x0fShutOutResponse\x12!\n" +
-	"\fany_hospital\x18\x01 \x01(\bR\vanyHospital\"1\n" +
+	"\fany_hospital\x18\x01 \x01(\bR\vanyHospital\"\x10\n" +
+	"\x0eLinkersRequest\"\xa7\x01\n" +
+	"\x0fLinkersResponse\x12,\n" +
+	"\aallowed\x18\x01 \x03(\v2\x12.kestrel.v1.LinkerR\aallowed\x12(\n" +
+	"\x05asked\x18\x02 \x03(\v2\x12.kestrel.v1.LinkerR\x05asked\x12<\n" +
+	"\rplain_lookups\x18\x03 \x03(\v2\x17.kestrel.v1.PlainLookupR\fplainLookups\"P\n" +
+	"\x06Linker\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\aper_day\x18\x02 \x01(\x04R\x06perDay\x12\x19\n" +
+	"\basked_by\x18\x03 \x01(\tR\aaskedBy\":\n" +
+	"\vPlainLookup\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x04R\x06unixMs\"1\n" +
 	"\x0eActionsRequest\x12\x1f\n" +
 	"\vonly_height\x18\x01 \x01(\bR\n" +
 	"onlyHeight\"\x9a\x01\n" +
@@ -6292,12 +6716,13 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\x12G\n" +
 	"\bEvidence\x12\x1b.kestrel.v1.EvidenceRequest\x1a\x1c.kestrel.v1.EvidenceResponse0\x01\x12B\n" +
 	"\aMembers\x12\x1a.kestrel.v1.MembersRequest\x1a\x1b.kestrel.v1.MembersResponse\x12?\n" +
-	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\x90\x02\n" +
+	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xd4\x02\n" +
 	"\x05Admin\x12A\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse0\x01\x12<\n" +
 	"\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x19.kestrel.v1.VouchResponse\x12B\n" +
 	"\aShutOut\x12\x1a.kestrel.v1.ShutOutRequest\x1a\x1b.kestrel.v1.ShutOutResponse\x12B\n" +
-	"\aActions\x12\x1a.kestrel.v1.ActionsRequest\x1a\x1b.kestrel.v1.ActionsResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
+	"\aActions\x12\x1a.kestrel.v1.ActionsRequest\x1a\x1b.kestrel.v1.ActionsResponse\x12B\n" +
+	"\aLinkers\x12\x1a.kestrel.v1.LinkersRequest\x1a\x1b.kestrel.v1.LinkersResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
 
 var (
 	file_kestrel_v1_kestrel_proto_rawDescOnce sync.Once
@@ -6312,7 +6737,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -6350,45 +6775,51 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*ProvedEntry)(nil),          // 33: kestrel.v1.ProvedEntry
 	(*Entry)(nil),                // 34: kestrel.v1.Entry
 	(*LookupRequest)(nil),        // 35: kestrel.v1.LookupRequest
-	(*Brief)(nil),                // 36: kestrel.v1.Brief
-	(*LookupResponse)(nil),       // 37: kestrel.v1.LookupResponse
-	(*CopyIndexRequest)(nil),     // 38: kestrel.v1.CopyIndexRequest
-	(*CopyIndexResponse)(nil),    // 39: kestrel.v1.CopyIndexResponse
-	(*CopyPatientsRequest)(nil),  // 40: kestrel.v1.CopyPatientsRequest
-	(*CopyPatientsResponse)(nil), // 41: kestrel.v1.CopyPatientsResponse
-	(*ReceiptRequest)(nil),       // 42: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 43: kestrel.v1.ReceiptResponse
-	(*HeadRequest)(nil),          // 44: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 45: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 46: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 47: kestrel.v1.ReportResponse
-	(*LineageRequest)(nil),       // 48: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 49: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 50: kestrel.v1.EvidenceRequest
-	(*EvidencePart)(nil),         // 51: kestrel.v1.EvidencePart
-	(*HeightRun)(nil),            // 52: kestrel.v1.HeightRun
-	(*EvidenceResponse)(nil),     // 53: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 54: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 55: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 56: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 57: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 58: kestrel.v1.StatusResponse
-	(*ArchiveStatus)(nil),        // 59: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),          // 60: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),             // 61: kestrel.v1.StoreAsk
-	(*Peer)(nil),                 // 62: kestrel.v1.Peer
-	(*Campaign)(nil),             // 63: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 64: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 65: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 66: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 67: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 68: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 69: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 70: kestrel.v1.ShutOutResponse
-	(*ActionsRequest)(nil),       // 71: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 72: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 73: kestrel.v1.Action
-	nil,                          // 74: kestrel.v1.TraceResponse.OthersEntry
+	(*Chart)(nil),                // 36: kestrel.v1.Chart
+	(*ChartLink)(nil),            // 37: kestrel.v1.ChartLink
+	(*Brief)(nil),                // 38: kestrel.v1.Brief
+	(*LookupResponse)(nil),       // 39: kestrel.v1.LookupResponse
+	(*CopyIndexRequest)(nil),     // 40: kestrel.v1.CopyIndexRequest
+	(*CopyIndexResponse)(nil),    // 41: kestrel.v1.CopyIndexResponse
+	(*CopyPatientsRequest)(nil),  // 42: kestrel.v1.CopyPatientsRequest
+	(*CopyPatientsResponse)(nil), // 43: kestrel.v1.CopyPatientsResponse
+	(*ReceiptRequest)(nil),       // 44: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),      // 45: kestrel.v1.ReceiptResponse
+	(*HeadRequest)(nil),          // 46: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 47: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 48: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 49: kestrel.v1.ReportResponse
+	(*LineageRequest)(nil),       // 50: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 51: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 52: kestrel.v1.EvidenceRequest
+	(*EvidencePart)(nil),         // 53: kestrel.v1.EvidencePart
+	(*HeightRun)(nil),            // 54: kestrel.v1.HeightRun
+	(*EvidenceResponse)(nil),     // 55: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 56: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 57: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 58: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 59: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 60: kestrel.v1.StatusResponse
+	(*ArchiveStatus)(nil),        // 61: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),          // 62: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),             // 63: kestrel.v1.StoreAsk
+	(*Peer)(nil),                 // 64: kestrel.v1.Peer
+	(*Campaign)(nil),             // 65: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 66: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 67: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 68: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 69: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 70: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 71: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 72: kestrel.v1.ShutOutResponse
+	(*LinkersRequest)(nil),       // 73: kestrel.v1.LinkersRequest
+	(*LinkersResponse)(nil),      // 74: kestrel.v1.LinkersResponse
+	(*Linker)(nil),               // 75: kestrel.v1.Linker
+	(*PlainLookup)(nil),          // 76: kestrel.v1.PlainLookup
+	(*ActionsRequest)(nil),       // 77: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 78: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 79: kestrel.v1.Action
+	nil,                          // 80: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -6405,7 +6836,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 11: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 12: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 13: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	74, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	80, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 15: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	34, // 16: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 17: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -6414,72 +6845,79 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	31, // 20: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
 	33, // 21: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
 	1,  // 22: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
-	34, // 23: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
-	28, // 24: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
-	36, // 25: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
-	2,  // 26: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	51, // 27: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	52, // 28: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	56, // 29: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 30: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	56, // 31: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	62, // 32: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	63, // 33: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	59, // 34: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	60, // 35: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	61, // 36: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	64, // 37: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 38: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	73, // 39: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 40: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 41: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 42: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 43: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 44: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 45: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 46: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	35, // 47: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	30, // 48: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	38, // 49: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	40, // 50: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	42, // 51: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	44, // 52: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	46, // 53: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	48, // 54: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	50, // 55: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	54, // 56: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	57, // 57: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	65, // 58: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	67, // 59: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	69, // 60: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	71, // 61: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	8,  // 62: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 63: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 64: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 65: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 66: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 67: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 68: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	37, // 69: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 70: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	39, // 71: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	41, // 72: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	43, // 73: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	45, // 74: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	47, // 75: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	49, // 76: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	53, // 77: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	55, // 78: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	58, // 79: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	66, // 80: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	68, // 81: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	70, // 82: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	72, // 83: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	62, // [62:84] is the sub-list for method output_type
-	40, // [40:62] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	37, // 23: kestrel.v1.Chart.links:type_name -> kestrel.v1.ChartLink
+	34, // 24: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
+	28, // 25: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
+	38, // 26: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
+	36, // 27: kestrel.v1.LookupResponse.chart:type_name -> kestrel.v1.Chart
+	2,  // 28: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	53, // 29: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	54, // 30: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	58, // 31: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 32: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	58, // 33: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	64, // 34: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	65, // 35: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	61, // 36: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	62, // 37: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	63, // 38: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	66, // 39: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 40: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	75, // 41: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	75, // 42: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	76, // 43: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	79, // 44: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 45: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 46: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 47: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 48: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 49: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 50: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 51: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	35, // 52: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	30, // 53: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	40, // 54: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	42, // 55: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	44, // 56: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	46, // 57: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	48, // 58: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	50, // 59: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	52, // 60: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	56, // 61: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	59, // 62: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	67, // 63: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	69, // 64: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	71, // 65: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	77, // 66: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	73, // 67: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	8,  // 68: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 69: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 70: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 71: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 72: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 73: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 74: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	39, // 75: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 76: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	41, // 77: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	43, // 78: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	45, // 79: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	47, // 80: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	49, // 81: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	51, // 82: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	55, // 83: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	57, // 84: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	60, // 85: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	68, // 86: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	70, // 87: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	72, // 88: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	78, // 89: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	74, // 90: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	68, // [68:91] is the sub-list for method output_type
+	45, // [45:68] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -6491,15 +6929,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[2].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[53].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[54].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[55].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[56].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   70,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

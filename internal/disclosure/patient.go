@@ -19,6 +19,11 @@ type Patient struct {
 	Membership   *state.Membership
 
 	visits []scope.Scope // see FindScopes
+
+	// See patient_links.go.
+	links   *state.Links
+	changes []state.Link
+	linked  map[pack.KeyHash]*Patient
 }
 
 // An Entry is what an outline says of one.
@@ -37,7 +42,7 @@ func (p *Patient) lasts(since, at uint64) bool {
 
 // IsOf reports whether the patient is known to be a hospital's at a time.
 func (p *Patient) IsOf(hospital string, at uint64) bool {
-	return slices.ContainsFunc(p.visits, func(v scope.Scope) bool { return v.Hospital == hospital && p.lasts(v.Last, at) })
+	return slices.ContainsFunc(p.visitsAt(state.Latest-1), func(v scope.Scope) bool { return v.Hospital == hospital && p.lasts(v.Last, at) })
 }
 
 // FindScopes works out who has gained the patient, and reports whether it knows of all. The hospitals' sets of patients outlast the index,
@@ -61,10 +66,12 @@ func (p *Patient) scopes() []scope.Scope {
 
 // owed returns the entries that a hospital is owed.
 func (p *Patient) owed(hospital string) (owed []Entry) {
-	visits := slices.DeleteFunc(slices.Clone(p.visits), func(v scope.Scope) bool { return v.Hospital != hospital })
 	for _, e := range p.Entries {
 		block := &ledger.Header{Height: e.Height, Time: e.Time}
-		if e.Origin == hospital || slices.ContainsFunc(visits, func(v scope.Scope) bool { return v.Grants(e.Position, block, &p.Membership.Scopes) }) {
+		grants := func(v scope.Scope) bool {
+			return v.Hospital == hospital && v.Grants(e.Position, block, &p.Membership.Scopes)
+		}
+		if e.Origin == hospital || slices.ContainsFunc(p.visitsAt(e.Position), grants) {
 			owed = append(owed, e)
 		}
 	}
@@ -74,9 +81,11 @@ func (p *Patient) owed(hospital string) (owed []Entry) {
 // matcher returns a test of whether a batch's event gave any of the patient's entries. A lookup counts even if it found none.
 func (p *Patient) matcher() func(*batch, *Event) bool {
 	owed := map[string][]Entry{}
-	for _, v := range p.visits {
-		if _, known := owed[v.Hospital]; !known {
-			owed[v.Hospital] = p.owed(v.Hospital)
+	for _, key := range p.EverInChart() {
+		for _, v := range key.visits {
+			if _, known := owed[v.Hospital]; !known {
+				owed[v.Hospital] = p.owed(v.Hospital)
+			}
 		}
 	}
 	return func(b *batch, e *Event) bool {

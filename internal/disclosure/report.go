@@ -40,7 +40,7 @@ func (r *Recorder) Report(ctx context.Context, g *Gathering, p *Patient, req *ap
 		cause := fmt.Sprintf("cannot tell which entries before position %d are this patient's, so reads and gains of those may be left out", p.CompleteFrom)
 		gaps = append(gaps, gap{node: self.Name, hospital: self.Hospital, cause: cause})
 	}
-	report := slices.Concat(slices.Collect(maps.Values(t.lines)), p.gains(), holders(p.Membership, histories))
+	report := slices.Concat(slices.Collect(maps.Values(t.lines)), p.gains(), p.linkLines(), holders(p.Membership, histories))
 	for _, gap := range gaps {
 		report = append(report, &api.Disclosure{
 			Kind: "missing", Hospital: gap.hospital, Node: gap.node, UnixMs: gap.from, LastUnixMs: gap.until, Detail: gap.cause,

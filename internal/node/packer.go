@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 
+	"example.com/kestrel/internal/chart"
+	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/packer"
 	"example.com/kestrel/internal/packer/route"
 	"example.com/kestrel/ledger"
@@ -25,13 +27,20 @@ func (n *node) packerConfig() packer.Config {
 		Uplink:      route.Uplink{OneCopy: n.config.OneCopy, BytesPerSecond: link / 100 * copiesPercent, LinkBytesPerSecond: link},
 		WindowBytes: min(max(link/windowsPerSecond, leastWindowBytes), maxWindowBytes),
 		Meter:       &n.waits,
-		Advance:     n.index.Advance,
+		Advance:     n.advance,
 		Milestone:   n.index.Milestone,
 	}
 	if n.config.Replica { // it would otherwise fetch its own packs back
 		config.Made = func(p *ledger.Pack) { n.packs.Put(p, nil) }
 	}
 	return config
+}
+
+// advance judges an old condition by the index, for every key of its chart.
+func (n *node) advance(key pack.KeyHash, since ledger.Mark) (_ ledger.Position, lost bool) {
+	status := n.Status()
+	end := ledger.Mark{Era: status.Committed.Round.Generation.Era(), Position: status.Committed.End()}
+	return chart.Advance(status.Links, end, n.index.Advance, key, since)
 }
 
 // Learn adds to the lineage the charters that the proposals name.

@@ -1,27 +1,38 @@
 package pack
 
-import "example.com/kestrel/ledger"
+import (
+	"slices"
+
+	"example.com/kestrel/ledger"
+)
 
 // A Filter picks entries by what outlines say of them. So a node and its reader agree on which entries it picks.
 // The zero value picks all.
 type Filter struct {
 	origin string
-	keyed  bool
-	key    KeyHash
+	keys   []KeyHash // if empty, any key will do
 }
 
 // NewFilter picks the entries from one hospital, or with one key's hash, or both. An empty argument picks any.
-func NewFilter(origin, key string) Filter { return Filter{origin, key != "", HashKey(key)} }
+func NewFilter(origin, key string) Filter {
+	if key == "" {
+		return Filter{origin: origin}
+	}
+	return NewChartFilter(origin, []KeyHash{HashKey(key)})
+}
+
+// NewChartFilter is NewFilter for the entries that have any of several keys.
+func NewChartFilter(origin string, keys []KeyHash) Filter { return Filter{origin, keys} }
 
 // MayPick reports whether a pack may have an entry that the filter picks. It seldom parses the summary.
 func (f Filter) MayPick(p *ledger.Pack) bool {
 	if f.origin != "" && p.Signer.Hospital != f.origin {
 		return false
-	} else if !f.keyed {
-		return true
 	}
-	has, err := HasKey(p, f.key)
-	return has || err != nil
+	return len(f.keys) == 0 || slices.ContainsFunc(f.keys, func(key KeyHash) bool {
+		has, err := HasKey(p, key)
+		return has || err != nil
+	})
 }
 
 // Outlined is what an outline says of one entry.
@@ -47,7 +58,7 @@ func (f Filter) Pick(b *ledger.Block, from, stop ledger.Position) (picked []Outl
 		}
 		for position := max(first, from); position < min(end, stop); position++ {
 			key := &summary.Keys[l.Skips.Index(uint64(position-first))]
-			if !f.keyed || key.Hash == f.key {
+			if len(f.keys) == 0 || slices.Contains(f.keys, key.Hash) {
 				picked = append(picked, Outlined{position, l.Signer.Hospital, key.Hash})
 			}
 		}

@@ -114,6 +114,11 @@ func Explain(r *ledger.Refusal) string {
 	case ledger.TooOld:
 		return fmt.Sprintf("the condition failed: %v is too old to judge, being before position %d: read the key again", mark, r.Detail)
 	default:
+		if why, known := markFaults[ledger.MarkFault(r.Detail)]; known {
+			return "the condition failed: " + why
+		} else if mark.Flags().OfLink() {
+			return "the condition failed: the log takes links only from protocol version 9 (kestrel upgrade 9), and with a mark of its own era"
+		}
 		return fmt.Sprintf("the condition failed: %v is beyond the end of the log, or of another era: read the key again", mark)
 	}
 }

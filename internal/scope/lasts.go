@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"example.com/kestrel/internal/chart"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
@@ -15,12 +16,13 @@ func Lasts(since uint64, block *ledger.Header, scopes *state.Scopes) bool {
 	return since >= horizon(block, scopes)
 }
 
-// Treats reports whether a key is a hospital's patient at the end of the log.
+// Treats reports whether any key of a chart is a hospital's patient at the end of the log.
 func (p *Patients) Treats(ctx context.Context, hospital string, key pack.KeyHash) (treats bool, _ error) {
 	head, _ := p.config.Head()
+	linked := chart.Sharing(p.links(), key, head.End())
 	err := p.ask(ctx, head.Height, func(v *view) (err error) {
 		j := p.judge(v, hospital, head)
-		if _, treats, err = j.find(&entryKey{key, true}, head.End()); treats {
+		if _, treats, err = j.findInChart(&entryKey{key, true}, linked, head.End()); treats {
 			return nil
 		}
 		return cmp.Or(err, j.doubt)

@@ -45,6 +45,7 @@ type Config struct {
 	// Head returns the last committed block, and a channel that is closed once there is a later one.
 	Head       func() (*ledger.Header, <-chan struct{})
 	Membership func() *state.Membership  // as of Head, or later
+	Links      func() *state.Links       // likewise; nil if the log has none
 	Recoveries func() []*ledger.Recovery // in order of era
 	// Origins lists the hospitals that have written to the log, up to some committed block.
 	Origins      func(context.Context) (ledger.Tip, []string, error)
@@ -59,6 +60,7 @@ type Patients struct {
 	config   Config
 	gains    gains
 	keys     recentKeys
+	charts   recentCharts
 	verdicts [recentBlocks]atomic.Pointer[verdict]
 
 	asked   atomic.Bool
@@ -139,8 +141,12 @@ func (p *Patients) owed(ctx context.Context, hospital string, b *ledger.Block, a
 	} else if !slices.Contains(own, false) {
 		return slices.Clone(among), nil
 	}
+	linked, err := p.linkedAt(ctx, b, among, keys)
+	if err != nil {
+		return nil, err
+	}
 	err = p.ask(ctx, b.Height, func(v *view) (err error) {
-		owed, err = p.judge(v, hospital, &b.Header).owed(among, keys, own)
+		owed, err = p.judge(v, hospital, &b.Header).owed(among, keys, own, linked)
 		return err
 	})
 	return owed, err
@@ -160,9 +166,13 @@ func (p *Patients) Admit(ctx context.Context, hospital string, b *ledger.Block, 
 		if own[i] || p.gains.serves(hospital, keys[i].hash) {
 			continue
 		}
-		err := p.ask(ctx, b.Height, func(v *view) error {
+		linked, err := p.linkedAt(ctx, b, owed[i:i+1], keys[i:i+1])
+		if err != nil {
+			return i, err
+		}
+		err = p.ask(ctx, b.Height, func(v *view) error {
 			j := p.judge(v, hospital, &b.Header)
-			by, found, err := j.find(&keys[i], owed[i])
+			by, found, err := j.findInChart(&keys[i], linked[owed[i]], owed[i])
 			if err != nil || !found {
 				return cmp.Or(err, j.doubt, fmt.Errorf("%s is not owed the entry at position %d", hospital, owed[i]))
 			}
@@ -317,8 +327,8 @@ func (j *judge) granted(key *entryKey, position ledger.Position) (bool, error) {
 	return found, err
 }
 
-// owed returns those of some positions that are owed, given each entry's key and whether the entry is the hospital's own.
-func (j *judge) owed(among []ledger.Position, keys []entryKey, own []bool) (owed []ledger.Position, _ error) {
+// owed returns those of some positions that are owed, given each entry's key, the keys linked to that, and whether the entry is the hospital's own.
+func (j *judge) owed(among []ledger.Position, keys []entryKey, own []bool, linked linkedKeys) (owed []ledger.Position, _ error) {
 	sifts := len(among) >= siftEntries && j.doubt == nil
 	maybe := make([]bool, len(among))
 	for i := 0; sifts && i < len(j.runs); i++ {
@@ -328,13 +338,16 @@ func (j *judge) owed(among []ledger.Position, keys []entryKey, own []bool) (owed
 	}
 	for i, position := range among {
 		found := own[i]
+		var err error
 		if !found && (maybe[i] || !sifts) {
-			var err error
-			if found, err = j.granted(&keys[i], position); err != nil {
-				return nil, err
-			}
+			found, err = j.granted(&keys[i], position)
 		}
-		if found {
+		for others := linked[position]; !found && err == nil && len(others) > 0; others = others[1:] {
+			found, err = j.granted(&entryKey{others[0], true}, position)
+		}
+		if err != nil {
+			return nil, err
+		} else if found {
 			owed = append(owed, position)
 		} else if j.doubt != nil && keys[i].present {
 			return nil, j.doubt

@@ -3,7 +3,9 @@
 // The rule: a hospital is owed an entry if the entry is its own, or if the hospital has an earlier entry on the same key,
 // and the latest of those is no older than the log's period. Age is by the blocks' times, and the period is the one in force at the entry's
 // height. An entry that was skipped grants nothing, and one with no key is only its origin's.
-// So the rule needs only outlines, and a scoped node and its source agree. A key's hash has 128 bits, so no key can be made to pass for another.
+// An entry on a linked key is also owed to whoever would be owed it on any other key that was in its chart at its position.
+// So the rule needs only outlines and the table of links, and a scoped node and its source agree.
+// A key's hash has 128 bits, so no key can be made to pass for another.
 //
 //	scope.go     the rule
 //	patients.go  Patients applies it, on any node, from each hospital's set of patients
@@ -11,6 +13,7 @@
 //	  _follow    adds each new block to the sets; _fill adds the old ones, and _copy takes those from other nodes
 //	  _custody   says what a discard and a release must wait for; _origins learns for whom a hole does not count
 //	keys.go      the keys of a block's entries
+//	charts.go    the keys that were linked to those
 //	run.go       the sets as they are stored; run_file.go is the format, and run_merge.go joins runs
 //	tables.go    what is kept of them in memory
 //	gains.go     a source's limit on how fast a hospital gains other hospitals' patients

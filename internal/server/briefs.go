@@ -11,7 +11,8 @@ import (
 )
 
 // answerHits adds a brief for each hit that the caller and the index allow, and reads the other entries from the log.
-func (s *lookupServer) answerHits(ctx context.Context, req *api.LookupRequest, era uint64, hits []index.Hit, res *api.LookupResponse) error {
+func (s *lookupServer) answerHits(ctx context.Context, l *chartLookup, era uint64, hits []index.Hit, res *api.LookupResponse) error {
+	req := l.LookupRequest
 	var known []index.Brief
 	if c := callOf(ctx); req.Briefs != api.Briefs_BRIEFS_UNSPECIFIED && !c.passedOn() && c.caller.Hospital == s.credentials.Hospital {
 		known = s.index.Briefs(era, hits)
@@ -39,12 +40,15 @@ func (s *lookupServer) answerHits(ctx context.Context, req *api.LookupRequest, e
 			if req.Briefs == api.Briefs_BRIEFS_DIGESTS {
 				brief.Digest = b.Digest
 			}
+			if key := l.keyAt[b.Position]; l.chart.Linked() {
+				brief.Key = key[:]
+			}
 			briefs = append(briefs, brief)
 			size += proto.Size(brief)
 		}
 		known = known[1:]
 	}
-	if err := s.readHits(ctx, req, newFilter(req.Origin, req.Key), unread, res); err != nil {
+	if err := s.readHits(ctx, l, unread, res); err != nil {
 		return err
 	}
 	res.Briefs = slices.DeleteFunc(briefs, func(b *api.Brief) bool { return b.Position < res.CompleteFrom || b.Position >= res.Next })

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
@@ -9,15 +11,23 @@ import (
 // A filter picks entries by origin and key. An empty field picks any.
 type filter struct {
 	origin, key string
+	chart       []pack.KeyHash // in place of key, if the key is linked
 	byOutline   pack.Filter
 }
 
-func newFilter(origin, key string) filter { return filter{origin, key, pack.NewFilter(origin, key)} }
+func newFilter(origin, key string) filter {
+	return filter{origin, key, nil, pack.NewFilter(origin, key)}
+}
 
-func (f filter) any() bool { return f.origin != "" || f.key != "" }
+func newChartFilter(origin string, keys []pack.KeyHash) filter {
+	return filter{origin, "", keys, pack.NewChartFilter(origin, keys)}
+}
+
+func (f filter) any() bool { return f.origin != "" || f.key != "" || f.chart != nil }
 
 func (f filter) picks(e *ledger.Entry) bool {
-	return (f.origin == "" || e.Origin == f.origin) && (f.key == "" || e.Key == f.key)
+	return (f.origin == "" || e.Origin == f.origin) && (f.key == "" || e.Key == f.key) &&
+		(f.chart == nil || slices.Contains(f.chart, pack.HashKey(e.Key)))
 }
 
 // A choice is the entries that a filter picks, from one position up to another.

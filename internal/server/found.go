@@ -131,7 +131,8 @@ func plainEntry(e *ledger.Entry, position ledger.Position, block *ledger.Header)
 		Writer: e.Writer, Sequence: e.Sequence, Key: e.Key, Payload: e.Payload,
 	}
 	if e.Condition != nil {
-		entry.UnchangedSince = e.Condition.String()
+		text, _ := e.Condition.MarshalText() // the form that every release parses
+		entry.UnchangedSince = string(text)
 	}
 	return entry
 }

@@ -109,7 +109,7 @@ func (n *node) Status() *paxos.Status {
 	defer l.Unlock()
 	status := &paxos.Status{
 		Seat: l.Seat(0), Following: !n.idle.Load(), Committed: l.Head().Header, Charter: l.Charter(), Membership: l.State.Membership,
-		Leader: l.Seat(1), HealthyThrough: l.Head().Height, Relayed: n.replica.Load(),
+		Leader: l.Seat(1), HealthyThrough: l.Head().Height, Relayed: n.replica.Load(), Links: l.State.Links,
 	}
 	if peers := n.peers.Load(); peers != nil {
 		status.Peers = *peers

@@ -33,6 +33,7 @@ type host struct {
 	stallTimeout time.Duration
 	recorder     recorder
 	disclosures  *disclosure.Recorder
+	plainLookups *plainLookups
 	logger       *slog.Logger
 	logs         rate.Sometimes // for what a caller can cause
 }
@@ -54,6 +55,7 @@ func newHost(config *Config) *host {
 		stallTimeout: cmp.Or(config.stallTimeout, stallTimeout),
 		recorder:     recorder{config.Access},
 		disclosures:  config.Disclosures,
+		plainLookups: loadPlainLookups(config.Folder, config.Logger),
 		logger:       config.Logger,
 		logs:         rate.Sometimes{First: firstLogLines, Interval: logEvery},
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -70,15 +71,31 @@ func (s *lookupServer) charge(ctx context.Context, key string) bool {
 }
 
 // chargeStranger charges for an answer that tells where another hospital's patient has entries, and does not judge those entries.
-func (s *lookupServer) chargeStranger(ctx context.Context, req *api.LookupRequest) {
-	if judgesOthers(ctx, req) && !s.treats(ctx, req.Key) {
+// It reports whether the patient is such a stranger.
+func (s *lookupServer) chargeStranger(ctx context.Context, req *api.LookupRequest) bool {
+	stranger := judgesOthers(ctx, req) && !s.treats(ctx, req.Key)
+	if stranger {
 		s.outside.charge(callOf(ctx), pack.HashKey(req.Key))
 	}
+	return stranger
 }
 
-// grantLookup requires that a lookup may cover some positions of a block. At a scoped node, errNotHeld says to pass it on.
+// grantChart is grantLookup for each key of a chart by itself, so that each key's record says whether that key was out of scope.
+func (s *lookupServer) grantChart(ctx context.Context, l *chartLookup, b *ledger.Block, positions []ledger.Position) error {
+	for rest := slices.Clone(positions); len(rest) > 0; {
+		key := l.keyAt[rest[0]]
+		ofKey := slices.DeleteFunc(slices.Clone(rest), func(p ledger.Position) bool { return l.keyAt[p] != key })
+		rest = slices.DeleteFunc(rest, func(p ledger.Position) bool { return l.keyAt[p] == key })
+		if err := s.grantLookup(ctx, l.LookupRequest, key, b, ofKey); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// grantLookup requires that a lookup may cover some positions of a block, which one key has. At a scoped node, errNotHeld says to pass it on.
 // Entries that are not owed take a user and a purpose, even if the key is now the hospital's patient.
-func (s *lookupServer) grantLookup(ctx context.Context, req *api.LookupRequest, b *ledger.Block, positions []ledger.Position) error {
+func (s *lookupServer) grantLookup(ctx context.Context, req *api.LookupRequest, key pack.KeyHash, b *ledger.Block, positions []ledger.Position) error {
 	waiting, cancel := context.WithTimeout(ctx, lookupTime)
 	defer cancel()
 	_, err := s.grant(waiting, b, positions)
@@ -96,7 +113,7 @@ func (s *lookupServer) grantLookup(ctx context.Context, req *api.LookupRequest, 
 		factsOf(ctx).refused.Store(true)
 		return err
 	case !errors.Is(err, patients.ErrTooFast): // which is said only of entries that are owed
-		factsOf(ctx).givesUnowed.Store(true)
+		factsOf(ctx).unowed.Store(key, true)
 	}
 	return nil
 }

@@ -208,7 +208,7 @@ func checkMark(req *api.LookupRequest, res *api.LookupResponse) error {
 		return nil
 	}
 	mark, err := ledger.ParseMark(req.AsOf)
-	if err != nil || res.AsOf != mark.String() || res.Next != uint64(mark.Position) {
+	if err != nil || res.AsOf != chartMark(mark, res.Chart) || res.Next != uint64(mark.Position) {
 		return fmt.Errorf("it answered as of %q, and was asked as of %q", res.AsOf, req.AsOf)
 	}
 	return nil
@@ -226,6 +226,9 @@ func (s *commitKeeper) provedLookup(from api.LogClient, ctx context.Context, req
 		return res, err
 	}
 	want := choice{newFilter(req.Origin, req.Key), ledger.Position(req.From), ledger.Position(res.Next)}
+	if keys := chartKeys(req, res); len(keys) > 1 && req.Links {
+		want.filter = newChartFilter(req.Origin, keys)
+	}
 	res.Entries = nil
 	for i := 0; i < len(res.Selections) && err == nil; i++ {
 		res.Entries, err = want.proved(res.Entries, res.Selections[i])

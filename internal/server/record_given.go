@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/disclosure"
@@ -20,8 +22,11 @@ const recordTimeout = 3 * time.Second
 
 // lookupFacts are what a lookup's handler tells the recorder.
 type lookupFacts struct {
-	givesUnowed atomic.Bool // the answer rests on an entry that the scoped caller's hospital is not owed. It waits until most acceptors have its record
-	refused     atomic.Bool // the lookup met such an entry, and may not give it
+	// unowed has each key with an entry that the answer rests on, and that the scoped caller's hospital is not owed.
+	// The answer waits until most acceptors have that key's record.
+	unowed  sync.Map
+	refused atomic.Bool    // the lookup met such an entry, and may not give it
+	keys    []pack.KeyHash // of the chart, if this node has worked that out
 }
 
 type lookupFactsKey struct{}
@@ -121,23 +126,56 @@ func (g givenRecorder) lookup(ctx context.Context, request connect.AnyRequest, n
 	if err != nil && !facts.refused.Load() || req.Key == "" {
 		return res, err
 	}
-	e := g.given(callOf(ctx), disclosure.Lookup, req.Key, req.Origin)
-	e.User, e.Purpose = clip(req.User), clip(req.Purpose)
 	if err != nil { // the refusal tells of the patient, so it too is withheld until it is recorded
-		return nil, cmp.Or(wire(g.record(ctx, func() { g.records.NoteRefused(e) })), err)
+		return nil, cmp.Or(wire(g.record(ctx, func() {
+			for _, key := range facts.keys {
+				g.records.NoteRefused(g.lookupOf(ctx, req, key))
+			}
+		})), err)
 	}
-	if !facts.givesUnowed.Load() {
-		if err := g.record(ctx, func() { g.records.Note(e) }); err != nil {
-			return nil, wire(err)
+	var routine, outside []disclosure.Event
+	for _, key := range chartKeys(req, res.Any().(*api.LookupResponse)) {
+		if _, unowed := facts.unowed.Load(key); unowed {
+			outside = append(outside, g.lookupOf(ctx, req, key))
+		} else {
+			routine = append(routine, g.lookupOf(ctx, req, key))
 		}
+	}
+	if err := g.recordOutside(ctx, outside); err != nil {
+		return nil, wire(fmt.Errorf("the lookup could not be recorded, so it is not answered: %w", err))
+	} else if len(routine) == 0 {
 		return res, nil
+	}
+	err = g.record(ctx, func() {
+		for _, e := range routine {
+			g.records.Note(e)
+		}
+	})
+	if err != nil {
+		return nil, wire(err)
+	}
+	return res, nil
+}
+
+// lookupOf returns a lookup's record for one key of its chart.
+func (g givenRecorder) lookupOf(ctx context.Context, req *api.LookupRequest, key pack.KeyHash) disclosure.Event {
+	e := g.given(callOf(ctx), disclosure.Lookup, "", req.Origin)
+	e.Keys, e.User, e.Purpose = []pack.KeyHash{key}, clip(req.User), clip(req.Purpose)
+	return e
+}
+
+// recordOutside returns once most acceptors have the records of some lookups out of scope.
+func (g givenRecorder) recordOutside(ctx context.Context, events []disclosure.Event) error {
+	if len(events) == 0 {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
-	if err := g.records.Record(ctx, e); err != nil {
-		return nil, wire(fmt.Errorf("the lookup could not be recorded, so it is not answered: %w", err))
+	var recording errgroup.Group
+	for _, e := range events {
+		recording.Go(func() error { return g.records.Record(ctx, e) })
 	}
-	return res, nil
+	return recording.Wait()
 }
 
 func (g givenRecorder) notePage(ctx context.Context, req *api.ReadRequest, page *api.ReadResponse, first bool) error {

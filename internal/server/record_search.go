@@ -60,11 +60,15 @@ func (k keeper) search(ctx context.Context, req *api.DisclosuresRequest) (*api.D
 	if err != nil {
 		return nil, err
 	}
-	patient := &disclosure.Patient{Key: pack.HashKey(req.Key), Membership: status.Membership}
-	if err := k.findEntries(ctx, patient, markAfter(&k.holder.Head().Header)); err != nil {
-		return nil, err
+	until := markAfter(&k.holder.Head().Header)
+	patient := disclosure.NewPatient(pack.HashKey(req.Key), status.Membership, k.node.Status().Links) // which is as new as the head
+	whole := true
+	for _, p := range patient.EverInChart() {
+		if err := k.findEntries(ctx, p, until); err != nil {
+			return nil, err
+		}
+		whole = k.records.FindScopes(ctx, p) && whole
 	}
-	whole := k.records.FindScopes(ctx, patient)
 	if id := caller(ctx); (id.Scoped || !id.Reader) && !patient.IsOf(id.Hospital, status.Committed.Time) {
 		if whole {
 			return nil, errNotOwnPatient
