@@ -28,7 +28,7 @@ func (e *ConditionError) Winner() (_ ledger.Position, ok bool) {
 	return ledger.Position(e.Refusal.Detail), true
 }
 
-// AppendIf is [Writer.Append] for an entry that takes a position only if no entry with its key
+// AppendIf is [Writer.Append] for an entry that takes a position only if no entry with its key, or with one that is linked to it,
 // is at or after since: the log's length as of the read that the caller decided on. Of racing appends on one
 // key from one mark, at most one succeeds. The others end in a [*ConditionError], which is the same after any resend.
 //
@@ -87,8 +87,12 @@ func (c *Client) Winner(ctx context.Context, refused *ConditionError) (Entry, er
 	loser := &refused.Refusal.Listing.Entry
 	withheld := c.Scoped()
 	for e, err := range c.Read(ctx, Query{From: position, Before: position + 1}) {
-		if err != nil || e.Key == loser.Key && position >= loser.Condition.Position {
+		if err != nil {
 			return e, err
+		} else if position >= loser.Condition.Position {
+			if shares, err := c.sharesChart(ctx, refused.Refusal, e.Key); shares || err != nil {
+				return e, err
+			}
 		}
 		withheld = false
 	}
@@ -97,4 +101,19 @@ func (c *Client) Winner(ctx context.Context, refused *ConditionError) (Entry, er
 	}
 	return Entry{}, fmt.Errorf("the entry at position %d does not fail the condition: %s, which signed the pack, has a bad index or lies",
 		position, refused.Refusal.Listing.Pack.Signer.Name)
+}
+
+// sharesChart reports whether a key is a refused entry's own, or was in its chart at the mark or at the refusal.
+func (c *Client) sharesChart(ctx context.Context, refusal *ledger.Refusal, key string) (bool, error) {
+	loser, block := &refusal.Listing.Entry, &refusal.Listing.Commit.Proposals[0].Header
+	if key == loser.Key || key == "" {
+		return key != "", nil
+	}
+	for _, at := range []ledger.Position{block.End(), block.First, loser.Condition.Position} {
+		h, err := c.Lookup(ctx, loser.Key, LookupOptions{From: at, Before: at, Origin: c.Hospital(), AcrossLinks: true})
+		if err != nil || h.Chart.Has(key) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }

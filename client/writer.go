@@ -189,27 +189,41 @@ func (w *Writer) Send(ctx context.Context, key string, payload []byte, done func
 }
 
 func (w *Writer) send(ctx context.Context, entry ledger.Entry, done func(*ledger.Receipt, error)) error {
-	if err := entry.Check(); err != nil {
-		return refusal{ErrInvalid, err.Error()}
-	} else if !w.client.credentials.Reader && strings.HasPrefix(entry.Key, api.RecordKeyPrefix) { // a node would end the stream of all the client's writers
-		return refusal{ErrDenied, api.ErrRecordKey.Error()}
+	return w.sendTogether(ctx, &pending{writer: w, done: done, entry: entry})
+}
+
+// sendTogether accepts all the entries or none.
+func (w *Writer) sendTogether(ctx context.Context, all ...*pending) error {
+	count, bytes := int64(len(all)), int64(0)
+	for _, p := range all {
+		if err := p.entry.Check(); err != nil {
+			return refusal{ErrInvalid, err.Error()}
+		} else if !w.client.credentials.Reader && strings.HasPrefix(p.entry.Key, api.RecordKeyPrefix) { // a node would end the stream of all the client's writers
+			return refusal{ErrDenied, api.ErrRecordKey.Error()}
+		}
+		bytes += p.cost()
 	}
-	p := &pending{writer: w, done: done, entry: entry}
-	if w.inFlight.Acquire(ctx, 1) != nil {
+	if w.inFlight.Acquire(ctx, count) != nil {
 		return w.client.sender.notingDisks(ended(ctx, nil))
 	}
-	if w.client.sender.appender.quota.Acquire(ctx, p.cost()) != nil {
-		w.inFlight.Release(1)
+	if w.client.sender.appender.quota.Acquire(ctx, bytes) != nil {
+		w.inFlight.Release(count)
 		return w.client.sender.notingDisks(ended(ctx, nil))
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p.encode(w.at)
-	if err := w.client.sender.appender.enqueue(p); err != nil {
-		p.release()
+	at := w.at
+	for _, p := range all {
+		p.encode(at)
+		at = p.bookmark()
+	}
+	if err := w.client.sender.appender.enqueue(all...); err != nil {
+		for _, p := range all {
+			p.release()
+		}
 		return err
 	}
-	w.at = p.bookmark()
+	w.at = at
 	return nil
 }
 

@@ -5811,7 +5811,9 @@ type LinkersResponse struct {
 	// Each awaits an operator of another hospital.
 	Asked []*Linker `protobuf:"bytes,2,rep,name=asked,proto3" json:"asked,omitempty"`
 	// The systems that have made a lookup without `links` at this node in the last week.
-	PlainLookups  []*PlainLookup `protobuf:"bytes,3,rep,name=plain_lookups,json=plainLookups,proto3" json:"plain_lookups,omitempty"`
+	PlainLookups []*PlainLookup `protobuf:"bytes,3,rep,name=plain_lookups,json=plainLookups,proto3" json:"plain_lookups,omitempty"`
+	// Of that last block.
+	Height        uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5865,6 +5867,13 @@ func (x *LinkersResponse) GetPlainLookups() []*PlainLookup {
 		return x.PlainLookups
 	}
 	return nil
+}
+
+func (x *LinkersResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
 }
 
 type Linker struct {
@@ -6630,11 +6639,12 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\"4\n" +
 	"\x0fShutOutResponse\x12!\n" +
 	"\fany_hospital\x18\x01 \x01(\bR\vanyHospital\"\x10\n" +
-	"\x0eLinkersRequest\"\xa7\x01\n" +
+	"\x0eLinkersRequest\"\xbf\x01\n" +
 	"\x0fLinkersResponse\x12,\n" +
 	"\aallowed\x18\x01 \x03(\v2\x12.kestrel.v1.LinkerR\aallowed\x12(\n" +
 	"\x05asked\x18\x02 \x03(\v2\x12.kestrel.v1.LinkerR\x05asked\x12<\n" +
-	"\rplain_lookups\x18\x03 \x03(\v2\x17.kestrel.v1.PlainLookupR\fplainLookups\"P\n" +
+	"\rplain_lookups\x18\x03 \x03(\v2\x17.kestrel.v1.PlainLookupR\fplainLookups\x12\x16\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\"P\n" +
 	"\x06Linker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\aper_day\x18\x02 \x01(\x04R\x06perDay\x12\x19\n" +

@@ -110,8 +110,8 @@ func (p *plainLookups) keepSaving(ctx context.Context) {
 
 // Linkers answers from what this node has, with no need of a quorum, since every member is asked.
 func (s *adminServer) Linkers(context.Context, *api.LinkersRequest) (*api.LinkersResponse, error) {
-	res := new(api.LinkersResponse)
-	membership := s.node.Status().Membership
+	status := s.node.Status()
+	res, membership := &api.LinkersResponse{Height: uint64(status.Committed.Height)}, status.Membership
 	for _, l := range membership.Linkers {
 		res.Allowed = append(res.Allowed, &api.Linker{Name: l.Name, PerDay: l.PerDay})
 	}
