@@ -58,8 +58,8 @@ func (c *core) checkLackedInPage(p *page) error {
 
 func (c *core) checkLackedInHistory(h *History, key, origin string) error {
 	return c.checkLacked(func(position ledger.Position, e *api.LackedEntry) bool {
-		hash := pack.HashKey(key)
-		asked := slices.Equal(e.GetKeyHash(), hash[:]) && (origin == "" || origin == e.GetOrigin())
+		isLacked := func(hash KeyHash) bool { return slices.Equal(e.GetKeyHash(), hash[:]) }
+		asked := slices.ContainsFunc(h.Chart.keysWith(key), isLacked) && (origin == "" || origin == e.GetOrigin())
 		covered := h.CompleteFrom <= position && position < h.AsOf.Position
 		given := hasPosition(h.Entries, position) || slices.ContainsFunc(h.Briefs, func(b Brief) bool { return b.Position == position })
 		return asked && covered && !given

@@ -35,11 +35,11 @@ func (c *Client) AllowLinks(ctx context.Context, system string, perDay uint64) (
 
 // takesLinks names the step, where the log would call the command malformed.
 func (c *operator) takesLinks(ctx context.Context, _ ledger.Height) error {
-	views, err := c.statuses.views(ctx)
-	if err == nil && views[0].value.GetProtocol() < uint64(ledger.Protocol9) {
+	status, err := c.statuses.status(ctx)
+	if err == nil && status.Fresh && status.Protocol >= ledger.FirstProtocol && status.Protocol < ledger.Protocol9 {
 		return fmt.Errorf("%w: the log takes links only from protocol version 9: run kestrel upgrade 9 first", ErrInvalid)
 	}
-	return err
+	return nil
 }
 
 // Linkers says which systems may link, and which have lately looked patients up without following links. A hospital's own node may be

@@ -26,7 +26,7 @@ func (c *reading) believedPage(ctx context.Context, asked pageRequest, asOf ledg
 	defer cancel()
 	began := time.Now()
 	ask := func(ctx context.Context, n *node) (*History, error) {
-		terms := lookupTerms{0, options.Partial && (c.named(n) || time.Since(began) > partialAfter), options.User, options.Purpose, options.OwedOnly}
+		terms := lookupTerms{0, options.Partial && (c.named(n) || time.Since(began) > partialAfter), options.User, options.Purpose, options.OwedOnly, options.ChartAt}
 		if options.OwnWord && c.trusts(n) {
 			terms.briefs = options.Briefs
 		}
@@ -39,17 +39,37 @@ func (c *reading) believedPage(ctx context.Context, asked pageRequest, asOf ledg
 	} else if first.err != nil || c.suffices(panel{first.node}, options.OwnWord) {
 		return first.value, first.err
 	}
-	pages := lookupPages{first}
+	heard, pages := lookupPages{first}, lookupPages{first}
 	for !c.suffices(pages.panel(), options.OwnWord) {
 		dog.feed() // on a thin link, the last page may have taken all the time
-		next := pickFor(ctx, c.core, pages.panel(), ask)
-		if next.err != nil || len(next.value.Briefs) > 0 { // the own node was only slow, and may be unable to read the entries
+		next := pickFor(ctx, c.core, heard.panel(), ask)
+		if next.err != nil && len(pages) < len(heard) {
+			return nil, noting(next.err, errChartsDiffer)
+		} else if next.err != nil || len(next.value.Briefs) > 0 { // the own node was only slow, and may be unable to read the entries
 			return next.value, next.err
 		}
-		pages = append(pages, next)
+		heard = append(heard, next)
+		pages = c.ofOneChart(heard)
+	}
+	for _, page := range heard {
+		if !page.value.Chart.equal(&pages[0].value.Chart) {
+			_ = c.nodes.blame(page.node, errChartsDiffer)
+		}
 	}
 	c.blameDawdlers(pages)
 	return c.join(c.reachFurther(ctx, pages, ask), asOf), nil
+}
+
+var errChartsDiffer = errors.New("nodes differ on which keys are linked, so one of them lies")
+
+// ofOneChart returns the pages that have the same chart as the last. Charts have no proofs, so they are never joined: one liar could add a stranger's key.
+// Nor do other hospitals overrule the client's own node, since two could then hide a key from it.
+func (c *reading) ofOneChart(heard lookupPages) lookupPages {
+	believed := heard[len(heard)-1]
+	if own := slices.IndexFunc(heard, func(page answer[*History]) bool { return c.trusts(page.node) }); own >= 0 {
+		believed = heard[own]
+	}
+	return slices.DeleteFunc(slices.Clone(heard), func(page answer[*History]) bool { return !page.value.Chart.equal(&believed.value.Chart) })
 }
 
 // furthest sorts pages by how far back they reach, and returns the fewest of the first whose nodes suffice.
@@ -72,7 +92,8 @@ func (c *reading) reachFurther(ctx context.Context, pages lookupPages, ask func(
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	if another := pickFor(ctx, c.core, pages.panel(), ask); another.err == nil && len(another.value.Briefs) == 0 {
+	another := pickFor(ctx, c.core, pages.panel(), ask)
+	if another.err == nil && len(another.value.Briefs) == 0 && another.value.Chart.equal(&pages[0].value.Chart) {
 		return append(pages, another)
 	}
 	return pages
@@ -81,7 +102,7 @@ func (c *reading) reachFurther(ctx context.Context, pages lookupPages, ask func(
 // join returns every entry that any page has, over the positions that enough of them cover.
 func (c *reading) join(pages lookupPages, asOf ledger.Mark) *History {
 	believed := c.furthest(pages)
-	h := &History{AsOf: asOf, CompleteFrom: believed[len(believed)-1].value.CompleteFrom}
+	h := &History{AsOf: asOf, Chart: pages[0].value.Chart, CompleteFrom: believed[len(believed)-1].value.CompleteFrom}
 	for _, page := range pages {
 		h.AsOf.Position = max(min(h.AsOf.Position, page.value.AsOf.Position), h.CompleteFrom)
 		h.Sources = append(h.Sources, page.value.Sources...)

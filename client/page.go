@@ -58,6 +58,7 @@ func blocksBeyond(commit *ledger.Commit, asked pageRequest, next ledger.Position
 type pageRequest struct {
 	from, stop  ledger.Position
 	origin, key string
+	chart       *Chart // if set, the key stands for all of its chart
 
 	scoped bool // the node sends only what the client's hospital is owed
 
@@ -85,7 +86,7 @@ func (r pageRequest) wire() *api.ReadRequest {
 }
 
 func (r pageRequest) selects(e *ledger.Entry) bool {
-	return cmp.Or(r.origin, e.Origin) == e.Origin && cmp.Or(r.key, e.Key) == e.Key
+	return cmp.Or(r.origin, e.Origin) == e.Origin && (cmp.Or(r.key, e.Key) == e.Key || r.chart != nil && r.chart.Has(e.Key))
 }
 
 // checkPage verifies a response, fetching from its sender whatever that takes.

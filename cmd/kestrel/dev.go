@@ -60,6 +60,9 @@ func (f *devFlags) upCommand() *cobra.Command {
 			if err != nil {
 				return devError(err)
 			}
+			if err := cluster.AllowOwnLinks(ctx); err != nil {
+				cli.Progress(cmd, "warning: the cluster's own profile may not be able to link keys: %v", err)
+			}
 			profile := cluster.ProfilePath()
 			return cli.Print(cmd, map[string]string{"profile": profile, "genesis": cluster.GenesisPath()},
 				"The cluster is up. To use it:\n  export KESTREL_PROFILE=%s\nTo stop it:\n  kestrel dev down --dir %s", profile, o.Dir)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,12 +15,13 @@ import (
 )
 
 func lookupCommand() *cobra.Command {
-	options := client.LookupOptions{Partial: true}
+	options := client.LookupOptions{Partial: true, AcrossLinks: true}
 	var receipts string
 	cmd := &cobra.Command{
 		Use:   "lookup KEY",
 		Short: "Print a key's verified entries, and the mark to append with",
-		Long: "Print a key's verified entries, and the mark to give to `kestrel append --unchanged-since`.\n\n" +
+		Long: "Print a key's verified entries, and the mark to give to `kestrel append --unchanged-since`.\n" +
+			"If the key is linked to others, print the whole chart, with each entry's key. The mark then begins with L.\n\n" +
 			"Each entry is proved to hold its position. That none is left out is the word of two hospitals' nodes,\n" +
 			"or of the one that --node names. The answer names them, and says from which position it is complete.\n" +
 			"If that is later than --from, it gives no mark, and fails.\n\n" +
@@ -66,24 +68,42 @@ func showIncomplete(cmd *cobra.Command, history *client.History) error {
 	out := cmd.OutOrStdout()
 	var err error
 	if cli.JSON(cmd) {
-		err = json.NewEncoder(out).Encode(map[string]any{"entries": history.Entries, "complete_from": history.CompleteFrom, "sources": history.Sources})
-	}
-	for i := 0; !cli.JSON(cmd) && err == nil && i < len(history.Entries); i++ {
-		err = showEntry(out, &history.Entries[i])
+		answer := map[string]any{"entries": history.Entries, "complete_from": history.CompleteFrom, "sources": history.Sources}
+		if history.Chart.Changed > 0 {
+			answer["chart"] = history.Chart
+		}
+		err = json.NewEncoder(out).Encode(answer)
+	} else {
+		err = showChart(out, history)
 	}
 	return cmp.Or(err, fmt.Errorf("%w: it may have had entries before position %d, which are discarded or beyond the index's reach. "+
 		"If none of those can matter, look it up with --from %[2]d", client.ErrIncomplete, history.CompleteFrom))
 }
 
+// showChart adds a column for each entry's key, if the entries may have several.
+func showChart(out io.Writer, history *client.History) (err error) {
+	for i := 0; err == nil && i < len(history.Entries); i++ {
+		if e := &history.Entries[i]; history.Chart.Linked() {
+			_, err = fmt.Fprintf(out, "%d\t%q\t%q\t%q\n", e.Position, e.Origin, e.Key, e.Payload)
+		} else {
+			err = showEntry(out, e)
+		}
+	}
+	if err == nil && history.Chart.Linked() {
+		_, err = fmt.Fprintf(out, "This is one chart of %d linked keys.\n", len(history.Chart.Keys))
+	}
+	return err
+}
+
 func showHistory(cmd *cobra.Command, history *client.History) error {
 	out := cmd.OutOrStdout()
 	if cli.JSON(cmd) {
-		return json.NewEncoder(out).Encode(history)
-	}
-	for i := range history.Entries {
-		if err := showEntry(out, &history.Entries[i]); err != nil {
-			return err
-		}
+		return json.NewEncoder(out).Encode(struct {
+			*client.History
+			AsOf string `json:"as_of"` // with its L
+		}{history, history.AsOf.String()})
+	} else if err := showChart(out, history); err != nil {
+		return err
 	}
 	word := ""
 	if len(history.Sources) > 0 {

@@ -20,7 +20,7 @@ func rootCommand() *cobra.Command {
 		cli.Group("node", "Set up and run a node", nodeInitCommand(), nodeRunCommand(), drawSeatCommand(), applyRecoveryCommand()),
 		cli.Group("profile", "Set up a client", profileInitCommand()),
 		// Using the log.
-		appendCommand(), readCommand(), lookupCommand(), consumeCommand(),
+		appendCommand(), readCommand(), lookupCommand(), linkCommand(), consumeCommand(),
 		cli.Group("bridge", "Connect systems that speak other protocols", mllpCommand(), fhirCommand()),
 		// Operating.
 		statusCommand(), targetsCommand(), consoleCommand(), memberCommand(), upgradeCommand(), vouchCommand(), revokeCommand(), shutOutCommand(), actionsCommand(),

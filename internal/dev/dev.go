@@ -171,13 +171,17 @@ func (c *Cluster) profileFor(folder, hospital, system string) (string, error) {
 
 // OperatorFor returns the path of a profile for an operator of any hospital.
 func (c *Cluster) OperatorFor(hospital string) (string, error) {
+	return c.operatorNamed(hospital+".operator", hospital)
+}
+
+func (c *Cluster) operatorNamed(name, hospital string) (string, error) {
 	unlock, err := c.lock()
 	if err != nil {
 		return "", err
 	}
 	defer unlock()
-	dir := c.path(hospitalsDir, hospital+".operator")
-	return filepath.Join(dir, setup.ProfileFile), c.enrolClient(dir, hospital+".operator", hospital, "operator")
+	dir := c.path(hospitalsDir, name)
+	return filepath.Join(dir, setup.ProfileFile), c.enrolClient(dir, name, hospital, "operator")
 }
 
 // Nodes lists the nodes in order, running or not, except any whose whole folder has been erased.

@@ -41,6 +41,8 @@ type Orphan struct {
 	Era      uint64           `json:"era"`           // the latest in which a source has it
 	// Earlier is set if it is on an earlier list, or a recovery before the latest may have given it up. It may have been sent again under another writer.
 	Earlier bool `json:"earlier,omitempty"`
+	// Link is "link" or "undo" for either entry of one. A lost undo brings a wrong link back, and a lost link hides half a chart.
+	Link string `json:"link,omitempty"`
 	ledger.Entry
 
 	round      ledger.Round // the latest that proposed it there
@@ -384,7 +386,7 @@ func (o *Orphans) addBlock(b *ledger.Block, f *folder, fate Fate) error {
 }
 
 // List looks for each append in the log as it is now, and returns the orphans
-// by hospital and position. A liar may have changed one entry of thousands, and
+// by hospital and position, with links and undos first. A liar may have changed one entry of thousands, and
 // to send the others again would double them.
 func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
 	if err := o.addProved(); err != nil {
@@ -409,10 +411,24 @@ func (o *Orphans) List(ctx context.Context) ([]*Orphan, error) {
 	last := o.lastCopies() // an entry that was given up twice must be sent again only once
 	maps.DeleteFunc(o.found, func(at placed, orphan *Orphan) bool { return orphan.Now == nil && orphan != last[at.leaf] })
 	orphans := slices.DeleteFunc(slices.Collect(maps.Values(o.found)), func(o *Orphan) bool { return o.Now != nil && (*o.Now == o.Position || o.superseded) })
+	for _, orphan := range orphans {
+		orphan.Link = linkKind(&orphan.Entry)
+	}
 	slices.SortFunc(orphans, func(a, b *Orphan) int {
-		return cmp.Or(cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Position, b.Position))
+		linksFirst := cmp.Compare(min(len(b.Link), 1), min(len(a.Link), 1))
+		return cmp.Or(cmp.Compare(a.Origin, b.Origin), linksFirst, cmp.Compare(a.Position, b.Position))
 	})
 	return orphans, nil
+}
+
+func linkKind(e *ledger.Entry) string {
+	switch {
+	case e.Condition == nil || !e.Condition.Flags().OfLink():
+		return ""
+	case e.Condition.Flags()&ledger.Parts != 0:
+		return "undo"
+	}
+	return "link"
 }
 
 // doubtUnowed gives no fate to an entry that a scoped key would not have found.
