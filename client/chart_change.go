@@ -36,6 +36,10 @@ type LinkRequest struct {
 	User, Reason  string // who decided, and why: each 1 to 255 bytes, which every hospital of either key is given
 	// Again makes a link that has been undone. Without it, a resent merge cannot bring a wrong link back.
 	Again bool
+	// AnyKeys makes a link though the hospital has written on neither key. Set it where no person types them: a registry's merge may come before any order.
+	AnyKeys bool
+	// MadeAt, if set, has an undo take back only the link at that position. So a late undo spares a link that has been made again since.
+	MadeAt *ledger.Position
 }
 
 // A LinkResult says where the log has a link or an undo.
@@ -50,8 +54,8 @@ type LinkResult struct {
 // Link joins two keys in one chart. From then on a lookup of either gives the entries of both, a condition on either is judged against both,
 // and the hospitals of each are owed the new entries of both. No entry moves. The charts may already conflict, so have the joined one reviewed.
 //
-// The key must be a writer's and a reader's, of a system that operators have allowed to link, and otherwise the error is [ErrDenied].
-// Its hospital must have written on one of the charts, which stops a slip and not malice.
+// The key must be a writer's and a reader's, of a system that operators have allowed to link, or the error is [ErrDenied] as well as [ErrLinkRefused].
+// Without [LinkRequest.AnyKeys] its hospital must have written on one of the charts, which stops a slip and not malice.
 // After [ErrOutcomeUnknown], call Link again: a link that stands is not made twice.
 func (c *Client) Link(ctx context.Context, request LinkRequest) (*LinkResult, error) {
 	return c.changeChart(ctx, chartChange{request, false})
@@ -127,7 +131,7 @@ func refusedForGood(r *ledger.Refusal) error {
 	case r.Reason != ledger.BadMark, fault == ledger.NoPair:
 		return nil
 	case fault == ledger.NoLinker:
-		return fmt.Errorf("%w: %s %s/%s", ErrDenied, why, r.Listing.Entry.Origin, r.Listing.Entry.System)
+		return fmt.Errorf("%w: %w: %s %s/%s", ErrLinkRefused, ErrDenied, why, r.Listing.Entry.Origin, r.Listing.Entry.System)
 	}
 	return fmt.Errorf("%w: %s", ErrLinkRefused, why)
 }
@@ -139,7 +143,7 @@ func (c *Client) chartsOf(ctx context.Context, ch chartChange) (mark ledger.Mark
 		return mark, charts, err
 	}
 	options := LookupOptions{Before: end, Origin: c.Hospital(), Partial: true, AcrossLinks: true, Until: func(Entry) bool { return true }}
-	if ch.undo {
+	if ch.undo || ch.AnyKeys {
 		options.From = end
 	}
 	lookups, ctx := errgroup.WithContext(ctx)
@@ -174,6 +178,8 @@ func (ch chartChange) judge(charts [2]*History) (already *ChartLink, _ error) {
 	undone := between(old.keysWith(ch.Old), survivor.keysWith(ch.Survivor), true)
 	mayBeOwn := func(h *History) bool { return len(h.Entries) > 0 || h.CompleteFrom > 0 }
 	switch {
+	case ch.undo && direct(false) != nil && ch.MadeAt != nil && *ch.MadeAt != direct(false).Position:
+		return nil, fmt.Errorf("%w: the link that stands was made at position %d, and not at %d", ErrLinkRefused, direct(false).Position, *ch.MadeAt)
 	case ch.undo && direct(false) != nil:
 		return nil, nil
 	case ch.undo && together:
@@ -188,7 +194,7 @@ func (ch chartChange) judge(charts [2]*History) (already *ChartLink, _ error) {
 		return between(old.Keys, old.Keys, false), nil
 	case undone != nil && !ch.Again:
 		return nil, fmt.Errorf("%w, at position %d", ErrLinkUndone, undone.Position)
-	case !slices.ContainsFunc(charts[:], mayBeOwn):
+	case !ch.AnyKeys && !slices.ContainsFunc(charts[:], mayBeOwn):
 		return nil, fmt.Errorf("%w: this hospital has written on neither key, so check them", ErrLinkRefused)
 	}
 	return nil, nil

@@ -80,7 +80,8 @@ func (c *Client) Linkers(ctx context.Context) (*admin.Linkers, error) {
 			return nil
 		})
 	}
-	if _ = asking.Wait(); newest == nil {
+	_ = asking.Wait()
+	if newest == nil {
 		return nil, fmt.Errorf("%w: no acceptor answered: %w", ErrUnavailable, why)
 	}
 	for _, l := range slices.Concat(newest.GetAllowed(), newest.GetAsked()) {

@@ -34,13 +34,20 @@ type event struct {
 type chart map[string]string
 
 func readChart(history *client.History) (chart, error) {
-	c := chart{}
+	c, uncancelled := chart{}, map[string]int{} // linked keys may each have had an order for one drug
 	for _, entry := range history.Entries {
+		if _, isLink := entry.LinkHalf(); isLink {
+			continue
+		}
 		var e event
 		if err := json.Unmarshal(entry.Payload, &e); err != nil {
 			return nil, fmt.Errorf("the entry at position %d cannot be read, so nothing is safe to decide: %w", entry.Position, err)
 		}
 		c[e.Drug] = e.Action
+		uncancelled[e.Drug] += map[string]int{"order": 1, "cancel": -1}[e.Action]
+		if e.Action == "cancel" && uncancelled[e.Drug] > 0 {
+			c[e.Drug] = "order"
+		}
 	}
 	return c, nil
 }

@@ -5,6 +5,7 @@ structures and of the rules (C1, R3, P2) are those of docs/reference/formats.md.
 """
 
 from .batch import Draft
+from .charts import Chart, ChartLink, Linked, LinkHalf, hash_key, link_half
 from .client import Client, History, Writer
 from .consumer import Consumer
 from .consumer_instance import Delivery, Lag
@@ -15,6 +16,6 @@ from .structures import Entry, Mark, Proof, Receipt, Refusal
 from .verifier import Verifier
 
 __all__ = [
-    "Client", "ConditionFailed", "Consumer", "Delivery", "Draft", "Entry", "Error", "History", "Invalid", "Lag", "Mark", "NewEra", "Proof",
-    "Receipt", "Refusal", "Refused", "Unavailable", "Verifier", "Writer", "is_record",
+    "Chart", "ChartLink", "Client", "ConditionFailed", "Consumer", "Delivery", "Draft", "Entry", "Error", "History", "Invalid", "Lag", "LinkHalf",
+    "Linked", "Mark", "NewEra", "Proof", "Receipt", "Refusal", "Refused", "Unavailable", "Verifier", "Writer", "hash_key", "is_record", "link_half",
 ]

@@ -10,7 +10,7 @@ class Unavailable(Error):
 
 
 class Refused(Error):
-    """A node refused the call for good. The reason is one of docs/use/api.md, or else a gRPC code."""
+    """A node refused the call for good. The reason is one of docs/use/api.md, of docs/use/links.md, or else a gRPC code."""
 
     def __init__(self, reason, message, failure):
         super().__init__(f"{reason}: {message}")

@@ -10,7 +10,7 @@ import re
 from .encoding import Invalid, decode, require
 from .structures import (
     Charter, Commit, Enrolment, Entry, Founder, Genesis, Mark, Placement, Proof, Receipt, Refusal,
-    TwoExcerpts, TwoQuorums, VouchedExcerpts,
+    TwoExcerpts, TwoQuorums, VouchedExcerpts, WHOLE_CHART,
 )
 
 RECEIPT_FORMAT = "kestrel-receipt-2"
@@ -37,7 +37,8 @@ def write_receipt(receipt):
         return base64.b64encode(data).decode()
 
     entry = receipt.entry._asdict()
-    entry.update(unchanged_since=str(entry.pop("condition") or ""), payload=text(entry["payload"]))
+    condition = entry.pop("condition")
+    entry.update(unchanged_since=condition.numbers() if condition else "", payload=text(entry["payload"]))
     if isinstance(receipt, Receipt):
         outcome = {"format": RECEIPT_FORMAT, "position": receipt.position}
     else:
@@ -105,9 +106,11 @@ def json_decimal(value):
 
 
 def json_mark(value):
-    era, colon, position = typed(value, str).rpartition(":")
+    era, colon, position = typed(value, str).removeprefix("L").rpartition(":")
     mark = Mark(json_decimal(era) if colon else 0, json_decimal(position))
-    require(str(mark) == value, "malformed: a mark names era 0")
+    if value.startswith("L"):
+        mark = Mark(mark.plain().era | WHOLE_CHART, mark.position)
+    require(value in (str(mark), mark.numbers()), "malformed: a mark names era 0")
     return mark
 
 

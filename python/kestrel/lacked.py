@@ -1,13 +1,11 @@
 """The entries that a hospital's own scoped node knows to be owed, and could not get. Other nodes' answers must have them."""
 
 import base64
-import hashlib
 import threading
 from collections.abc import Iterable
 from typing import Any
 
 MAX_LACKED = 1024  # beyond which the oldest is forgotten
-KEY_HASH_BYTES = 16
 
 
 class Lacked:
@@ -24,10 +22,9 @@ class Lacked:
             if len(self._entries) > MAX_LACKED:
                 del self._entries[next(iter(self._entries))]
 
-    def left_out(self, era: int, covered: range, given: Iterable[int], key: str | None = None, origin: str = "") -> set[int]:
-        """Returns the positions that an answer lacks. A key and an origin narrow it as they do a lookup."""
-        wanted = None if key is None else hashlib.sha256(key.encode()).digest()[:KEY_HASH_BYTES]
+    def left_out(self, era: int, covered: range, given: Iterable[int], keys: tuple[bytes, ...] = (), origin: str = "") -> set[int]:
+        """Returns the positions that an answer lacks. The hashes of a chart's keys and an origin narrow it as they do a lookup."""
         with self._lock:
             owed = {position for (its_era, position), (its_origin, key_hash) in self._entries.items()
-                    if its_era == era and position in covered and wanted in (None, key_hash) and origin in ("", its_origin)}
+                    if its_era == era and position in covered and (not keys or key_hash in keys) and origin in ("", its_origin)}
         return owed.difference(given)

@@ -62,7 +62,11 @@ def era_of(round_or_recovery):
 # 4. Entries, packs and blocks
 
 Mark = struct("Mark", era=U64, position=U64)
-Mark.__str__ = lambda mark: f"{mark.era}:{mark.position}" if mark.era else str(mark.position)
+WHOLE_CHART, JOINS, PARTS = 1 << 62, 1 << 61, 1 << 60  # flags in a mark's era
+MARK_FLAGS = WHOLE_CHART | JOINS | PARTS
+Mark.plain = lambda mark: Mark(mark.era & ~MARK_FLAGS, mark.position)
+Mark.numbers = lambda mark: f"{mark.era}:{mark.position}" if mark.era else str(mark.position)  # the text that every release parses
+Mark.__str__ = lambda mark: "L" + mark.plain().numbers() if mark.era & MARK_FLAGS == WHOLE_CHART else mark.numbers()
 Entry = struct(
     "Entry", origin=String, system=String, writer=String, sequence=U64, key=String,
     condition=optional(Mark), payload=Bytes)
