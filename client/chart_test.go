@@ -23,13 +23,14 @@ func chartOf(old, survivor string, position uint64) *api.Chart {
 // withStranger has two orders for ann, and then one for bo. The function that it returns has a node say that they are linked.
 func withStranger(t *testing.T) (_ *fakeCluster, addStranger func(*fakeNode, *api.LookupResponse)) {
 	f := withOrders(t)
+	var height ledger.Height
 	f.do(func() {
 		e := ledgertest.Entry(3, "insulin")
 		e.Key = "bo"
-		f.log.Add(state.Controls{}, e)
+		height = f.log.Add(state.Controls{}, e).Height
 	})
 	return f, func(n *fakeNode, r *api.LookupResponse) {
-		r.Chart, r.Selections = chartOf("ann", "bo", 0), append(r.Selections, n.selection(n.log.Head().Height, 0, 3))
+		r.Chart, r.Selections = chartOf("ann", "bo", 0), append(r.Selections, n.selection(height, 0, 3))
 	}
 }
 

@@ -218,14 +218,14 @@ func TestALinkOutlivesItsEntriesEveryAcceptorAndARestore(t *testing.T) {
 	for ctx := deadline(t); !strings.Contains(d.run("", "read --from 2 --limit 1").stderr, "discarded"); d.fill(c, 20, 100_000) {
 		check(t, ctx.Err())
 	}
-	var order struct{ Position ledger.Position }
-	d.run("warfarin\n", "append --key a --json").decode(&order)
 	check(t, c.Close())
 	d.run("", "member replace n1=n4 n2=n5 n3=n6").exits(cli.ExitDone)
 	d.run("", "read --fresh --last 1 --node n5").exits(cli.ExitDone)
 	d.strike("n4", "n5", "n6")
 	d.restore()
 
+	var order struct{ Position ledger.Position }
+	d.run("warfarin\n", "append --key a --json").decode(&order)
 	d.run("", "lookup b --fresh").exits(cli.ExitFailed, "incomplete")
 	end := fmt.Sprint("1:", order.Position+1)
 	d.run("", fmt.Sprint("lookup b --fresh --json --from ", order.Position)).chartIs("a L" + end)

@@ -33,11 +33,6 @@ func startLinking(t *testing.T, o dev.Options) disaster {
 	return d
 }
 
-// runWith is run with another profile.
-func (c cluster) runWith(profile, stdin, line string) outcome {
-	return kestrel(c.t, stdin, append(strings.Fields(line), "--profile", profile, "--timeout", "1m")...)
-}
-
 // chartIs requires the keys of the entries that a lookup prints, and its mark.
 func (o outcome) chartIs(want string) {
 	o.t.Helper()

@@ -124,7 +124,7 @@ func TestAChartListsEveryStandingLinkHoweverManyWereUndone(t *testing.T) {
 	}
 }
 
-// The table and the index each lag by any amount. A mark may move only over positions that have no entry of the chart that its reader saw.
+// The table and the index each lag by any amount. The acceptors must pass the new mark exactly if they would the old.
 func TestAnOldMarkMovesOnlyWhereItsWholeChartIsClear(t *testing.T) {
 	h, random, names := newHistory(), rand.New(rand.NewPCG(1, 2)), []string{"a", "b", "c", "d", "e", "f", "g", "h"}
 	ends, outcomes := []ledger.Position{0}, map[string]int{}
@@ -143,10 +143,10 @@ func TestAnOldMarkMovesOnlyWhereItsWholeChartIsClear(t *testing.T) {
 		}
 		seen := chart.Of(h.State.Links, key, since)
 		moved, lost := chart.Advance(h.tables[tableEnd], ledger.Mark{Position: tableEnd}, one, key, ledger.Mark{Position: since}.With(ledger.WholeChart))
-		changedBefore := func(end ledger.Position) bool {
-			return slices.ContainsFunc(h.keys[since:end], func(k pack.KeyHash) bool { return slices.Contains(seen.Keys, k) })
+		changed := func(c chart.Chart, from ledger.Position) bool {
+			return slices.ContainsFunc(h.keys[from:], func(k pack.KeyHash) bool { return slices.Contains(c.Keys, k) })
 		}
-		if moved < since || !lost && changedBefore(moved) || lost && !changedBefore(h.end()) {
+		if fails := lost || changed(chart.Of(h.State.Links, key, h.end()), moved); moved < since || fails != changed(seen, since) {
 			t.Fatalf("with a table to %d and an index to %d, the mark %d of %s became %d, lost %v", tableEnd, indexEnd, since, b, moved, lost)
 		}
 		outcomes[fmt.Sprint(seen.Linked(), lost, moved > since)]++

@@ -1,5 +1,6 @@
 """Linked keys, on a real cluster."""
 
+import json
 import unittest
 from typing import Any
 
@@ -34,10 +35,10 @@ class LinkTest(unittest.TestCase):
         history = self.client.lookup(key, timeout=HANG_SECONDS, **options)
         return " ".join([*(r.entry.key for r in history.receipts), str(history.as_of)])
 
-    def assert_refused(self, reason: str, call: Any, *args: Any, **options: Any) -> None:
+    def assert_refused(self, want: str, call: Any, *args: Any, **options: Any) -> None:
         with self.assertRaises(kestrel.Refused) as refused:
             call(*args, **options)
-        self.assertEqual(refused.exception.reason, reason)
+        self.assertEqual(refused.exception.reason, want)
 
     def test_a_link_makes_one_chart_and_its_undo_is_exact(self) -> None:
         client = self.client
@@ -55,7 +56,7 @@ class LinkTest(unittest.TestCase):
         receipt = self.writer.append(b"note", key="b", unchanged_since=client.lookup("a", timeout=HANG_SECONDS).as_of, timeout=HANG_SECONDS)
         file = self.cluster.folder / "receipt.json"
         file.write_bytes(client.export(receipt))
-        self.assertNotIn(b"L3", file.read_bytes().split(b'"payload"')[0].split(b'"unchanged_since"')[1])  # which an earlier verifier could not read
+        self.assertEqual(json.loads(file.read_bytes())["entry"]["unchanged_since"], f"{1 << 62}:3")  # as earlier verifiers can read it
         self.cluster.run("verify", "--genesis", self.cluster.dir / "genesis.json", file)
 
         self.assertEqual(client.unlink("b", "a", **WHO).position, 4)
