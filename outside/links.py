@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """links.py OLD NEW FOLDER [SEED]: links and undos race orders from the programs OLD and NEW, while a cluster of NEW loses and replaces nodes.
 
-OLD knows nothing of links. It checks promises 85 to 87 from what the commands print, and exits with 1 if any is broken.
+OLD knows nothing of links. It checks promises 340 to 342 from what the commands print, and exits with 1 if any is broken.
 """
 import base64
 import json
@@ -51,7 +51,7 @@ def order(program: str, key: str, delay: float) -> None:
         if found.returncode:
             seen["lookups refused to OLD"] += 1
             if "linked to others" not in found.stderr:
-                broken.append(f"85: the refusal of {key} does not say why: {found.stderr}")
+                broken.append(f"340: the refusal of {key} does not say why: {found.stderr}")
             return
         history = json.loads(found.stdout)
         lookups.append((program, key, {e["position"] for e in history["entries"]}, int(history["as_of"].lstrip("L"))))
@@ -136,23 +136,23 @@ def judge(hospital: str, third: str) -> None:
     for position, entry in enumerate(log):
         if payload(entry) == DRUG:
             if ordered & charts[position]:
-                broken.append(f"86: position {position} is a second {DRUG} in {sorted(charts[position])}")
+                broken.append(f"341: position {position} is a second {DRUG} in {sorted(charts[position])}")
             ordered.add(entry["key"])
             seen["orders on a linked key"] += len(charts[position]) > 1
     for program, key, given, end in lookups:
         chart = chart_of(key, lengths[end])
         if given != {p for p in range(end) if log[p]["key"] in chart}:
-            broken.append(f"85: {program} was given {sorted(given)} for {key} as of {end}, whose chart was {sorted(chart)}")
+            broken.append(f"340: {program} was given {sorted(given)} for {key} as of {end}, whose chart was {sorted(chart)}")
     seen["lookups"] = len(lookups)
     owed = [p for p, chart in enumerate(charts) if any(key.endswith("b") for key in chart)]
     seen["entries owed through a link"] = sum(not log[p]["key"].endswith("b") for p in owed)
     for program in OLD, NEW:
         if wrong := set(owed) ^ {e["position"] for e in lines(program, "read", "--fresh", "--profile", third)}:
-            broken.append(f"87: {program} gives the third hospital too much or too little, at {sorted(wrong)[:5]}")
+            broken.append(f"342: {program} gives the third hospital too much or too little, at {sorted(wrong)[:5]}")
     for key in sorted({entry["key"] for entry in log if entry["key"].endswith("c")})[:10]:
         said = {(line["kind"], line["hospital"]) for line in lines(NEW, "access", "--key", key)}
         if lacking := {("linked", "hospital-01"), ("gained", hospital), ("read", hospital)} - said:
-            broken.append(f"87: kestrel access lacks {sorted(lacking)} for {key}")
+            broken.append(f"342: kestrel access lacks {sorted(lacking)} for {key}")
 
 
 def main() -> None:

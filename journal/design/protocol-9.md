@@ -12,6 +12,7 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | Messages that can grow | any peer message may end in tagged fields, which a reader skips if it does not know them |
 | The stores | `Membership.Stores` and `Copies`, five new facts, and four commands of two hospitals |
 | A pending revocation | an ask, and the deed `Enforce` |
+| [Links](links.md) | bits 60 to 62 of a mark's era; the detail of a `bad mark`; pages of 48-byte records among a snapshot's chunks; `Membership.Linkers`, and a command of two hospitals |
 | Room on the disks | two tagged fields of a heartbeat |
 | The lift | a block of a log below 8 may name 8. See [the floor](the-floor.md) |
 
@@ -47,6 +48,5 @@ No field is added before its rule, since an unused field would have to be kept f
 | The last witnessed round of the groups | a field of each `Store`, and a fact |
 | Lost ranges with positions; `Forget`; the last change by an operator | `Custody`; a recovery's changes; `Controls` |
 | The index's roots, and the hash of the sets of patients | `Controls` at a checkpoint; the trim |
-| Links and linkers | bits 60 to 62 of a mark's era; chunks of the snapshot; the membership |
 | Sites, drains, shared limits, `outlines off`, the removal of a hospital | the membership, by asks of two hospitals |
 | The archive's public key, and log keys | the membership, and a deed |
