@@ -239,3 +239,13 @@ func (d disaster) owedAt(path, node string) (positions []ledger.Position) {
 	}
 	return positions
 }
+
+func TestALogTakesNoLinkUntilItIsSwitched(t *testing.T) {
+	eachRelease(t, func(t *testing.T, o dev.Options, _ string) {
+		c := startClusterWith(t, o)
+		c.wantLifted()
+		check(t, c.AllowOwnLinks(deadline(t)))
+		c.run("", "link patient-0 patient-1"+byClerk).exits(cli.ExitFailed, "kestrel upgrade 9")
+		c.run("", "link allow north/mpi").exits(cli.ExitUsage, "kestrel upgrade 9")
+	})
+}
