@@ -53,7 +53,7 @@ func newHost(config *Config) *host {
 		roster:       config.Roster,
 		gatewayOnly:  config.GatewayOnly,
 		stallTimeout: cmp.Or(config.stallTimeout, stallTimeout),
-		recorder:     recorder{config.Access},
+		recorder:     recorder{config.Disclosures},
 		disclosures:  config.Disclosures,
 		plainLookups: loadPlainLookups(config.Folder, config.Logger),
 		logger:       config.Logger,

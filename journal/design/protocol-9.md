@@ -14,6 +14,7 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | A pending revocation | an ask, and the deed `Enforce` |
 | [Links](links.md) | bits 60 to 62 of a mark's era; the detail of a `bad mark`; pages of 48-byte records among a snapshot's chunks; `Membership.Linkers`, and a command of two hospitals |
 | Room on the disks | two tagged fields of a heartbeat |
+| Late records of access | version 2 of a batch. See [the records](../bugs/scopes/bug-records-were-dropped-for-room.md) |
 | The lift | a block of a log below 8 may name 8. See [the floor](the-floor.md) |
 
 A disowned era and a revocation's note needed no field: the first is a later era, and the second an admin request that no block can hold.
