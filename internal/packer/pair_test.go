@@ -9,9 +9,9 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-func (c *cluster) pair(writer string, first uint64, payloadBytes int) (pair []*ledger.Entry) {
+func (c *cluster) pair(writer string, payloadBytes int) (pair []*ledger.Entry) {
 	for i := range uint64(2) {
-		e := c.entry(writer, first+i, strings.Repeat("x", payloadBytes))
+		e := c.entry(writer, 1+i, strings.Repeat("x", payloadBytes))
 		e.Key, e.Condition = fmt.Sprint(writer, i), new(ledger.Mark{}.With(ledger.WholeChart|ledger.Joins))
 		pair = append(pair, e)
 	}
@@ -23,7 +23,7 @@ func TestAPairIsNeverSplitAtTheEndOfAStepOrAPack(t *testing.T) {
 	c := newCluster(t, 1)
 	var entries []*ledger.Entry
 	for i := range 600 {
-		entries = append(entries, c.pair(fmt.Sprint("w", i), 1, 5000+i*17)...)
+		entries = append(entries, c.pair(fmt.Sprint("w", i), 5000+i*17)...)
 	}
 	b := c.send(c.newPacker(), entries...)
 	for i, a := range b.answers() {
@@ -38,7 +38,7 @@ func TestHalvesOfPairsDoNotStretchAPack(t *testing.T) {
 	c := newCluster(t, 1)
 	var entries []*ledger.Entry
 	for range 1500 {
-		entries = append(entries, c.pair("w", 1, 16_000)[0])
+		entries = append(entries, c.pair("w", 16_000)[0])
 	}
 	for _, a := range c.send(c.newPacker(), entries...).answers() {
 		if c.must(a.Err); a.Listed.Pack.Bytes > 1<<20 {
@@ -50,6 +50,6 @@ func TestHalvesOfPairsDoNotStretchAPack(t *testing.T) {
 func TestALinkIsSmallAndOfPatients(t *testing.T) {
 	c := newCluster(t, 1)
 	m := c.newPacker()
-	c.send(m, c.pair("large", 1, 20_000)[0]).wantError(ledger.ErrEntry)
-	c.send(m, c.pair(api.RecordKeyPrefix+"feed", 1, 10)[0]).wantError(ledger.ErrEntry)
+	c.send(m, c.pair("large", 20_000)[0]).wantError(ledger.ErrEntry)
+	c.send(m, c.pair(api.RecordKeyPrefix+"feed", 10)[0]).wantError(ledger.ErrEntry)
 }
