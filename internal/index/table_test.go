@@ -85,7 +85,7 @@ func TestABusyKeyDoesNotStayInTheBuffer(t *testing.T) {
 
 func TestALongerRetentionAddsNoRowTwice(t *testing.T) {
 	l, fs := newLog(1).grow(1), vfs.NewMem()
-	x := start(t, l, Config{fs: fs, Retain: 10})
+	x := start(t, l, Config{fs: fs, Retain: 10, Forgets: always})
 	x.knows("a", 0)
 	l.grow(9)
 	x.knows("a", 30)

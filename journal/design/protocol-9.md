@@ -14,6 +14,7 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | A pending revocation | an ask, and the deed `Enforce` |
 | [Links](links.md) | bits 60 to 62 of a mark's era; the detail of a `bad mark`; pages of 48-byte records among a snapshot's chunks; `Membership.Linkers`, and a command of two hospitals |
 | Room on the disks | two tagged fields of a heartbeat |
+| The index's roots | a commitment at the end of the state's head, and its chunks after the links'. See [the roots](index-roots.md) |
 | Late records of access | version 2 of a batch. See [the records](../bugs/scopes/bug-records-were-dropped-for-room.md) |
 | The lift | a block of a log below 8 may name 8. See [the floor](the-floor.md) |
 
@@ -48,6 +49,6 @@ No field is added before its rule, since an unused field would have to be kept f
 |---|---|
 | The last witnessed round of the groups | a field of each `Store`, and a fact |
 | Lost ranges with positions; `Forget`; the last change by an operator | `Custody`; a recovery's changes; `Controls` |
-| The index's roots, and the hash of the sets of patients | `Controls` at a checkpoint; the trim |
+| The hash of the sets of patients | the trim |
 | Sites, drains, shared limits, `outlines off`, the removal of a hospital | the membership, by asks of two hospitals |
 | The archive's public key, and log keys | the membership, and a deed |
