@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/chart"
@@ -61,22 +62,30 @@ func (s *lookupServer) checkLinks(ctx context.Context, l *chartLookup) error {
 	return errHalfAChart
 }
 
-// findInChart is [Index.Find] for all the keys of a chart.
+// findInChart is [Index.Find] for all the keys of a chart. It seeks them at once, since each may need the archive.
 func (s *lookupServer) findInChart(ctx context.Context, l *chartLookup, from ledger.Position, until ledger.Mark, limit int,
 ) (hits []index.Hit, completeFrom ledger.Position, _ error) {
-	for i, key := range l.chart.Keys {
-		found, reach, err := s.index.Find(ctx, key, from, until, limit)
-		if err != nil {
-			return nil, 0, err
-		} else if i > 0 && reach != completeFrom { // the index has dropped some positions meanwhile
-			return s.findInChart(ctx, l, max(reach, completeFrom), until, limit)
-		}
-		completeFrom = reach
-		for _, hit := range found {
+	keys := l.chart.Keys
+	found, reach, failures := make([][]index.Hit, len(keys)), make([]ledger.Position, len(keys)), make([]error, len(keys))
+	find := func(i int) { found[i], reach[i], failures[i] = s.index.Find(ctx, keys[i], from, until, limit) }
+	var finding sync.WaitGroup
+	for i := 1; i < len(keys); i++ {
+		finding.Go(func() { find(i) })
+	}
+	find(0)
+	finding.Wait()
+	completeFrom = slices.Max(reach)
+	if err := cmp.Or(failures...); err != nil {
+		return nil, 0, err
+	} else if slices.Min(reach) < completeFrom { // the limit may have been spent on hits from before that
+		return s.findInChart(ctx, l, completeFrom, until, limit)
+	}
+	for i, key := range keys {
+		for _, hit := range found[i] {
 			l.keyAt[hit.Position] = key
 		}
-		hits = append(hits, found...)
 	}
+	hits = slices.Concat(found...)
 	slices.SortFunc(hits, func(a, b index.Hit) int { return cmp.Compare(a.Position, b.Position) })
 	return hits[:min(len(hits), limit)], completeFrom, nil
 }
