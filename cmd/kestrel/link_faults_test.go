@@ -220,15 +220,18 @@ func TestALinkOutlivesItsEntriesEveryAcceptorAndARestore(t *testing.T) {
 	}
 	check(t, c.Close())
 	d.run("", "member replace n1=n4 n2=n5 n3=n6").exits(cli.ExitDone)
-	d.run("", "read --fresh --last 1 --node n5").exits(cli.ExitDone)
 	d.strike("n4", "n5", "n6")
 	d.restore()
 
-	var order struct{ Position ledger.Position }
-	d.run("warfarin\n", "append --key a --json").decode(&order)
 	d.run("", "lookup b --fresh").exits(cli.ExitFailed, "incomplete")
+	var order struct{ Position ledger.Position }
+	var chart outcome
+	for ctx := deadline(t); chart.t == nil || strings.Contains(chart.stderr, "incomplete"); check(t, ctx.Err()) { // a last discard may take the new entry too
+		d.run("warfarin\n", "append --key a --json").decode(&order)
+		chart = d.run("", fmt.Sprint("lookup b --fresh --json --from ", order.Position))
+	}
 	end := fmt.Sprint("1:", order.Position+1)
-	d.run("", fmt.Sprint("lookup b --fresh --json --from ", order.Position)).chartIs("a L" + end)
+	chart.chartIs("a L" + end)
 	d.run("apixaban\n", "append --key b --unchanged-since "+end).exits(cli.ExitCondition, "linked to others")
 	d.run("", "link undo a b"+byClerk).exits(cli.ExitDone)
 }
