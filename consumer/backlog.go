@@ -27,6 +27,7 @@ type backlog struct {
 	waiting map[string]*waitingKey // no entry in the queue has one of these keys
 	addedTo ledger.Position        // it has been offered every entry before this position
 	bytes   int
+	halves  []ledger.Position // of its entries that are half of a link
 	// The queue goes before retries until this time. Otherwise a few keys that are slowly refused would take all of the shard's time.
 	queueFirstUntil time.Time
 
@@ -54,6 +55,7 @@ func (b *backlog) add(e *client.Entry) {
 	}
 	b.addedTo = e.Position + 1
 	b.bytes += entryBytes + len(e.Payload)
+	b.noteHalf(e)
 	if w := b.waiting[e.Key]; w != nil {
 		w.entries = append(w.entries, *e)
 	} else {
@@ -110,6 +112,7 @@ func (b *backlog) delivered(entries []client.Entry) {
 		b.bytes -= entryBytes + len(entries[i].Payload)
 	}
 	key := entries[0].Key
+	b.halves = slices.DeleteFunc(b.halves, func(at ledger.Position) bool { return at == entries[0].Position })
 	clear(entries)
 	w := b.waiting[key]
 	if w == nil {

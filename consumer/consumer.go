@@ -4,6 +4,7 @@
 // Each call of [Run] is one instance. The instances share the shards, and take over from one that fails.
 //
 // Each key's entries are delivered in order, and at least once. After a failure some come again, under the same [ID].
+// Neither key of a link goes past it until both have reached it: see [Lease.Link].
 // A receiver that ignores the ids that it has had sees each entry once, in its key's order.
 //
 // docs/use/consumers.md has the format of the consumer's records, and the rules that every instance follows.
@@ -46,7 +47,7 @@ type Config struct {
 	PresumeScoped bool
 
 	// InOrder is for a sink that takes all before its last entry for delivered. It gets each shard in the log's order,
-	// so the whole shard waits behind an entry that is refused, or that another instance has left waiting.
+	// so the whole shard waits behind an entry that is refused, or that another instance has left waiting. It waits for no link's other key.
 	InOrder bool
 
 	// Variant, if set, names a choice of entries that may change between runs, and not between instances that run together.

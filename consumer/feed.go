@@ -34,19 +34,21 @@ type feed struct {
 	running    sync.WaitGroup
 	backfill   *semaphore.Weighted // is held by the worker that reads inherited entries for all
 
-	mu        sync.Mutex
-	workers   []*worker // by shard; nil for another instance's
-	stopping  bool      // it starts no worker
-	handedAt  map[handing]time.Time
-	offerings map[int]offering // by shard
-	bytes     int              // of their backlogs
-	delivered uint64
-	record    record          // in force
-	end       ledger.Position // of the log, when that record was last looked for
-	readTo    ledger.Position
-	sightings []sighting
-	skippedTo ledger.Position    // no entry from here on has been skipped
-	endRead   context.CancelFunc // makes the reader begin again at readTo
+	mu          sync.Mutex
+	workers     []*worker // by shard; nil for another instance's
+	stopping    bool      // it starts no worker
+	handedAt    map[handing]time.Time
+	offerings   map[int]offering // by shard
+	bytes       int              // of their backlogs
+	delivered   uint64
+	record      record          // in force
+	end         ledger.Position // of the log, when that record was last looked for
+	readTo      ledger.Position
+	sightings   []sighting
+	skippedTo   ledger.Position                 // no entry from here on has been skipped
+	links       map[ledger.Position]client.Link // by their first entries, of those that a shard may still need
+	waitingKeys map[ledger.Position]string      // of entries that wait at other instances, before a link
+	endRead     context.CancelFunc              // makes the reader begin again at readTo
 
 	// The position after the last entry of each kind that has been read.
 	afterChosen             []ledger.Position // by shard
@@ -59,6 +61,7 @@ func newFeed(l log, config *Config, open Opener, end ledger.Position) *feed {
 		lease: leaseClock{renewed: make(chan struct{})}, attention: await.NewSignal(), room: await.NewSignal(), backfill: semaphore.NewWeighted(1),
 		workers: make([]*worker, config.Shards), afterChosen: make([]ledger.Position, config.Shards),
 		inOrder: config.InOrder, readTo: end, endRead: func() {}, handedAt: map[handing]time.Time{}, offerings: map[int]offering{},
+		links: map[ledger.Position]client.Link{}, waitingKeys: map[ledger.Position]string{},
 	}
 }
 
@@ -90,6 +93,11 @@ func (f *feed) read(ctx context.Context) error {
 		chosen := !IsRecord(&e) && f.filter.chooses(&e)
 		if chosen {
 			e.Payload = bytes.Clone(e.Payload) // or it would keep its whole page in memory
+		}
+		if chosen && isHalf(e) {
+			if _, err := f.linkOf(ctx, &e); err != nil {
+				return f.outlast(ctx, err)
+			}
 		}
 		for ctx.Err() == nil && !f.take(ctx, &e, chosen) {
 			select {
@@ -182,6 +190,7 @@ func (f *feed) hold(ctx context.Context, r *record, id string, asOf ledger.Mark)
 		}
 	}
 	f.skipDelivered()
+	f.forgetLinks()
 	if len(gained)+len(lost) > 0 {
 		f.logger.Info("shards have changed hands", "gained", gained, "lost", lost)
 	}

@@ -1,7 +1,6 @@
 package consumer
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -82,7 +81,7 @@ func (f Filter) beforeSkipped(entries []client.Entry) []client.Entry {
 	for _, id := range f.Skip {
 		digits, _, _ := strings.Cut(id, "-")
 		position, _ := strconv.ParseUint(digits, 10, 64)
-		i, found := slices.BinarySearchFunc(entries, ledger.Position(position), func(e client.Entry, p ledger.Position) int { return cmp.Compare(e.Position, p) })
+		i, found := slices.BinarySearchFunc(entries, ledger.Position(position), byPosition)
 		if found && ID(&entries[i]) == id {
 			entries = entries[:i]
 		}

@@ -167,6 +167,7 @@ func (w *worker) insert(key *waitingKey, at int, entries ...client.Entry) {
 	key.entries = slices.Insert(key.entries, at, entries...)
 	for i := range entries {
 		w.count(entryBytes + len(entries[i].Payload))
+		w.noteHalf(&entries[i])
 	}
 }
 

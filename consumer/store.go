@@ -22,6 +22,7 @@ type log interface {
 	End(ctx context.Context, fresh bool) (ledger.Position, error)
 	Read(context.Context, client.Query) iter.Seq2[client.Entry, error]
 	ReadWithProgress(context.Context, client.Query, func(client.Landmark)) iter.Seq2[client.Entry, error]
+	ReadLink(context.Context, client.Entry) (client.Link, error)
 	Lookup(ctx context.Context, key string, options client.LookupOptions) (*client.History, error)
 	append(ctx context.Context, key string, payload []byte) error
 }

@@ -19,6 +19,7 @@ type worker struct {
 	lease Lease
 	sink  Sink // nil until it is needed, and after it has failed
 	wake  await.Signal
+	link  client.Link // that the entry in delivery is half of, if any
 
 	working      context.Context    // ends when no more deliveries are to begin
 	drain, abort context.CancelFunc // both end working, and abort ends the delivery in progress too
@@ -75,6 +76,10 @@ func (w *worker) run(ctx context.Context) {
 			}
 		case ctx.Err() != nil, errors.Is(err, errStopping):
 			return
+		case errors.Is(err, errBehindPartner):
+			w.feed.mu.Lock()
+			w.awaitPartner(entries[0].Key, began, time.Now())
+			w.feed.mu.Unlock()
 		case errors.Is(err, ErrRefused):
 			w.feed.logger.Warn("an entry waits, with its key's later ones, and will be tried again", "id", ID(&entries[0]), "error", err)
 			w.feed.mu.Lock()
@@ -136,6 +141,10 @@ func (w *worker) deliver(ctx, term context.Context, entries []client.Entry) (int
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(term, func() { cancel(errLapsed) })()
+	entries, err := w.admit(ctx, entries)
+	if err != nil {
+		return 0, err
+	}
 	w.leaveGap()
 	if w.sink == nil {
 		sink, err := w.feed.open(ctx, w.lease)

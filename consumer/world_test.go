@@ -247,6 +247,12 @@ func (m *machine) ReadWithProgress(ctx context.Context, query client.Query, pass
 	}
 }
 
+func (m *machine) ReadLink(ctx context.Context, e client.Entry) (link client.Link, _ error) {
+	half, _ := e.LinkHalf()
+	m.do(func() { link, _ = client.LinkOf(m.entries[half.First], m.entries[half.First+1]) })
+	return link, ctx.Err()
+}
+
 func (m *machine) Discarded(ctx context.Context, position ledger.Position) (discarded bool, _ error) {
 	m.do(func() { discarded = position < m.discarded })
 	return discarded, m.travel(ctx)

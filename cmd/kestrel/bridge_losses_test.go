@@ -113,13 +113,14 @@ func TestBridgeNeverTakesPartOfAnOrder(t *testing.T) {
 	whole := hl7Message("RDE", "m1", "ann")
 	withHeader := func(end string) string { return strings.Replace(whole, "|P|2.5", end, 1) }
 	for message, why := range map[string]string{
-		withHeader("|T|2.5"):                          "--allow-training",
-		withHeader("|D^T|2.5"):                        "ERR|||202^",
-		withHeader("||2.5"):                           "MSH-11 must be P",
-		withHeader("|P|2.5||part-2"):                  "fragments",
-		whole + "DSC|part-2\r":                        "fragments",
-		"FHS|^~\\&\rBHS|^~\\&\r" + whole:              "batches",
-		hl7Message("ADT^A40", "m1", "ann", "MRG|bob"): "merges",
+		withHeader("|T|2.5"):                                "--allow-training",
+		withHeader("|D^T|2.5"):                              "ERR|||202^",
+		withHeader("||2.5"):                                 "MSH-11 must be P",
+		withHeader("|P|2.5||part-2"):                        "fragments",
+		whole + "DSC|part-2\r":                              "fragments",
+		"FHS|^~\\&\rBHS|^~\\&\r" + whole:                    "batches",
+		hl7Message("ADT^A40", "m1", "ann", "MRG|bob"):       "MRG-1 has no patient identifier whose assigning authority is NHS",
+		hl7Message("ADT^A18", "m1", "ann", "MRG|bob^^^NHS"): "merges",
 	} {
 		b.answers(message, "\rMSA|AE|", why)
 	}

@@ -14,6 +14,11 @@ import (
 // A patient's key is the identifier as HL7v2 writes it, with escapes for the five delimiters.
 var escapeDelimiters = strings.NewReplacer(`\`, `\E\`, "|", `\F\`, "^", `\S\`, "~", `\R\`, "&", `\T\`)
 
+var unescapeDelimiters = strings.NewReplacer(`\E\`, `\`, `\F\`, "|", `\S\`, "^", `\R\`, "~", `\T\`, "&")
+
+// Identifier undoes [Key].
+func Identifier(key string) string { return unescapeDelimiters.Replace(key) }
+
 // oneSpelling matches a value that HL7 has no other way to write. A key is compared by its bytes, so padding or \X39\ would make a second patient.
 // Beyond ASCII there are characters that do not show, and several ways to write a letter.
 var oneSpelling = regexp.MustCompile(`^([^[:^graph:]\\&]|\\[FSTRE]\\)+$`)

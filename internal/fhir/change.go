@@ -37,7 +37,7 @@ func (s *server) parseChange(r *request) (*change, error) {
 	if err := ch.checkIDs(r.id); err != nil {
 		return nil, err
 	}
-	ch.flaws = s.Patients.flawsOf(resource)
+	ch.allFlaws = slices.Concat(s.Patients.flawsOf(resource), ch.flawsOfPrescriptions())
 	if err := ch.parseIfMatch(r.Header); err != nil {
 		return nil, err
 	}
@@ -61,15 +61,9 @@ func isTimed(resource r4.Object) bool {
 
 // resource returns the body, if it is a valid resource of the type in the path.
 func (r *request) resource() (r4.Object, error) {
-	if !r.hasType(jsonTypes...) {
-		return nil, unsupported(http.StatusUnsupportedMediaType, "the Content-Type must be %s, in UTF-8, of FHIR 4.0", fhirJSON)
-	}
-	if bytes.IndexByte(r.body, 0) >= 0 {
-		return nil, problemf(http.StatusBadRequest, "structure", "the body has a zero byte, as UTF-16 does: send UTF-8")
-	}
-	resource, err := r4.Parse(bytes.TrimPrefix(r.body, []byte("\ufeff")))
+	resource, err := r.parsed()
 	if err != nil {
-		return nil, problemf(http.StatusBadRequest, "structure", "the body is not FHIR's JSON: %.300v", err)
+		return nil, err
 	}
 	if resource.Text("resourceType") != r.kind {
 		return nil, invalid("the resourceType must be %s, as in the path", r.kind)
@@ -80,13 +74,27 @@ func (r *request) resource() (r4.Object, error) {
 	return resource, nil
 }
 
-// checkIDs requires each of the bridge's own ids in a change to be of the same patient as its subject.
-func (ch *change) checkIDs(inPath string) error {
-	isAnothers := func(t token) bool {
-		key, ok := keyOfID(t.code)
-		return ok && key != ch.key
+// parsed returns the body, if it is FHIR's JSON.
+func (r *request) parsed() (r4.Object, error) {
+	if !r.hasType(jsonTypes...) {
+		return nil, unsupported(http.StatusUnsupportedMediaType, "the Content-Type must be %s, in UTF-8, of FHIR 4.0", fhirJSON)
 	}
-	_, isOurs := keyOfID(ch.id)
+	if bytes.IndexByte(r.body, 0) >= 0 {
+		return nil, problemf(http.StatusBadRequest, "structure", "the body has a zero byte, as UTF-16 does: send UTF-8")
+	}
+	resource, err := r4.Parse(bytes.TrimPrefix(r.body, []byte("\ufeff")))
+	if err != nil {
+		return nil, problemf(http.StatusBadRequest, "structure", "the body is not FHIR's JSON: %.300v", err)
+	}
+	return resource, nil
+}
+
+var errOnePatient = problemf(http.StatusUnprocessableEntity, "business-rule",
+	"a resource has one patient for good, and a link does not change its subject: keep that, or mark this one entered-in-error and create another")
+
+// checkIDs requires a change's id to be of the same key as its subject.
+func (ch *change) checkIDs(inPath string) error {
+	key, isOurs := keyOfID(ch.id)
 	switch {
 	case inPath != "" && ch.id != inPath:
 		return invalid("the resource must have the same id as the path")
@@ -94,11 +102,8 @@ func (ch *change) checkIDs(inPath string) error {
 		return unsupported(http.StatusMethodNotAllowed, "no %s has that id, and only the bridge gives ids: create it with POST", ch.kind)
 	case ch.id != "" && !isOurs:
 		return invalid("only the bridge gives ids: leave this one out")
-	case isAnothers(token{code: ch.id}):
-		return problemf(http.StatusUnprocessableEntity, "business-rule",
-			"a resource has one patient for good: mark this one entered-in-error, and create another")
-	case slices.ContainsFunc(ch.terms["prescription"], isAnothers):
-		return problemf(http.StatusUnprocessableEntity, "business-rule", "the authorizingPrescription is another patient's")
+	case isOurs && key != ch.key:
+		return errOnePatient
 	case len(ch.identifiers) > maxIdentifiers:
 		return problemf(http.StatusUnprocessableEntity, "too-costly", "a resource may have %d identifiers", maxIdentifiers)
 	}
@@ -140,7 +145,7 @@ func (ch *change) parseIfMatch(header http.Header) error {
 		ch.ifExists = true
 	case ch.isUpdate && isVersion:
 		ch.ifVersion = &number
-	case err == nil:
+	case err == nil && !mark.Flags().OfLink():
 		ch.ifChart = &mark
 	default:
 		return invalid(`If-Match must be one ETag: of a search, like W/"chart-5120", or of the resource to update, like W/"1"`)
@@ -189,9 +194,9 @@ func (ch *change) checkMatching() error {
 		return invalid("the criteria are for another patient than the subject")
 	case !ch.isUpdate && c.miss(ch.identifiers):
 		refusal := invalid("If-None-Exist names no identifier of the resource, so it would miss an earlier one: percent-encode it, in UTF-8")
-		ch.flaws = append(ch.flaws, flaw{refusal: refusal})
+		ch.allFlaws = append(ch.allFlaws, flaw{refusal: refusal})
 	case c.miss(ch.identifiers) && !c.miss(withPlusAsBlank(ch.identifiers)):
-		ch.flaws = append(ch.flaws, flaw{refusal: invalid("the criteria have a blank where the resource's identifier has a plus: write it as %%2B")})
+		ch.allFlaws = append(ch.allFlaws, flaw{refusal: invalid("the criteria have a blank where the resource's identifier has a plus: write it as %%2B")})
 	}
 	return nil
 }

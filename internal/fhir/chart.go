@@ -26,12 +26,21 @@ const (
 
 var errChartTooLarge = problemf(http.StatusInternalServerError, "too-costly", "the patient has over %d MiB of entries", maxChartBytes>>20)
 
-// A chart is a patient's entries from completeFrom up to asOf. It never changes.
+// A chart is the entries of a patient's linked keys from completeFrom up to asOf. It never changes.
 type chart struct {
 	entries      []*entry
 	completeFrom ledger.Position
-	asOf         ledger.Mark
+	asOf         ledger.Mark  // with no flag
+	links        client.Chart // whose keys the entries are of
 	bytes        int
+}
+
+// mark returns the condition of an append that the chart has let in.
+func (c *chart) mark() ledger.Mark {
+	if c.links.Linked() {
+		return c.asOf.With(ledger.WholeChart)
+	}
+	return c.asOf
 }
 
 // A reader is who reads a chart, and why.
@@ -77,6 +86,10 @@ func (s *server) readOn(ctx context.Context, name chartName, by reader, c *chart
 	if err != nil {
 		return nil, false, err
 	}
+	if c.asOf.Position > 0 && found.Chart.Changed != c.links.Changed { // the entries so far may be of other keys
+		s.charts.forget(name)
+		return s.readOn(ctx, name, by, new(chart), 0)
+	}
 	if found.CompleteFrom > c.asOf.Position {
 		c = &chart{completeFrom: found.CompleteFrom}
 	}
@@ -119,7 +132,7 @@ func (s *server) ask(ctx context.Context, name chartName, by reader, from ledger
 
 // lookupOptions returns the options that all of a reader's lookups have.
 func (by reader) lookupOptions() client.LookupOptions {
-	return client.LookupOptions{Fresh: true, User: by.user, Purpose: by.purpose}
+	return client.LookupOptions{Fresh: true, AcrossLinks: true, User: by.user, Purpose: by.purpose}
 }
 
 // reread returns where the next request's lookup begins. It takes in the last entry again, so that
@@ -139,7 +152,7 @@ func (c *chart) extended(found *client.History, toJudge bool) *chart {
 			continue
 		}
 		e := readEntry(&found.Entries[i])
-		e.era = found.AsOf.Era
+		e.era = found.AsOf.Plain().Era
 		if toJudge {
 			e = e.withoutText()
 		}
@@ -148,7 +161,9 @@ func (c *chart) extended(found *client.History, toJudge bool) *chart {
 	if len(added) > 0 {
 		c.dropStale(added)
 	}
-	return c.with(found.AsOf, added...)
+	next := c.with(found.AsOf.Plain(), added...)
+	next.links = found.Chart
+	return next
 }
 
 // maxVersionLead is how far a version's number may exceed its position. So whatever a writer appends, the next number is valid too.
@@ -224,7 +239,7 @@ func (c *chart) spentNumbers() map[resourceName]uint64 {
 }
 
 func (c *chart) with(asOf ledger.Mark, added ...*entry) *chart {
-	next := &chart{entries: append(slices.Clip(c.entries), added...), completeFrom: c.completeFrom, asOf: asOf, bytes: c.bytes}
+	next := &chart{entries: append(slices.Clip(c.entries), added...), completeFrom: c.completeFrom, asOf: asOf, links: c.links, bytes: c.bytes}
 	for _, e := range added {
 		next.bytes += e.size()
 	}

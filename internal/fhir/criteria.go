@@ -9,6 +9,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"example.com/kestrel/internal/bridge"
 	"example.com/kestrel/internal/fhir/r4"
 )
 
@@ -134,7 +135,9 @@ type criteria struct {
 // mayBeAnothers reports whether a resource has the patient's number only in other systems than the criteria have.
 func (c *criteria) mayBeAnothers(e *entry) bool {
 	has := e.terms["patient"]
-	return len(has) > 0 && len(c.identifiers) > 0 && !slices.ContainsFunc(has, func(t token) bool { return slices.Contains(c.identifiers, t) })
+	return len(has) > 0 && len(c.identifiers) > 0 && !slices.ContainsFunc(c.identifiers, func(t token) bool {
+		return slices.Contains(has, token{t.system, bridge.Identifier(e.key)}) // which may be a linked key
+	})
 }
 
 func (c *criteria) match(e *entry) bool {

@@ -140,6 +140,15 @@ func (c fakeClient) AppendIf(ctx context.Context, key string, since ledger.Mark,
 	return &ledger.Receipt{Position: position, Commit: ledger.Commit{Proposals: make([]ledger.Proposal, 1)}}, nil
 }
 
+// Links are tested on real nodes, in cmd/kestrel.
+func (*fakeLog) Link(context.Context, client.LinkRequest) (*client.LinkResult, error) {
+	return nil, client.ErrDenied
+}
+
+func (*fakeLog) Unlink(context.Context, client.LinkRequest) (*client.LinkResult, error) {
+	return nil, client.ErrDenied
+}
+
 // notesOfRequest is the context's key for a noteCount.
 type notesOfRequest struct{}
 

@@ -15,20 +15,33 @@ import (
 type flaw struct {
 	refusal error
 	members []string // of the resource; none if the flaw is in the criteria
+	// unlessLinked, if set, is another key that the resource names. There is no flaw while that key is in the patient's chart.
+	unlessLinked string
+}
+
+// flawsBy leaves out the flaws that a chart, which may be nil, excuses.
+func (ch *change) flawsBy(c *chart) []flaw {
+	return slices.DeleteFunc(slices.Clone(ch.allFlaws), func(f flaw) bool { return c != nil && f.unlessLinked != "" && c.links.Has(f.unlessLinked) })
+}
+
+func (ch *change) flawsOfPrescriptions() (flaws []flaw) {
+	refusal := problemf(http.StatusUnprocessableEntity, "business-rule", "the authorizingPrescription is another patient's")
+	for _, prescription := range ch.terms["prescription"] {
+		if key, ok := keyOfID(prescription.code); ok && key != ch.key {
+			flaws = append(flaws, flaw{refusal, []string{"authorizingPrescription"}, key})
+		}
+	}
+	return flaws
 }
 
 // flawsOf takes a resource that passes [r4.ValidateStored].
 func (p Patients) flawsOf(resource r4.Object) (flaws []flaw) {
 	for _, name := range slices.Sorted(maps.Keys(resource)) {
 		if fault := r4.ValidateMember(resource, name); fault != nil {
-			flaws = append(flaws, flaw{malformed(fault), []string{name}})
+			flaws = append(flaws, flaw{refusal: malformed(fault), members: []string{name}})
 		}
 	}
-	if err := p.checkContainedOrders(resource); err != nil {
-		refusal := problemf(http.StatusUnprocessableEntity, "business-rule", "%v", err)
-		flaws = append(flaws, flaw{refusal, []string{"contained", "subject"}})
-	}
-	return flaws
+	return append(flaws, p.flawsOfContainedOrders(resource)...)
 }
 
 // checkFlawless is for a change that is no resend, and replaces no version.

@@ -26,7 +26,8 @@ type change struct {
 	source         *source   // of a body that was taken from the log
 	isTimed        bool      // a dispense has a time of day, which tells it from the next fill
 	writtenBy      time.Time // by the resource's own word; zero if it has none
-	flaws          []flaw
+	allFlaws       []flaw
+	flaws          []flaw // those that the chart in hand does not excuse
 
 	isUpdate bool
 	id       string    // of the resource to update, if the sender gave one
@@ -287,6 +288,9 @@ func sameIdentifiers(a, b []token) bool {
 
 func (ch *change) judgeUpdate(c *chart, versions []*entry, resendWindow uint64) (verdict, error) {
 	current := c.current(versions)
+	if current.key != ch.key { // the criteria have matched a linked key's resource
+		return verdict{}, errOnePatient
+	}
 	hash := ch.hash(current.id)
 	creating := hash
 	if ch.matching != nil { // its first copy may have found no match
@@ -318,7 +322,9 @@ func (ch *change) judgeUpdate(c *chart, versions []*entry, resendWindow uint64) 
 		return verdict{}, conditionFailed("the current version is %v, from %s, at position %d: read it, and decide again",
 			current.versionID, current.hospital, current.position)
 	case ch.ifVersion != nil && *ch.ifVersion != current.tag():
-		if e := current.followedBy; e != nil {
+		if e := current.followedBy; e != nil && e.isLink {
+			return verdict{}, conditionFailed("a link or an undo of the patient, at position %d, came first: review the chart, and read the resource again", e.position)
+		} else if e != nil {
 			return verdict{}, conditionFailed("the patient's entry at position %d, from %s, came first, and may be about this order: "+
 				"it is not FHIR, so see it with kestrel lookup, then read the resource again", e.position, e.hospital)
 		}
@@ -346,7 +352,7 @@ func (ch *change) checkChart(c *chart) error {
 	switch {
 	case mark == nil:
 		return nil
-	case mark.Era != c.asOf.Era && mark.Position > 0: // "no entry at all" means the same in every era
+	case mark.Plain().Era != c.asOf.Era && mark.Position > 0: // "no entry at all" means the same in every era
 		return conditionFailed("If-Match is of another era, and the log is in era %d: search again", c.asOf.Era)
 	case mark.Position > c.asOf.Position:
 		return errMarkBeyond
@@ -357,6 +363,9 @@ func (ch *change) checkChart(c *chart) error {
 		if e.position >= mark.Position {
 			return conditionFailed("the patient's entry at position %d, from %s, came first: search again", e.position, e.hospital)
 		}
+	}
+	if c.links.Linked() && mark.Flags() != ledger.WholeChart { // an undo would fail the mark too
+		return conditionFailed("the patient is linked to another identifier, and If-Match does not cover that one: search again")
 	}
 	return nil
 }

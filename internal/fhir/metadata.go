@@ -13,6 +13,12 @@ func (s *server) metadata(r *request) (*answer, error) {
 	for _, kind := range resourceTypes {
 		resources = append(resources, capabilities(kind))
 	}
+	resources = append(resources, r4.Object{
+		"type":        patientType,
+		"interaction": []r4.Object{{"code": "read"}, {"code": "search-type"}},
+		"searchParam": []r4.Object{{"name": "identifier", "type": "token"}},
+		"operation":   []r4.Object{{"name": "link", "definition": ownTags + "link"}, {"name": "unlink", "definition": ownTags + "unlink"}},
+	})
 	statement := r4.Object{
 		"resourceType":   "CapabilityStatement",
 		"status":         "active",

@@ -46,7 +46,22 @@ func (s *server) makeFinal(ctx context.Context, ch *change, c *chart, refusal er
 			return err
 		}
 	}
+	if isProblem && c != nil && c.links.Linked() && ch.mayOutlastUndo(p) {
+		final, err := s.notes().NoteRefusalWhileLinked(ctx, s.log, ch.noteName(), ch.key, c.asOf.Position, c.links.Changed)
+		if err != nil {
+			return err
+		} else if !final {
+			return errJudgeAgain
+		}
+	}
 	return refusal
+}
+
+// mayOutlastUndo reports whether a refusal may rest on a linked key's entry, which an undo would take away.
+// A condition needs no such care, since the undo fails it. A flaw rests on no entry, and a later link may excuse it.
+func (ch *change) mayOutlastUndo(p *problem) bool {
+	isFlaw := slices.ContainsFunc(ch.flaws, func(f flaw) bool { return errors.Is(p, f.refusal) })
+	return p.status < http.StatusInternalServerError && p.status != http.StatusForbidden && ch.ifChart == nil && ch.ifVersion == nil && !isFlaw
 }
 
 // admit turns away a change that its patient's chart would let in, if anything else keeps it out.
@@ -67,7 +82,7 @@ func (s *server) admit(ctx context.Context, ch *change, c *chart, v verdict, cac
 
 func (s *server) heedNotes(ctx context.Context, ch *change, c *chart, cached bool) error {
 	claimMayBeGone := ch.idempotencyKey != "" && uint64(c.asOf.Position) > s.ResendWindow
-	if c.completeFrom == 0 && !claimMayBeGone && (ch.ifChart == nil || ch.ifChart.Position == 0) {
+	if c.completeFrom == 0 && c.links.Changed == 0 && !claimMayBeGone && (ch.ifChart == nil || ch.ifChart.Position == 0) {
 		return nil
 	}
 	return s.checkNotes(ctx, ch, c, cached)
@@ -80,8 +95,10 @@ func (s *server) checkNotes(ctx context.Context, ch *change, c *chart, fresh boo
 		return err
 	case ch.ifChart != nil && bridge.RefusesMark(notes, ch.ifChart.Position):
 		err = errMarkBeyond
-	case slices.ContainsFunc(notes, func(n bridge.Note) bool { return n.Kind == refusedNote }):
+	case bridge.HasKind(notes, refusedNote):
 		err = errWasRefused
+	case bridge.HasKind(notes, bridge.RefusedWhileLinked):
+		err = unsettled("it was refused while its patient was linked to another: if it still stands, send it with a new Idempotency-Key")
 	}
 	return err
 }

@@ -99,9 +99,11 @@ func (p *paging) wasShown(e *entry) bool {
 
 // pin fixes the mark that the pages are as of. A client may not look at warnings, so an answer that is not whole is given only if asked for.
 func (p *paging) pin(c *chart, isWhole bool) (warnings []r4.Object, _ error) {
-	p.asOf = cmp.Or(p.asOf, &c.asOf)
+	p.asOf = cmp.Or(p.asOf, new(c.mark()))
 	switch {
-	case p.asOf.Era != c.asOf.Era || p.asOf.Position > c.asOf.Position:
+	case p.asOf.Position < c.links.Changed:
+		return nil, problemf(http.StatusGone, "expired", "a link or an undo has changed the patient's chart since the first page: begin again at the first")
+	case p.asOf.Era != c.mark().Era || p.asOf.Position > c.asOf.Position:
 		return nil, errPageExpired
 	case isWhole:
 		return nil, nil

@@ -3,6 +3,7 @@ package fhir
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"regexp"
 	"slices"
@@ -109,8 +110,11 @@ func (p Patients) keyOf(resource r4.Object) (string, error) {
 	return key, err
 }
 
-// checkContainedOrders requires that each order which a resource contains is shown to be of the resource's own patient.
-func (p Patients) checkContainedOrders(resource r4.Object) error {
+// flawsOfContainedOrders requires that each order which a resource contains is shown to be of the resource's own patient.
+func (p Patients) flawsOfContainedOrders(resource r4.Object) (flaws []flaw) {
+	add := func(text, unlessLinked string) {
+		flaws = append(flaws, flaw{problemf(http.StatusUnprocessableEntity, "business-rule", "%s", text), []string{"contained", "subject"}, unlessLinked})
+	}
 	own, _ := namesIn(resource) // an error leaves none
 	reference := resource.Child("subject").Text("reference")
 	for _, inner := range resource.Children("contained") {
@@ -123,10 +127,11 @@ func (p Patients) checkContainedOrders(resource r4.Object) error {
 		sharesReference := reference != "" && reference == inner.Child("subject").Text("reference")
 		switch _, severalKeys := p.key(slices.Concat(own, names)); {
 		case severalKeys != nil:
-			return errors.New("a contained MedicationRequest is another patient's")
+			key, _ := p.key(names) // an error leaves none
+			add("a contained MedicationRequest is another patient's", key)
 		case !slices.ContainsFunc(names, p.counts) && !sharesName && !sharesReference:
-			return errors.New("a contained MedicationRequest may be another patient's: give its subject the same identifier or reference as the resource's own")
+			add("a contained MedicationRequest may be another patient's: give its subject the same identifier or reference as the resource's own", "")
 		}
 	}
-	return nil
+	return flaws
 }

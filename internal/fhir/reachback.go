@@ -1,8 +1,11 @@
 package fhir
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/ledger"
@@ -30,13 +33,20 @@ func (s *server) reachBack(ctx context.Context, ch *change, by reader) error {
 	if err != nil || enough(c) {
 		return err
 	}
+	keys := []string{ch.key}
+	if c.links.Linked() {
+		keys = slices.Collect(maps.Values(c.keyNames()))
+	}
+	if len(keys) < len(c.links.Keys) { // a read needs each key's name
+		return nil
+	}
 	if err := s.reachingBack.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.reachingBack.Release(1)
 	var floor ledger.Position // what is just before it is discarded, or not owed
 	for step := ledger.Position(firstReach); !enough(c) && floor < c.completeFrom; step = min(2*step, c.completeFrom) {
-		earlier, err := s.readRange(ctx, ch.key, c.completeFrom-min(step, c.completeFrom-floor), ledger.Mark{Era: c.asOf.Era, Position: c.completeFrom})
+		earlier, err := s.readRange(ctx, keys, c.completeFrom-min(step, c.completeFrom-floor), ledger.Mark{Era: c.asOf.Era, Position: c.completeFrom})
 		if gone, ok := errors.AsType[*client.GoneError](err); ok && gone.First > floor {
 			floor = gone.First
 			continue
@@ -56,20 +66,23 @@ func (s *server) reachBack(ctx context.Context, ch *change, by reader) error {
 }
 
 // readRange returns a chart to judge by, of some positions, from the log's outlines and not from its index.
-func (s *server) readRange(ctx context.Context, key string, from ledger.Position, end ledger.Mark) (*chart, error) {
+func (s *server) readRange(ctx context.Context, keys []string, from ledger.Position, end ledger.Mark) (*chart, error) {
 	c := &chart{completeFrom: from, asOf: end}
-	for found, err := range s.log.Read(ctx, client.Query{Key: key, From: from, Before: end.Position, Whole: true, Follow: true}) { // the node may be behind
-		if err != nil {
-			return nil, err
-		}
-		e := readEntry(&found).withoutText()
-		e.era = end.Era
-		c.entries = append(c.entries, e)
-		c.bytes += e.size()
-		if c.bytes > maxChartBytes {
-			return nil, errChartTooLarge
+	for _, key := range keys {
+		for found, err := range s.log.Read(ctx, client.Query{Key: key, From: from, Before: end.Position, Whole: true, Follow: true}) { // the node may be behind
+			if err != nil {
+				return nil, err
+			}
+			e := readEntry(&found).withoutText()
+			e.era = end.Era
+			c.entries = append(c.entries, e)
+			c.bytes += e.size()
+			if c.bytes > maxChartBytes {
+				return nil, errChartTooLarge
+			}
 		}
 	}
+	slices.SortFunc(c.entries, func(a, b *entry) int { return cmp.Compare(a.position, b.position) })
 	(&chart{completeFrom: from}).dropStale(c.entries)
 	return c, ctx.Err()
 }
@@ -85,5 +98,7 @@ func (c *chart) followedBy(later *chart) *chart {
 		added = append(added, &again)
 	}
 	c.dropStale(added)
-	return c.with(later.asOf, added...)
+	joined := c.with(later.asOf, added...)
+	joined.links = later.links
+	return joined
 }

@@ -93,7 +93,7 @@ func readerOf(r *http.Request, interaction string) (reader, error) {
 		by.purpose = cmp.Or(by.purpose, "FHIR "+interaction)
 	}
 	for _, text := range []string{by.user, by.purpose} {
-		if len(text) > ledger.MaxStringBytes || !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) {
+		if !isRecordable(text) {
 			return reader{}, invalid("%s and %s may each have %d bytes of printable UTF-8", userHeader, purposeHeader, ledger.MaxStringBytes)
 		}
 	}
@@ -101,6 +101,10 @@ func readerOf(r *http.Request, interaction string) (reader, error) {
 		return reader{}, invalid("%s needs %s", purposeHeader, userHeader)
 	}
 	return by, nil
+}
+
+func isRecordable(text string) bool {
+	return len(text) <= ledger.MaxStringBytes && utf8.ValidString(text) && !strings.ContainsFunc(text, unicode.IsControl)
 }
 
 func isWrite(r *http.Request) bool {

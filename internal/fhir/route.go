@@ -45,6 +45,10 @@ var interactions = []interaction{
 	{http.MethodPut, "T", "update", (*server).write},
 	{http.MethodPost, "T/_search", "search", (*server).searchByForm},
 	{http.MethodGet, "Patient/*/T", "search", (*server).searchCompartment},
+	{http.MethodGet, "Patient", "search", (*server).searchPatient},
+	{http.MethodGet, "Patient/*", "read", (*server).readPatient},
+	{http.MethodPost, "Patient/$link", "link", (*server).link},
+	{http.MethodPost, "Patient/$unlink", "unlink", (*server).unlink},
 	{http.MethodGet, "T/*", "read", (*server).read},
 	{http.MethodPut, "T/*", "update", (*server).write},
 	{http.MethodGet, "T/*/_history", "history", (*server).history},
@@ -130,7 +134,7 @@ func (r *request) route(header http.Header) (*interaction, error) {
 		r.kind, steps[0] = steps[0], "T"
 	} else if len(steps) == 3 && slices.Contains(resourceTypes, steps[2]) {
 		r.kind, steps[2] = steps[2], "T"
-	} else if steps[0] != "metadata" {
+	} else if steps[0] != "metadata" && steps[0] != patientType {
 		isFHIR = false
 	}
 	if len(steps) > 1 && !strings.ContainsAny(steps[1], "_$") {
@@ -152,8 +156,8 @@ func (r *request) route(header http.Header) (*interaction, error) {
 		}
 	}
 	if allowed == nil {
-		return nil, unsupported(http.StatusNotFound, "the bridge serves /fhir/metadata, /fhir/MedicationRequest and /fhir/MedicationDispense, "+
-			"with no batch, transaction or operation")
+		return nil, unsupported(http.StatusNotFound, "the bridge serves /fhir/metadata, /fhir/MedicationRequest, /fhir/MedicationDispense and /fhir/Patient, "+
+			"with no batch or transaction, and no operation but Patient/$link and $unlink")
 	}
 	header.Set("Allow", strings.Join(allowed, ", "))
 	if chosen == nil {

@@ -107,7 +107,7 @@ func unshown(c *chart, p *paging) ([]r4.Object, error) {
 	var messages, others, copies []*entry
 	for _, e := range c.entries {
 		switch {
-		case !p.sees(e):
+		case !p.sees(e), e.isLink:
 		case e.isStale && !e.hasCondition, e.spent != nil, e.inDoubt:
 			copies = append(copies, e)
 		case e.isHL7:

@@ -20,6 +20,8 @@ func (s *server) checkIsCurrent(ctx context.Context, ch *change, by reader, c *c
 		found, err := s.ask(ctx, chartName{key: ch.key}, by, from, func(client.Entry) bool { return true })
 		if err != nil {
 			return err
+		} else if found.Chart.Changed != c.links.Changed {
+			return errJudgeAgain
 		}
 		for _, e := range found.Entries {
 			if e.Position < c.asOf.Position && !c.has(e.Position) {

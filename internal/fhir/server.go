@@ -52,7 +52,7 @@ type Bridge struct {
 
 // A sharedLog is what the bridge needs of the cluster.
 type sharedLog interface {
-	bridge.NoteLog
+	bridge.LinkLog
 	Scoped() bool
 	PositionAt(context.Context, time.Time) (ledger.Position, error)
 	Read(context.Context, client.Query) iter.Seq2[client.Entry, error]

@@ -53,10 +53,12 @@ func parseVersionID(text string) (_ versionID, ok bool) {
 // An entry is what the bridge keeps of one of a patient's entries. It never changes.
 type entry struct {
 	position ledger.Position
+	key      string
 	hospital string
 	time     time.Time
 	era      uint64 // in which it was looked up
 	isHL7    bool
+	isLink   bool // it is half of a link or of an undo
 	// hasCondition is true of all that a bridge appends.
 	hasCondition bool
 	// isOfItsEra is true of all that a bridge appends too: the version's era is that of the entry's condition.
@@ -146,7 +148,7 @@ func (e *entry) withoutText() *entry {
 // size returns about how many bytes of memory an entry takes.
 func (e *entry) size() int {
 	const fixedBytes, tokenBytes, termsBytes = 300, 48, 600
-	size := fixedBytes
+	size := fixedBytes + len(e.key)
 	if e.version == nil {
 		return size
 	}
@@ -161,12 +163,13 @@ func (e *entry) size() int {
 
 // readEntry does not trust a payload: any hospital's writer can append any bytes under any key.
 func readEntry(e *client.Entry) *entry {
-	v := readVersion(e.Key, e.Payload)
-	return &entry{
-		position: e.Position, hospital: strings.Clone(e.Origin), time: e.Time, hasCondition: e.Condition != nil,
-		isOfItsEra: v != nil && e.Condition != nil && e.Condition.Era == v.versionID.era,
-		isHL7:      hl7.IsMessage(e.Payload), version: v,
+	read := &entry{position: e.Position, key: strings.Clone(e.Key), hospital: strings.Clone(e.Origin), time: e.Time, hasCondition: e.Condition != nil}
+	_, read.isLink = e.LinkHalf()
+	if !read.isLink {
+		read.version, read.isHL7 = readVersion(e.Key, e.Payload), hl7.IsMessage(e.Payload)
+		read.isOfItsEra = read.version != nil && e.Condition != nil && e.Condition.Plain().Era == read.versionID.era
 	}
+	return read
 }
 
 // readVersion returns nil unless some bridge, with some flags, could have written the payload under the key.

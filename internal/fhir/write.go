@@ -78,10 +78,10 @@ func (s *server) apply(ctx context.Context, ch *change, by reader) (_ *entry, ap
 		} else if err != nil || v.next == nil {
 			return v.existing, false, err
 		}
-		receipt, err := s.log.AppendIf(ctx, ch.key, c.asOf, v.next.payload())
+		receipt, err := s.log.AppendIf(ctx, ch.key, c.mark(), v.next.payload())
 		if err == nil {
 			at := time.UnixMilli(int64(receipt.Commit.Proposals[0].Time))
-			e := &entry{position: receipt.Position, hospital: ch.hospital, time: at, isOfItsEra: true, version: v.next}
+			e := &entry{position: receipt.Position, key: ch.key, hospital: ch.hospital, time: at, isOfItsEra: true, version: v.next}
 			s.charts.put(name, c.with(ledger.Mark{Era: c.asOf.Era, Position: e.position + 1}, e.withoutText()))
 			return e, true, nil
 		}
@@ -95,6 +95,7 @@ func (ch *change) chartName() chartName { return chartName{key: ch.key, toJudge:
 
 // decide lets a cached chart lead only to an append, whose condition fails if the chart is stale.
 func (s *server) decide(ctx context.Context, ch *change, cached *chart, by reader) (*chart, verdict, error) {
+	ch.flaws = ch.flawsBy(cached)
 	if cached != nil && len(ch.flaws) == 0 {
 		if v, err := ch.judge(cached, s.ResendWindow); err == nil && v.next != nil {
 			return cached, v, nil
@@ -104,6 +105,7 @@ func (s *server) decide(ctx context.Context, ch *change, cached *chart, by reade
 	if err != nil {
 		return nil, verdict{}, err
 	}
+	ch.flaws = ch.flawsBy(c)
 	v, err := ch.judge(c, s.ResendWindow)
 	if v.existing != nil {
 		if err := s.checkIsCurrent(ctx, ch, by, c, v.existing); err != nil {

@@ -27,7 +27,10 @@ type order struct {
 	key     string
 	digest  *digest
 	since   *condition // the sender's, if any
-	stored  *answer    // in a batch, for a message that is unfit, and is in the log all the same
+	merge   *merge     // in place of a key, in a message that links patients
+	// patientNumber is the same for those messages of a batch that are about one chart.
+	patientNumber int
+	stored        *answer // in a batch, for a message that is unfit, and is in the log all the same
 }
 
 // A slot is shared by the patients whose keys hash to it. No message would be applied twice without it.
@@ -41,10 +44,11 @@ type slot struct {
 type chart struct {
 	key          string
 	ids          []uint64
-	numbers      []tag // on a restored log: of the orders that the messages have a word on
-	undated      bool  // on a restored log: a message's word is unknown
-	cancelled    bool  // one of the messages is a cancellation, so only a lookup can judge a new order
-	mark         ledger.Mark
+	numbers      []tag       // on a restored log: of the orders that the messages have a word on
+	undated      bool        // on a restored log: a message's word is unknown
+	cancelled    bool        // one of the messages is a cancellation, so only a lookup can judge a new order
+	mark         ledger.Mark // with its flag, if the key is linked
+	everLinked   bool
 	completeFrom ledger.Position // it lacks any earlier message
 }
 
@@ -52,7 +56,7 @@ func (c *chart) add(id uint64, d *digest) {
 	c.ids = append(c.ids, id)
 	c.cancelled = c.cancelled || d.cancels()
 	switch {
-	case c.mark.Era == 0 || d.code == administration:
+	case c.mark.Plain().Era == 0 || d.code == administration:
 	case d.word == nil:
 		c.undated = true
 	default:
@@ -65,7 +69,7 @@ func (c *chart) add(id uint64, d *digest) {
 // mayOvertake reports whether only a lookup can tell an order from an orphan.
 func (c *chart) mayOvertake(o order) bool {
 	has := func(n orderNumber) bool { return n.id != 0 && slices.Contains(c.numbers, n.id) }
-	return o.mayBeOrphan(c.mark.Era) &&
+	return o.mayBeOrphan(c.mark.Plain().Era) &&
 		(c.undated || slices.ContainsFunc(o.digest.word.instructions, func(i instruction) bool { return has(i.placer) || has(i.filler) }))
 }
 
@@ -91,12 +95,10 @@ func (s *server) check(payload []byte) (order, *answer) {
 		return unfit(codeDataType, "ISO 2022's Korean and Chinese forms are not taken: send UTF-8, with UNICODE UTF-8 in MSH-18")
 	case !ValidType(m.code()) && !isASCII(m[0]):
 		return unfit(codeDataType, "MSH-9 holds no type, so the header may have been cut inside a character: MSH-18 must name its character set")
-	case m.has("MRG", payload):
-		s.Metrics.merges.Inc()
-		return unfit(codeType, "merges (MRG) are not taken, because an entry has one patient for good: "+
-			"if the shared identifier changes, cancel the open orders under the old one, and order them again under the survivor")
-	case !slices.Contains(inboundTypes, m.code()):
-		return unfit(codeType, "MSH-9 must be one of %s", strings.Join(inboundTypes, ", "))
+	case m.has("MRG", payload) && !m.isMerge():
+		return unfit(codeType, "merges (MRG) are taken only as ADT^A40 or ADT^A47")
+	case !slices.Contains(inboundTypes, m.code()) && !m.isMerge():
+		return unfit(codeType, "MSH-9 must be one of %s, or an ADT with A40, A47, A24 or A37", strings.Join(inboundTypes, ", "))
 	case m.header(mshControlID) == "":
 		return unfit(codeMissing, "MSH-10 has no control id")
 	case m.training() && !s.AllowTraining:
@@ -111,6 +113,15 @@ func (s *server) check(payload []byte) (order, *answer) {
 		return unfit(codeSegment, "a line after a line feed may be a segment or part of a field: end every segment with a carriage return, and escape the line feeds in fields")
 	}
 	var err error
+	if m.isMerge() {
+		if slices.ContainsFunc(m, meantAsCondition) {
+			return unfit(codeSegment, "a merge takes no condition (ZKC)")
+		} else if o.merge, err = s.mergeIn(m); err != nil {
+			return unfit(codeMissing, "%v", err)
+		}
+		o.digest = &digest{text: fingerprintOf(m.unstamped()...)} // it has no word on any order
+		return o, nil
+	}
 	o.key, err = m.patient(s.Authority, s.IdentifierType)
 	if err != nil {
 		return unfit(codeMissing, "%v", err)
@@ -140,6 +151,9 @@ func (s *server) mayBeCutShort(m message, payload []byte) bool {
 
 // take appends an order, unless it is a resend or its condition fails. After an error, it may or may not be in the log.
 func (s *server) take(ctx context.Context, o order) (answer, error) {
+	if o.merge != nil {
+		return s.takeMerge(ctx, o)
+	}
 	ctx, cancel := s.timed(ctx)
 	defer cancel()
 	slot, err := s.lockSlot(ctx, o)
@@ -194,9 +208,9 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 		if a, err := s.answerByHistory(ctx, o, history); err != nil {
 			return answer{}, err
 		} else if a != nil {
-			return *a, nil
+			return s.outlastUndo(ctx, o, history, *a)
 		}
-		known = &chart{key: strings.Clone(o.key), mark: history.asOf, completeFrom: history.completeFrom}
+		known = &chart{key: strings.Clone(o.key), mark: history.mark(), everLinked: history.links.Changed > 0, completeFrom: history.completeFrom}
 		for _, e := range history.entries {
 			if e.digest != nil {
 				known.add(maphash.Comparable(s.seed, e.digest.id), e.digest)
@@ -222,7 +236,7 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	if len(known.ids)+len(known.numbers) <= maxChartIDs {
 		slot.last = known
 	}
-	return accept("appended", known.mark.Era, position, s.index.Hospital()), nil
+	return accept("appended", o.markEra(known.mark.Plain().Era), position, s.index.Hospital()), nil
 }
 
 // olderThanIndex cannot be AE, since the first copy may be in the log.
@@ -327,9 +341,12 @@ func (s *server) lookup(ctx context.Context, index keyIndex, o order) (*history,
 	if covered.completeFrom > o.since.from() {
 		history.completeFrom = max(history.completeFrom, covered.completeFrom)
 	}
+	if covered.links.Changed > 0 {
+		history.learnLinksFrom(covered)
+	}
 	winner := slices.IndexFunc(covered.entries, o.since.failedBy)
 	if winner < 0 {
-		history.asOf = covered.asOf // the condition is known to hold no further
+		history.asOf, history.links = covered.asOf, covered.links // the condition is known to hold no further
 	} else {
 		history.entries = slices.Insert(history.entries, 0, covered.entries[winner])
 	}
@@ -352,7 +369,7 @@ func (o order) judge(history *history, window ledger.Position) (_ answer, decide
 	era := history.asOf.Era
 	end := history.asOf.Position
 	if first := o.firstCopy(history); first != nil {
-		return accept("already appended", era, first.position, first.origin), true
+		return accept("already appended", o.markEra(era), first.position, first.origin), true
 	}
 	var clash *earlier
 	for i, e := range history.entries {
@@ -376,23 +393,27 @@ func (o order) judge(history *history, window ledger.Position) (_ answer, decide
 		return a, true
 	case o.since == nil:
 		return o.judgeByOldCancellation(history, seen)
-	case o.since.Era != era && o.since.Position > 0: // "no entry at all" means the same in every era
+	case o.since.Plain().Era != era && o.since.Position > 0: // "no entry at all" means the same in every era
 		return refuse(codeLocked, "the condition failed: ZKC-1 is of another era, and the log is in era %d: look the patient up again", era), true
 	case o.since.Position > history.asOf.Position:
 		return markBeyond, true
+	case history.links.Linked() && o.since.Flags() != ledger.WholeChart && o.since.Position >= history.links.Changed:
+		return halfAChart, true
 	}
 	for _, e := range history.entries {
 		if !o.since.failedBy(e) {
 			continue
 		}
 		why := "came first"
-		if e.position < o.since.Position && e.origin != "" && !e.isHL7 {
+		if e.isLink {
+			why = "is of a link or an undo, and came first: look the patient up"
+		} else if e.position < o.since.Position && e.origin != "" && !e.isHL7 {
 			why = "is no HL7 message, and no delivered mark covers that, even if it came as a document: take a mark from kestrel lookup"
 		} else if e.position < o.since.Position {
 			why = "was never delivered with that mark: look the patient up"
 		}
 		a := refuse(codeLocked, "the condition failed: the entry at position %d, from %s, %s", e.position, cmp.Or(e.origin, "another hospital"), why)
-		a.segment = placeSegment("ZKW", era, e.position, e.origin)
+		a.segment = placeSegment("ZKW", o.markEra(era), e.position, e.origin)
 		return a, true
 	}
 	if o.since.from() < history.completeFrom { // a bridge whose index went further back may have found that it holds
@@ -430,6 +451,17 @@ func (o order) firstCopy(history *history) *earlier {
 		}
 	}
 	return nil
+}
+
+// halfAChart is final, since an undo would fail the mark too.
+var halfAChart = refuse(codeLocked, "the condition failed: the patient is linked to another identifier, and ZKC-1 does not cover that one: take a mark from kestrel lookup")
+
+// markEra returns the era of the marks in an order's answer. They cover a linked chart only if the order's own did.
+func (o order) markEra(era uint64) uint64 {
+	if o.since == nil {
+		return era
+	}
+	return ledger.Mark{Era: era}.With(o.since.Flags()).Era
 }
 
 func accept(how string, era uint64, position ledger.Position, origin string) answer {

@@ -143,6 +143,16 @@ func (s *server) answerBatch(ctx context.Context, logger *slog.Logger, frame []b
 
 // takeBatch answers each message, given the answers of the last ones. It fails if an order may have to wait, and the log has no note of that.
 func (s *server) takeBatch(ctx context.Context, orders []order, answersOfLast []answer) ([]answer, error) {
+	if err := s.namePatients(ctx, orders); err != nil {
+		if mayNeedHold(orders) {
+			return nil, err
+		}
+		answers := slices.Repeat([]answer{untried}, len(orders)-len(answersOfLast))
+		if len(answers) > 0 {
+			answers[0] = s.answerError(err)
+		}
+		return append(answers, answersOfLast...), nil
+	}
 	if err := s.holdBehindMisdirected(ctx, orders); err != nil {
 		return nil, err
 	}
@@ -153,6 +163,12 @@ func (s *server) takeBatch(ctx context.Context, orders []order, answersOfLast []
 		return s.settle(ctx, o)
 	}), answersOfLast...)
 	return answers, s.holdReplacements(ctx, orders, answers)
+}
+
+// mayNeedHold reports whether a new order follows a cancellation.
+func mayNeedHold(orders []order) bool {
+	first := slices.IndexFunc(orders, func(o order) bool { return o.cancels() })
+	return first >= 0 && slices.ContainsFunc(orders[first+1:], func(o order) bool { return o.digest != nil && o.digest.places() })
 }
 
 // checkBatch refuses each unfit message, and holds back all after the first: its patient may be unknown, so any of those might depend on it.
@@ -200,7 +216,7 @@ func settleBatch(orders []order, settle func(order) answer) []answer {
 	var logFailed atomic.Bool
 	var patients errgroup.Group
 	patients.SetLimit(batchPatientsAtOnce)
-	for _, indexes := range byPatient(len(orders), func(i int) string { return orders[i].key }) {
+	for _, indexes := range byPatient(len(orders), func(i int) int { return orders[i].patientNumber }) {
 		patients.Go(func() error {
 			refused := 0 // the number, from 1, of the patient's message that was refused
 			for _, i := range indexes {
@@ -228,8 +244,8 @@ func settleBatch(orders []order, settle func(order) answer) []answer {
 }
 
 // byPatient sorts the indexes of some messages into a list for each patient. Both levels keep the messages' order.
-func byPatient(messages int, patient func(index int) string) (lists [][]int) {
-	listOf := map[string]int{}
+func byPatient[P comparable](messages int, patient func(index int) P) (lists [][]int) {
+	listOf := map[P]int{}
 	for i := range messages {
 		list, known := listOf[patient(i)]
 		if !known {

@@ -45,7 +45,8 @@ func parseCondition(text string) (_ condition, ok bool) {
 	mark, _ := ledger.ParseMark(piece(rest, "-", 0))
 	shownFrom, _ := strconv.ParseUint(piece(rest, "-", 1), 10, 64)
 	c := condition{Mark: mark, delivered: rest != text, shownFrom: ledger.Position(shownFrom), scoped: strings.HasPrefix(text, "S")}
-	return c, c.String() == text
+	flags := mark.Flags()
+	return c, c.String() == text && (flags == 0 || flags == ledger.WholeChart && !c.delivered)
 }
 
 // from returns the first position that may hold an entry which fails the condition.
@@ -58,7 +59,7 @@ func (c condition) from() ledger.Position {
 
 // failedBy reports whether the sender has not seen an entry of the patient.
 func (c condition) failedBy(e earlier) bool {
-	return e.position >= c.Position || e.position < c.shownFrom || c.delivered && !e.isHL7
+	return e.position >= c.Position || e.position < c.shownFrom || c.delivered && !e.isHL7 && !e.isLink
 }
 
 // lookup returns the options of a lookup that ends at an entry which fails the condition.
@@ -69,7 +70,8 @@ func (c condition) lookup() client.LookupOptions {
 	}
 	options.UntilBrief = func(b client.Brief) bool { return c.failedBy(earlier{position: b.Position, isHL7: len(b.Digest) > 0}) }
 	options.Until = func(e client.Entry) bool {
-		return options.UntilBrief(client.Brief{Position: e.Position, Digest: Digest(e.Payload, false)})
+		_, isHalf := e.LinkHalf()
+		return c.failedBy(earlier{position: e.Position, isHL7: IsMessage(e.Payload), isLink: isHalf})
 	}
 	return options
 }
@@ -82,7 +84,7 @@ func (m message) condition() (*condition, error) {
 	}
 	c, ok := parseCondition(piece(segments[0], "|", 1))
 	if !ok || len(segments) > 1 || piece(segments[0], "|", 0) != "ZKC" {
-		return nil, errors.New("there must be one ZKC segment, and ZKC-1 must be a mark: POSITION, ERA:POSITION, or the whole of a delivered one")
+		return nil, errors.New("there must be one ZKC segment, and ZKC-1 must be a mark: POSITION or ERA:POSITION, with the L that a lookup may give, or the whole of a delivered one")
 	}
 	return &c, nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -25,6 +26,7 @@ type consumption struct {
 	unanswered sync.Map           // the positions of the messages whose last try met silence
 	sinks      atomic.Int32       // that are open
 	skipped    []string           // ids
+	keys       []string           // if any, the only ones that the filter chooses
 	former     *formerCursor      // nil unless CursorFile can be read
 }
 
@@ -32,7 +34,7 @@ type consumption struct {
 // The config's filter chooses hospitals and keys. If the consumer is new and CursorFile is set, it goes on from that cursor.
 func (out Outbound) Consume(ctx context.Context, config consumer.Config) error {
 	c := &consumption{delivery: delivery{Outbound: out, byOrigin: len(config.Filter.Origins) > 0}, idle: make(chan *listenerConn, max(out.Connections, 1))}
-	c.skipped = config.Filter.Skip
+	c.skipped, c.keys = config.Filter.Skip, config.Filter.Keys
 	for range cap(c.idle) {
 		c.idle <- &listenerConn{dial: out.Dial, reconnect: out.Reconnect}
 	}
@@ -52,6 +54,9 @@ func (out Outbound) Consume(ctx context.Context, config consumer.Config) error {
 	}
 	config.Filter.Label = fmt.Sprintf("hl7 %q %q", sorted(out.Types), sorted(out.Addressees))
 	config.Filter.Match = func(e *client.Entry) bool {
+		if half, isHalf := e.LinkHalf(); isHalf { // both halves, so that each key waits for the other
+			return c.choosesLink(e, half)
+		}
 		m, _ := c.wanted(e)
 		return m != nil
 	}
@@ -104,7 +109,15 @@ func (s shardSink) Close() {
 }
 
 func (c *consumption) send(ctx context.Context, lease consumer.Lease, e *client.Entry) error {
-	return c.sendInTurn(ctx, e.Position, c.textOf(lease, e), lease.Check)
+	link, isHalf := lease.Link(e)
+	if !isHalf {
+		return c.sendInTurn(ctx, e.Position, c.textOf(lease, e), lease.Check)
+	}
+	text, wanted := c.linkText(e, link, func(key string) bool { return len(c.keys) == 0 || slices.Contains(c.keys, key) })
+	if !wanted {
+		return nil
+	}
+	return c.sendInTurn(ctx, e.Position, text, lease.Check)
 }
 
 // textOf gives a mark that covers no skipped entry, since an id does not say whose that is.

@@ -167,8 +167,17 @@ func EarlierDigest(stored []byte) []byte {
 // A history is some of a patient's entries, as in a [client.History].
 type history struct {
 	entries      []earlier
-	asOf         ledger.Mark
+	asOf         ledger.Mark // with no flag
 	completeFrom ledger.Position
+	links        client.Chart // whose keys the entries are of
+}
+
+// mark returns the condition of an append that the history has let in.
+func (h *history) mark() ledger.Mark {
+	if h.links.Linked() {
+		return h.asOf.With(ledger.WholeChart)
+	}
+	return h.asOf
 }
 
 // An earlier is what the bridge knows of an entry.
@@ -176,15 +185,20 @@ type earlier struct {
 	position ledger.Position
 	origin   string
 	isHL7    bool
+	isLink   bool    // it is half of a link or of an undo; a brief does not show that
 	digest   *digest // nil unless it is a message of the bridge's own hospital
 	proved   bool    // the bridge has verified its receipt; otherwise it has the word of its hospital's node
 }
 
 // summarize reduces a lookup's entries and briefs to one list. It keeps nothing that may be part of something much larger.
 func summarize(found *client.History, hospital string) (history, error) {
-	h := history{asOf: found.AsOf, completeFrom: found.CompleteFrom}
+	h := history{asOf: found.AsOf.Plain(), completeFrom: found.CompleteFrom, links: found.Chart}
 	briefs := slices.Clone(found.Briefs)
 	for _, e := range found.Entries {
+		if _, isHalf := e.LinkHalf(); isHalf { // whatever its payload
+			h.entries = append(h.entries, earlier{position: e.Position, origin: strings.Clone(e.Origin), isLink: true, proved: true})
+			continue
+		}
 		briefs = append(briefs, client.Brief{Position: e.Position, Origin: e.Origin, Digest: Digest(e.Payload, e.Origin == hospital)})
 	}
 	for i, b := range briefs {

@@ -82,7 +82,7 @@ func (s *server) mayRepeat(ctx context.Context, o order, history *history, posit
 	if i := slices.IndexFunc(history.entries, func(e earlier) bool { return e.position == position && e.digest != nil }); i >= 0 {
 		return mayBe(history.entries[i].digest.class()), nil
 	}
-	found, err := s.index.Lookup(ctx, o.key, client.LookupOptions{From: position, Before: position + 1, OwnWord: true, Briefs: client.BriefDigests})
+	found, err := s.index.Lookup(ctx, o.key, client.LookupOptions{From: position, Before: position + 1, OwnWord: true, Briefs: client.BriefDigests, AcrossLinks: true, ChartAt: history.asOf.Position})
 	if errors.As(err, new(*client.ScopeError)) { // only a read shows whether it was delivered
 		return true, nil
 	} else if err != nil {

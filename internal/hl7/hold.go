@@ -42,7 +42,7 @@ func (s *server) holdReplacements(ctx context.Context, orders []order, answers [
 			continue
 		}
 		if len(missing) > 0 && answers[i].unsettled() && o.digest != nil && o.digest.places() {
-			if err := s.noteHold(ctx, o, missing); err != nil {
+			if err := s.noteHold(ctx, o, orders, missing); err != nil {
 				return err
 			}
 		}
@@ -68,7 +68,7 @@ type missingCancellation struct {
 
 // holdOf returns those cancellations that are of an order's patient. One with no key is hers by its identifiers or, if they do not tell, if it cancels an order of hers.
 // A refused one may have a wrong number too. So its identifiers tell that it is another's only if that patient has the order.
-func (s *server) holdOf(ctx context.Context, o order, missing []missingCancellation) (h hold, _ error) {
+func (s *server) holdOf(ctx context.Context, o order, batch []order, missing []missingCancellation) (h hold, _ error) {
 	patient := o.looseIDs()
 	lookUp := sync.OnceValues(func() (*history, error) {
 		ctx, cancel := s.timed(ctx)
@@ -79,7 +79,8 @@ func (s *server) holdOf(ctx context.Context, o order, missing []missingCancellat
 		if c.key == o.key && c.digest.id == o.digest.id { // it would wait for itself
 			continue
 		}
-		isHers, isAnothers := c.key == o.key, c.key != o.key
+		isHers := o.isOfPatient(c.key, batch)
+		isAnothers := !isHers
 		if c.key == "" {
 			isHers, isAnothers = compareIDs(c.patient, patient)
 		}
@@ -88,14 +89,19 @@ func (s *server) holdOf(ctx context.Context, o order, missing []missingCancellat
 			if err != nil {
 				return nil, err
 			}
-			isHers = history.placesAnyOf(c.digest)
+			if history.links.Has(c.key) { // an unfit cancellation's chart has not been looked up
+				isHers, isAnothers = true, false
+			} else {
+				isHers = history.placesAnyOf(c.digest)
+			}
 		}
 		if isHers && isAnothers {
 			owner, err := c.owner()
 			if err != nil {
 				return nil, err
 			}
-			isHers = owner == "" || owner == o.key
+			history, _ := lookUp() // it has succeeded
+			isHers = owner == "" || owner == o.key || history.links.Has(owner)
 		}
 		if isHers && len(h) < maxAwaited {
 			h = append(h, *c.digest)
@@ -104,8 +110,8 @@ func (s *server) holdOf(ctx context.Context, o order, missing []missingCancellat
 	return h, nil
 }
 
-func (s *server) noteHold(ctx context.Context, o order, missing []missingCancellation) error {
-	h, err := s.holdOf(ctx, o, missing)
+func (s *server) noteHold(ctx context.Context, o order, batch []order, missing []missingCancellation) error {
+	h, err := s.holdOf(ctx, o, batch, missing)
 	if err != nil {
 		return err
 	}

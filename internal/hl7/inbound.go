@@ -50,9 +50,11 @@ type server struct {
 	index    keyIndex
 	notes    bridge.Notes
 	reach    bridge.Reach
+	linker   bridge.Linker
 	scoped   bool // the client's key is
 	appendIf func(context.Context, order, ledger.Mark) (ledger.Position, error)
 	entryAt  func(context.Context, ledger.Position) (*client.Entry, error) // verified
+	linkAt   func(context.Context, ledger.Position) (*client.Link, error)  // nil if that entry is no link's
 	restore  restore
 
 	stop     context.CancelCauseFunc
@@ -68,11 +70,13 @@ func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 	serving, stop := context.WithCancelCause(ctx)
 	s := &server{Inbound: in, stop: stop, appender: bridge.NewAppender(in.Client, maxConnections*batchPatientsAtOnce), seed: maphash.MakeSeed()}
 	s.index = in.Client
-	s.notes = bridge.Notes{Log: bridge.Cluster{Client: in.Client, Appender: s.appender}, Window: in.ResendWindow}
+	s.linker.Log = bridge.Cluster{Client: in.Client, Appender: s.appender}
+	s.notes = bridge.Notes{Log: s.linker.Log, Window: in.ResendWindow}
 	s.scoped = in.Client != nil && in.Client.Scoped()
 	s.reach.PositionAt = in.Client.PositionAt
 	s.appendIf = s.appendByWriter
 	s.entryAt = s.readEntry
+	s.linkAt = s.readLinkAt
 	s.restore.survived = func() ledger.Position { return in.Client.MostSurvived(0) }
 	s.restore.eraBegins = in.Client.EraBegins
 	s.restore.positionAt = in.Client.PositionAt
@@ -222,6 +226,9 @@ func (s *server) answerFrame(ctx context.Context, logger *slog.Logger, payload [
 // ack counts an answer, and returns its acknowledgement.
 func (s *server) ack(logger *slog.Logger, m message, a answer) string {
 	s.Metrics.answers.WithLabelValues(a.status).Inc()
+	if a.status == "AE" && (m.isMerge() || len(m.segments("MRG")) > 0) {
+		s.Metrics.merges.Inc()
+	}
 	if a.status != "AA" {
 		logger.Warn("a message was not accepted", "status", a.status, "why", a.text)
 	}

@@ -97,10 +97,6 @@ func TestKnownBugBig5IsMisreadUnlessItIsNamed(t *testing.T) {
 	expectKnown(t, new(lateLog).bridge().statuses(t, sent) == "AE", "the order is refused")
 }
 
-func TestKnownBugAMergeIsRefused(t *testing.T) {
-	expectKnown(t, strings.Contains(resend(t, new(lateLog).bridge(), anOrder+"MRG|900\r", 1), "|AE|17|merges"), "the merge is refused")
-}
-
 func TestKnownBugOneRefusedMessageStopsAFeed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &fussyListener{refused: "ann"}

@@ -29,7 +29,7 @@ func NewMetrics() *Metrics {
 		m.answers.WithLabelValues(status) // so that a rate sees the first one
 	}
 	m.merges = promauto.With(m.registry).NewCounter(
-		prometheus.CounterOpts{Name: "kestrel_hl7_merges_refused_total", Help: "Merges of patients that were refused, and need a person."})
+		prometheus.CounterOpts{Name: "kestrel_hl7_merges_refused_total", Help: "Merges of patients, and undos, that were refused, and need a person."})
 	return m
 }
 

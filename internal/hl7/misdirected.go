@@ -29,14 +29,14 @@ func (s *server) holdBehindMisdirected(ctx context.Context, orders []order) erro
 	return forEachOrder(ctx, orders, func(i int, o order) error {
 		var h hold
 		for j, c := range orders[:i] {
-			if !ownerless[j] || c.key == o.key || !o.digest.places() {
+			if !ownerless[j] || c.patientNumber == o.patientNumber || !o.digest.places() {
 				continue
 			}
 			history, err := histories[o.key]()
 			if err != nil {
 				return err
 			}
-			if history.followedBy(orders[:i], o.key).hasOpenAnyOf(c.digest) && len(h) < maxAwaited {
+			if history.followedBy(orders[:i], o).hasOpenAnyOf(c.digest) && len(h) < maxAwaited {
 				h = append(h, *c.digest)
 			}
 		}
@@ -48,13 +48,13 @@ func (s *server) holdBehindMisdirected(ctx context.Context, orders []order) erro
 func ownerlessCancellations(ctx context.Context, orders []order, histories map[string]func() (*history, error)) ([]bool, error) {
 	ownerless := make([]bool, len(orders))
 	return ownerless, forEachOrder(ctx, orders, func(i int, c order) error {
-		isAnothersOrder := func(o order) bool { return o.digest != nil && o.key != c.key && o.digest.places() }
+		isAnothersOrder := func(o order) bool { return o.digest != nil && o.patientNumber != c.patientNumber && o.digest.places() }
 		if !c.digest.cancels() || !slices.ContainsFunc(orders[i+1:], isAnothersOrder) {
 			return nil
 		}
 		history, err := histories[c.key]()
 		if err == nil {
-			ownerless[i] = !history.followedBy(orders[:i], c.key).placesAnyOf(c.digest)
+			ownerless[i] = !history.followedBy(orders[:i], c).placesAnyOf(c.digest)
 		}
 		return err
 	})
@@ -79,10 +79,10 @@ func forEachOrder(ctx context.Context, orders []order, visit func(index int, o o
 }
 
 // followedBy returns a patient's history with her messages of a batch added, as if they had landed.
-func (h *history) followedBy(orders []order, key string) *history {
+func (h *history) followedBy(orders []order, hers order) *history {
 	longer := &history{entries: slices.Clip(h.entries)}
 	for _, o := range orders {
-		if o.key == key && o.digest != nil {
+		if o.patientNumber == hers.patientNumber && o.digest != nil {
 			longer.entries = append(longer.entries, earlier{digest: o.digest})
 		}
 	}

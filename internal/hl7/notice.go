@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/bridge"
 )
 
 // A FHIR resource may order or cancel a drug, and a listener must not miss that. It is not translated, since a dose that is mapped
@@ -34,7 +33,7 @@ func isNotice(m message) bool {
 func (out Outbound) notice(e *client.Entry) []byte {
 	payload := bytes.TrimPrefix(e.Payload, []byte(byteOrderMark))
 	var resource struct{ ResourceType, ID, Status string }
-	if !bytes.Contains(payload, []byte(`"resourceType"`)) || bridge.CheckKey(e.Key) != nil || json.Unmarshal(payload, &resource) != nil {
+	if !bytes.Contains(payload, []byte(`"resourceType"`)) || !isPatientKey(e.Key) || json.Unmarshal(payload, &resource) != nil {
 		return nil
 	}
 	kind := resource.ResourceType

@@ -146,7 +146,9 @@ func TestLimitAnOrphanWithOnlyNewTimesIsTakenForANewMessage(t *testing.T) {
 // Without some bound, a restored log would refuse for ever each change by CA and NW that has waited in a queue.
 func TestLimitAnOrphanFromAWeekIntoTheNewEraIsTakenForANewMessage(t *testing.T) {
 	s := new(restoredLog).bridge()
-	late := func(id int, spec string) string { return strings.Replace(writtenAt(id, spec), "20270104", "20270113", 1) }
+	late := func(id int, spec string) string {
+		return strings.Replace(writtenAt(id, spec), "20270104", "20270113", 1)
+	}
 	s.wants(t, late(1, "1100 ORC|NW|7"), "AA")
 	s.wants(t, late(2, "1130 ORC|CA|7"), "AA")
 	var broken error

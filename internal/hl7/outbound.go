@@ -270,10 +270,12 @@ func (d *delivery) follow(ctx context.Context) error {
 			return err
 		}
 		after := e.Landmark()
-		text, wanted := d.choose(&e)
-		if wanted {
+		name, text, err := d.prepare(ctx, &e)
+		if err != nil {
+			return err
+		} else if text != "" {
 			select {
-			case d.queue <- outgoing{e.Position, fileName(&e), text, *d.readTo.Load(), after}:
+			case d.queue <- outgoing{e.Position, name, text, *d.readTo.Load(), after}:
 			case <-ctx.Done():
 				return ctx.Err()
 			}
@@ -283,7 +285,31 @@ func (d *delivery) follow(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// choose returns the text to send for an entry, if it is wanted.
+// prepare returns the text to send for an entry, if it is wanted, and the name of its file.
+func (d *delivery) prepare(ctx context.Context, e *client.Entry) (name, text string, _ error) {
+	half, isHalf := e.LinkHalf()
+	if !isHalf {
+		text, wanted := d.choose(e)
+		if !wanted {
+			return "", "", nil
+		}
+		return fileName(e), text, nil
+	} else if !d.choosesLink(e, half) {
+		return "", "", nil
+	}
+	link, err := d.Client.ReadLink(ctx, *e)
+	if err != nil {
+		return "", "", err
+	}
+	text, _ = d.linkText(e, link, func(key string) bool { return d.Key == "" || d.Key == key })
+	return linkFileName(e, link), text, nil
+}
+
+func (out Outbound) choosesEntry(e *client.Entry) bool {
+	return (out.Origin == "" || e.Origin == out.Origin) && (out.Key == "" || e.Key == out.Key) && !consumer.IsRecord(e)
+}
+
+// choose returns the text to send for an entry that is no link's, if it is wanted.
 func (d *delivery) choose(e *client.Entry) (text string, wanted bool) {
 	m, payload := d.wanted(e)
 	switch {
@@ -297,7 +323,7 @@ func (d *delivery) choose(e *client.Entry) (text string, wanted bool) {
 
 // wanted returns an entry's message and its bytes, or nil if it is not to be delivered.
 func (d *delivery) wanted(e *client.Entry) (message, []byte) {
-	if d.Origin != "" && e.Origin != d.Origin || d.Key != "" && e.Key != d.Key || consumer.IsRecord(e) {
+	if !d.choosesEntry(e) {
 		return nil, nil
 	}
 	payload := bytes.TrimPrefix(e.Payload, []byte(byteOrderMark))
@@ -365,7 +391,8 @@ func (d *delivery) retryWaiting(ctx context.Context) error {
 		if !d.ByPatient && (len(stuck) > 0 || d.undelivered.givenUp.Load() > 0) {
 			break
 		}
-		if stuck[patientOf(name)] || d.undelivered.behindGivenUp(name) {
+		if hasPatientIn(stuck, name) || d.undelivered.behindGivenUp(name) {
+			addPatients(stuck, name) // a link that waits for one of its patients holds up the other too
 			continue
 		}
 		taken, err := d.retryOne(ctx, name)
@@ -377,7 +404,7 @@ func (d *delivery) retryWaiting(ctx context.Context) error {
 			return err
 		}
 		if !taken {
-			stuck[patientOf(name)] = true
+			addPatients(stuck, name)
 			failures[name] = d.failures[name]
 		}
 	}

@@ -51,6 +51,7 @@ type keptLookup struct {
 func (s *server) resume(ctx context.Context, index keyIndex, key string, options client.LookupOptions, needed ledger.Position) (*history, error) {
 	id := lookupID{key, options.Origin, options.Briefs, options.User != ""}
 	from := options.From
+	options.AcrossLinks = true
 	before := s.kept.find(id, from)
 	if before != nil {
 		options.From = before.history.asOf.Position
@@ -69,13 +70,18 @@ func (s *server) resume(ctx context.Context, index keyIndex, key string, options
 		return nil, err
 	}
 
+	if before != nil && rest.Chart.Changed != before.history.links.Changed { // what is kept may be of other keys
+		s.kept.forget(id)
+		options.From = from
+		return s.resume(ctx, index, key, options, needed)
+	}
 	summary, unreadable := summarize(rest, index.Hospital())
 	if unreadable != nil {
 		return nil, unreadable
 	}
 	read := keptLookup{id: id, from: from, history: summary}
 	if before != nil {
-		if was := before.history.asOf; rest.AsOf.Era != was.Era || rest.AsOf.Position < was.Position {
+		if was := before.history.asOf; summary.asOf.Era != was.Era || rest.AsOf.Position < was.Position {
 			s.kept.forget(id)
 			return nil, client.ErrUnavailable
 		}

@@ -24,6 +24,10 @@ func (s *server) lookUpCondition(ctx context.Context, index keyIndex, o order) (
 		options.Purpose = recordable("to judge the condition of HL7 message " + o.header(mshControlID))
 	}
 	covered, err := s.resume(ctx, index, o.key, options, options.From)
+	if err == nil && o.since.delivered && covered.links.Changed > 0 && !covered.links.Linked() { // only the entries show which were of its links
+		options.Briefs = 0
+		covered, err = s.resume(ctx, index, o.key, options, options.From)
+	}
 	if outside, ok := errors.AsType[*client.ScopeError](err); ok && o.since.scoped {
 		return &history{entries: []earlier{{position: outside.Position}}}, nil
 	}

@@ -174,12 +174,17 @@ func (d *delivery) saveCursor() error {
 	return nil
 }
 
-// deliverByPatient gives all of one patient's messages to one connection, in order.
+// deliverByPatient gives all of one patient's messages to one connection, in order. A link in the group makes its two patients one.
 func (d *delivery) deliverByPatient(ctx context.Context, group []outgoing) error {
 	if len(group) == 1 { // which needs no goroutine
 		return d.deliver(ctx, &d.listeners[0], group[0])
 	}
-	patients := byPatient(len(group), func(i int) string { return patientOf(group[i].name) })
+	names := make([][]string, len(group))
+	for i, m := range group {
+		names[i] = patientsOf(m.name)
+	}
+	firsts := firstsOfOverlapping(names)
+	patients := byPatient(len(group), func(i int) int { return firsts[i] })
 	idle := make(chan *listenerConn, len(d.listeners))
 	for i := range d.listeners {
 		idle <- &d.listeners[i]
@@ -237,7 +242,7 @@ func (d *delivery) deliver(ctx context.Context, listener *listenerConn, m outgoi
 func (d *delivery) holdBehindEarlier(m outgoing) (held bool, _ error) {
 	d.groupMu.Lock()
 	defer d.groupMu.Unlock()
-	if !d.undelivered.patients[patientOf(m.name)] {
+	if !hasPatientIn(d.undelivered.patients, m.name) {
 		return false, nil
 	}
 	return true, d.undelivered.add(m.name, m.text)

@@ -3,6 +3,7 @@ package hl7
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
@@ -18,6 +19,7 @@ import (
 
 // undelivered is the two folders of messages that the listener has not taken. A person may move or remove their files at any time.
 // Each file is one message, exactly as it is sent. Its name is POSITION-PATIENT.hl7, so names sort in the log's order.
+// A link has two patients, with a plus between them.
 type undelivered struct {
 	waitingDir, givenUpDir string
 	unshown                unshown
@@ -51,8 +53,31 @@ func (u *undelivered) sync() error {
 
 // fileName hashes the key, which may hold any character.
 func fileName(e *client.Entry) string {
-	hash := sha256.Sum256([]byte(e.Key))
-	return fmt.Sprintf("%016d-%x.hl7", e.Position, hash[:16])
+	return fmt.Sprintf("%016d-%s.hl7", e.Position, hashed(e.Key))
+}
+
+func linkFileName(e *client.Entry, link client.Link) string {
+	return fmt.Sprintf("%016d-%s+%s.hl7", e.Position, hashed(link.Old), hashed(link.Survivor))
+}
+
+func hashed(key string) string {
+	hash := sha256.Sum256([]byte(key))
+	return hex.EncodeToString(hash[:16])
+}
+
+// patientsOf returns a message's patient, or a link's two.
+func patientsOf(name string) []string {
+	return strings.Split(strings.TrimSuffix(patientOf(name), ".hl7"), "+")
+}
+
+func hasPatientIn(set map[string]bool, name string) bool {
+	return slices.ContainsFunc(patientsOf(name), func(patient string) bool { return set[patient] })
+}
+
+func addPatients(set map[string]bool, name string) {
+	for _, patient := range patientsOf(name) {
+		set[patient] = true
+	}
 }
 
 func positionOf(name string) string { return cmp.Or(strings.TrimLeft(piece(name, "-", 0), "0"), "0") }
@@ -77,13 +102,14 @@ func (u *undelivered) scan() ([]string, error) {
 	u.patients = map[string]bool{}
 	u.firstGivenUp = map[string]string{}
 	for _, name := range slices.Concat(before, givenUp) {
-		patient := patientOf(name)
-		u.patients[patient] = true
-		u.firstGivenUp[patient] = min(name, cmp.Or(u.firstGivenUp[patient], name))
+		for _, patient := range patientsOf(name) {
+			u.patients[patient] = true
+			u.firstGivenUp[patient] = min(name, cmp.Or(u.firstGivenUp[patient], name))
+		}
 	}
 	retrying := uint64(0)
 	for _, name := range waiting {
-		u.patients[patientOf(name)] = true
+		addPatients(u.patients, name)
 		if !u.behindGivenUp(name) {
 			retrying++
 		}
@@ -96,8 +122,10 @@ func (u *undelivered) scan() ([]string, error) {
 
 // behindGivenUp reports whether a message must wait for a person to settle an earlier one of its patient.
 func (u *undelivered) behindGivenUp(name string) bool {
-	first, found := u.firstGivenUp[patientOf(name)]
-	return found && first < name
+	return slices.ContainsFunc(patientsOf(name), func(patient string) bool {
+		first, found := u.firstGivenUp[patient]
+		return found && first < name
+	})
 }
 
 // countFrom returns how many messages in the two folders are at or after a position.
@@ -128,7 +156,7 @@ func (u *undelivered) add(name, text string) error {
 	if err := u.unshown.add(name); err != nil {
 		return err
 	}
-	u.patients[patientOf(name)] = true
+	addPatients(u.patients, name)
 	u.waiting.Add(1)
 	if !u.behindGivenUp(name) {
 		u.retrying.Add(1)

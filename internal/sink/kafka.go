@@ -285,6 +285,10 @@ func (s *kafkaShard) records(entries []client.Entry) (records []*kgo.Record, byt
 			{Key: "system", Value: []byte(e.System)},
 			{Key: "era", Value: era},
 		}})
+		if link, isHalf := s.lease.Link(e); isHalf {
+			text, _ := json.Marshal(link) // strings and numbers cannot fail
+			records[i].Headers = append(records[i].Headers, kgo.RecordHeader{Key: "link", Value: text})
+		}
 	}
 	return records, bytes
 }

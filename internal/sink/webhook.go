@@ -35,6 +35,8 @@ type Post struct {
 	System   string          `json:"system"`
 	Key      string          `json:"key"`
 	Payload  []byte          `json:"payload"`
+	// Link is set if the entry is half of a link or of an undo. It rests on what the log has judged, which a payload does not.
+	Link *client.Link `json:"link,omitempty"`
 }
 
 // A Webhook takes each entry in a POST of its own.
@@ -53,7 +55,11 @@ func (w Webhook) Opener() consumer.Opener {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	return consumer.Each(func(ctx context.Context, lease consumer.Lease, e *client.Entry) error {
-		return w.post(ctx, web, lease, &Post{consumer.ID(e), e.Position, e.Time.UTC(), e.Origin, e.System, e.Key, e.Payload})
+		post := &Post{ID: consumer.ID(e), Position: e.Position, Time: e.Time.UTC(), Origin: e.Origin, System: e.System, Key: e.Key, Payload: e.Payload}
+		if link, isHalf := lease.Link(e); isHalf {
+			post.Link = &link
+		}
+		return w.post(ctx, web, lease, post)
 	})
 }
 

@@ -8,6 +8,7 @@ from .batch import Draft
 from .client import Client, History, Writer
 from .consumer import Consumer
 from .consumer_instance import Delivery, Lag
+from .consumer_links import Link
 from .consumer_records import is_record
 from .encoding import Invalid
 from .errors import ConditionFailed, Error, NewEra, Refused, Unavailable
@@ -15,6 +16,6 @@ from .structures import Entry, Mark, Proof, Receipt, Refusal
 from .verifier import Verifier
 
 __all__ = [
-    "Client", "ConditionFailed", "Consumer", "Delivery", "Draft", "Entry", "Error", "History", "Invalid", "Lag", "Mark", "NewEra", "Proof",
+    "Client", "ConditionFailed", "Consumer", "Delivery", "Draft", "Entry", "Error", "History", "Invalid", "Lag", "Link", "Mark", "NewEra", "Proof",
     "Receipt", "Refusal", "Refused", "Unavailable", "Verifier", "Writer", "is_record",
 ]

@@ -13,7 +13,8 @@ from .consumer_records import MAX_SHARDS
 class Consumer:
     """One instance of a consumer of the client's hospital. The client must be able to read and to write.
 
-    Each key's entries come in order, and at least once. Origins and keys, if given, choose entries, and can never change.
+    Each key's entries come in order, and at least once. Neither key of a link goes past it until both have reached it.
+    Origins and keys, if given, choose entries, and can never change.
     With no shards it takes the number that the consumer has, or 16.
 
     Only a consumer that has no record uses start, which is a position of the era start_era. Where the log's index is too short

@@ -13,6 +13,7 @@ from itertools import takewhile
 from typing import Any, NamedTuple
 
 from .client import Client, Page, Writer
+from .consumer_links import Link, first_of_link, read_at, read_link
 from .consumer_records import (
     MAX_SHARDS,
     READS_LOG,
@@ -59,6 +60,7 @@ class Delivery(NamedTuple):
     shard: int
     fence: int
     receipt: Any
+    link: Link | None = None  # if the entry is half of a link or of an undo, and so no order
 
 
 class Lag(NamedTuple):
@@ -165,6 +167,8 @@ class Instance:
         self._held: dict[int, _Held] = {}
         self._handling: _Held | None = None
         self._bytes = self._read_to = 0
+        self._links: dict[int, Link] = {}  # by their first entries, of those that a shard may still need
+        self._waiting_keys: dict[int, str | None] = {}  # of entries that wait before a link; None until the entry is read
         self._reader: threading.Thread | None = None
         # The position after the last entry read: of each shard, of any kind but a record, and of this consumer's records.
         self._after_chosen = [0] * MAX_SHARDS
@@ -178,6 +182,7 @@ class Instance:
         self._read_from(self._store.end)
         coordinator = threading.Thread(target=self._persist, args=[self._coordinate], daemon=True)
         coordinator.start()
+        threading.Thread(target=self._persist, args=[self._name_waiting], daemon=True).start()
         if self._client._profile.scoped:
             threading.Thread(target=self._persist, args=[self._watch_retention], daemon=True).start()
         try:
@@ -260,7 +265,8 @@ class Instance:
 
     def _deliver_next(self, handle: Callable[[Delivery], object]) -> None:
         with self._changed:
-            ready = [(held.queue[0].position, i) for i, held in self._held.items() if held.may_deliver(self._read_to, self._bytes >= MAX_BACKLOG_BYTES)]
+            ready = [(held.queue[0].position, i) for i, held in self._held.items()
+                     if held.may_deliver(self._read_to, self._bytes >= MAX_BACKLOG_BYTES) and not self._is_behind_partner(held.queue[0])]
             if not ready or time.monotonic() >= self._wrote_at + LEASE:
                 if ready:
                     self._attention.set()
@@ -269,15 +275,52 @@ class Instance:
             position, shard = min(ready)
             held = self._handling = self._held[shard]
             receipt = held.queue[0]
+            link = self._link_of(receipt)
         entry, block = receipt.entry, tip_of(receipt.commit.proposals[0].header).hash
         handle(Delivery(f"{position}-{block[:8].hex()}", position, entry.key, entry.payload, entry.origin,
-                        self._era, shard, held.inherited.fence, receipt))
+                        self._era, shard, held.inherited.fence, receipt, link))
         with self._changed:
             self._handling = None
             held.queue.popleft()
             if self._held.get(shard) is held:
                 self._bytes -= _size(receipt)
             self._changed.notify_all()
+
+    def _link_of(self, receipt: Any) -> Link | None:
+        first = first_of_link(receipt)
+        return None if first is None else self._links[first]
+
+    def _is_behind_partner(self, receipt: Any) -> bool:
+        """Reports whether an entry is half of a link whose other key may have earlier entries left to deliver."""
+        link = self._link_of(receipt)
+        partner = link.partner(receipt.entry.key) if link else ""
+        if not link or (self._keys and partner not in self._keys):
+            return False
+        shard = shard_of(partner, self._shards)
+        place = self._held[shard].place(self._read_to) if shard in self._held else self._record.shards[shard]
+        return place.next < receipt.position or any(
+            self._waiting_keys.setdefault(position, None) in (None, partner) for position in place.waiting if position < receipt.position)
+
+    def _name_waiting(self) -> None:
+        """Reads the entries that hold up a link, since a record has only their positions. They may be far back, so no other thread does."""
+        while not self._stopped.wait(BUSY_POLL):
+            with self._changed:
+                unnamed = [position for position, key in self._waiting_keys.items() if key is None]
+            for position in unnamed:
+                try:
+                    key = read_at(self._client, position, 1, CALL_SECONDS)[0].entry.key
+                except Refused as refused:
+                    log.warning("a link waits for the entry at position %d, which cannot be read: %s", position, refused)
+                    continue
+                with self._changed:
+                    self._waiting_keys[position] = key
+
+    def _forget_links(self) -> None:
+        """Drops what no shard needs by the record in force."""
+        first = min(shard.first for shard in self._record.shards)
+        queued = min((held.queue[0].position for held in self._held.values() if held.queue), default=first)
+        self._links = {at: link for at, link in self._links.items() if at + 1 >= min(first, queued)}
+        self._waiting_keys = {at: key for at, key in self._waiting_keys.items() if at >= first}
 
     def _read_from(self, position: int) -> None:
         """Starts a new reader. The last may be waiting for a page, and ends when it has it."""
@@ -339,11 +382,17 @@ class Instance:
 
     def _take(self, receipt: Any) -> bool:
         entry, after = receipt.entry, receipt.position + 1
+        chosen = (not self._origins or entry.origin in self._origins) and (not self._keys or entry.key in self._keys)
+        first = first_of_link(receipt) if chosen else None
+        link = None if first is None else self._links.get(first) or read_link(self._client, first, CALL_SECONDS)
+        shard = shard_of(entry.key, self._shards)
         with self._changed:
-            while self._bytes >= MAX_BACKLOG_BYTES and self._is_reader():
+            while self._bytes >= MAX_BACKLOG_BYTES and self._is_reader() and self._would_lengthen(shard, receipt):
                 self._changed.wait(TICK)
             if not self._is_reader():
                 return False
+            if link:
+                self._links[link.position] = link
             self._read_to = after
             if is_record(entry):
                 if (entry.key, entry.origin) == (self._store.key, self._store.hospital):
@@ -351,13 +400,17 @@ class Instance:
                     self._attention.set()
                 return True
             self._after_order = max(self._after_order, after)
-            if (not self._origins or entry.origin in self._origins) and (not self._keys or entry.key in self._keys):
-                shard = shard_of(entry.key, self._shards)
+            if chosen:
                 self._after_chosen[shard] = max(self._after_chosen[shard], after)
                 if shard in self._held and self._held[shard].add(receipt):
                     self._bytes += _size(receipt)
                     self._changed.notify_all()
             return True
+
+    def _would_lengthen(self, shard: int, receipt: Any) -> bool:
+        """An empty queue takes an entry even if the backlog is full, since the rest may wait at a link for that shard."""
+        held = self._held.get(shard)
+        return held is not None and bool(held.queue) and receipt.position >= held.added_to
 
     def _coordinate(self) -> None:
         """Writes a record whenever one is called for. A lookup costs a block, so an idle instance makes none."""
@@ -430,6 +483,7 @@ class Instance:
                 self._held[i] = _Held(shard, shard.first)
                 if me and record.surplus(me) > 0:
                     self._took_over_at = time.monotonic()
+        self._forget_links()
         needed_from = min((held.added_to for held in self._held.values() if not held.stranded), default=self._read_to)
         undelivered_from = min(self._held[i].added_to if i in self._held else shard.next for i, shard in enumerate(record.shards))
         if needed_from < self._read_to:

@@ -54,6 +54,41 @@ class ConsumerTest(unittest.TestCase):
         store.find()
         return store.current
 
+    def test_neither_key_passes_a_link_until_both_have_reached_it(self):
+        self.keys = [f"{self.name}-{i}" for i in range(32)]  # some in every shard
+        old, stuck, got = self.keys[0], threading.Event(), []
+
+        def handle(delivery):
+            if delivery.payload == b"slow":
+                stuck.wait(HANG_SECONDS)
+            got.append((delivery.key, delivery.link or delivery.payload))
+
+        def holders():
+            return [shard.holder for shard in self.record().shards]
+
+        self.start(handle)
+        self.start(handle)
+        self.addCleanup(stuck.set)
+        wait_until(lambda: len(set(holders()) - {""}) == 2 and "" not in holders())
+        held = holders()
+        survivor = next(key for key in self.keys if held[shard_of(key, 4)] != held[shard_of(old, 4)])
+        bystander = next(key for key in self.keys if held[shard_of(key, 4)] == held[shard_of(old, 4)] and shard_of(key, 4) != shard_of(old, 4))
+        writer = self.client.writer(timeout=HANG_SECONDS)
+        position = writer.append(b"slow", survivor, timeout=HANG_SECONDS).position
+        self.cluster.run("link", old, survivor, "--user", "clerk-7", "--reason", "same person", "--timeout", "1m")
+        writer.append(b"after", old, timeout=HANG_SECONDS)
+        writer.append(b"later still", bystander, timeout=HANG_SECONDS)
+        wait_until(lambda: got)
+        self.assertEqual(got[0], (bystander, b"later still"))
+        stuck.set()
+        wait_until(lambda: len(set(got)) == 5)
+        firsts = list(dict.fromkeys(got))
+        link = firsts[2][1]
+        self.assertEqual(link._replace(position=0), kestrel.Link(old, survivor, False, 0, "clerk-7", "same person"))
+        self.assertGreater(link.position, position)
+        self.assertEqual(firsts[1:3], [(survivor, b"slow"), (old, link)])
+        self.assertCountEqual(firsts[3:], [(survivor, link), (old, b"after")])
+
     def assert_all_in_order(self):
         wait_until(lambda: len(self.got) >= len(self.sent))
         for key in self.keys:

@@ -89,6 +89,34 @@ class ReadersByEventsTest(unittest.TestCase):
         self.readers["HL7 consumer"].place += ("--era", "1")
         self.ends_well(owed, self.whole)
 
+    def link(self, *undo):
+        self.cluster.run("link", *undo, "bob", "ann", "--user", "clerk-7", "--reason", "a test", "--timeout", "1m")
+
+    def test_a_link_and_its_undo(self):
+        self.begin()
+        self.link()
+        owed = self.write(2)
+        self.each_gets(owed, self.whole)
+        self.assertEqual(self.search(self.whole), [f"order-{whose}-{turn}" for turn in (1, 2) for whose in ("own-ann", "other-bob", "other-ann")])
+        self.link("undo")
+        self.ends_well(self.write(3), self.whole)
+
+    def test_a_scoped_key_is_owed_a_linked_patient_until_the_undo(self):
+        self.begin(scoped=True)
+        self.link()
+        self.each_gets(self.write(2), self.scoped)
+        self.link("undo")
+        self.ends_well(self.write(3, scoped=True), self.scoped)
+
+    def test_a_link_that_a_restore_keeps(self):
+        self.begin()
+        self.link()
+        for step in ("down", "restore", "up"):
+            self.cluster.dev(step)
+        self.readers["HL7 consumer"].place += ("--era", "1")
+        self.each_gets(self.write(2), self.whole)
+        self.assertEqual(len(self.search(self.whole)), 6)
+
     def test_discarded_orders(self):
         self.begin("--retain", "8MiB")
         self.write(2)
