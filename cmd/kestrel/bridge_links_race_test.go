@@ -16,8 +16,8 @@ import (
 	"example.com/kestrel/internal/tools/cli"
 )
 
-// A prescriber gives a patient the named order, unless the chart has one. It returns once it knows whether the order is in the log.
-type prescriber func(patient, name string) (landed bool)
+// An orderer gives a patient the named order, unless the chart has one. It returns once it knows whether the order is in the log.
+type orderer func(patient, name string) (landed bool)
 
 var orderName = regexp.MustCompile(`anticoagulant-\w+`)
 
@@ -38,7 +38,7 @@ func persist(ctx context.Context, try func() (done bool)) {
 	}
 }
 
-func hl7Prescriber(ctx context.Context, b *bridge, reader *client.Client) prescriber {
+func hl7Prescriber(ctx context.Context, b *bridge, reader *client.Client) orderer {
 	return func(patient, name string) (landed bool) {
 		persist(ctx, func() bool {
 			h, err := reader.Lookup(ctx, "SECRET-"+patient, client.LookupOptions{Fresh: true})
@@ -53,7 +53,7 @@ func hl7Prescriber(ctx context.Context, b *bridge, reader *client.Client) prescr
 }
 
 // A search gets 409 once the chart has an order in another format.
-func fhirPrescriber(ctx context.Context, b *bridge) prescriber {
+func fhirPrescriber(ctx context.Context, b *bridge) orderer {
 	return func(patient, name string) (landed bool) {
 		persist(ctx, func() bool {
 			found := b.search(patient, "")
@@ -71,7 +71,7 @@ func fhirPrescriber(ctx context.Context, b *bridge) prescriber {
 	}
 }
 
-func goPrescriber(ctx context.Context, t *testing.T, c *client.Client) prescriber {
+func goPrescriber(ctx context.Context, t *testing.T, c *client.Client) orderer {
 	return func(patient, name string) bool {
 		w, err := c.NewWriter(ctx)
 		if err != nil {
@@ -92,16 +92,16 @@ func goPrescriber(ctx context.Context, t *testing.T, c *client.Client) prescribe
 }
 
 // In each round, HL7, FHIR and Go prescribers race on both numbers of a patient, beside a link and perhaps its undo. Meanwhile the leader is replaced.
-// The log is then replayed: each order must have landed in a chart that had none, and exactly as its prescriber was told.
+// The log is then replayed: each order must have landed in a chart that had none, and exactly as its sender was told.
 func TestRacingOrdersNeverGiveALinkedChartTwoAnticoagulants(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
 	const leastRounds = 24
-	c, ctx := startCluster(t, 3, 1), deadline(t)
+	c, ctx := startLinkingCluster(t, 1), deadline(t)
 	south, err := c.ProfileFor("south")
 	check(t, err)
 	reader, mllp, web := c.dialAs("west"), c.inbound(c.ProfilePath()), c.fhirBridge(c.ProfilePath())
-	prescribers := []prescriber{hl7Prescriber(ctx, c.inbound(south), reader), fhirPrescriber(ctx, c.fhirBridge(south)), goPrescriber(ctx, t, reader)}
+	prescribers := []orderer{hl7Prescriber(ctx, c.inbound(south), reader), fhirPrescriber(ctx, c.fhirBridge(south)), goPrescriber(ctx, t, reader)}
 	change := func(round int, operation, trigger, old, survivor string) {
 		persist(ctx, func() bool {
 			if round%2 == 0 {
@@ -163,7 +163,7 @@ func TestRacingOrdersNeverGiveALinkedChartTwoAnticoagulants(t *testing.T) {
 		} else if name != "" {
 			landed, _ := told.LoadAndDelete(name)
 			if rival := holder[e.Key] + holder[partner[e.Key]]; rival != "" || landed != true {
-				t.Errorf("%s is at position %d, beside %q, and its prescriber was told %v", name, e.Position, rival, landed)
+				t.Errorf("%s is at position %d, beside %q, and its sender was told %v", name, e.Position, rival, landed)
 			}
 			holder[e.Key] = name
 		}

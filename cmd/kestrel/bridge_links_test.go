@@ -22,6 +22,13 @@ import (
 
 const byClerk = " --user clerk-7 --reason test"
 
+// startLinkingCluster starts three acceptors, and lets the cluster's own profile link.
+func startLinkingCluster(t *testing.T, spares int) cluster {
+	c := startCluster(t, 3, spares)
+	check(t, c.AllowOwnLinks(deadline(t)))
+	return c
+}
+
 // hl7Merge returns an A40 or an A47 with the given olds, or an A24 or an A37.
 func hl7Merge(trigger, id, survivor string, olds ...string) string {
 	var segments []string
@@ -44,7 +51,7 @@ func (c cluster) markOf(patient string) string {
 
 func TestAnHL7MergeMakesOneChartUntilItIsUndone(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 0)
+	c := startLinkingCluster(t, 0)
 	b, other := c.inbound(c.ProfilePath()), c.inbound(c.ProfilePath())
 	warfarin := hl7Message("RDE", "m1", "bob", "ORC|NW|1")
 	b.answers(warfarin, "|AA|")
@@ -91,7 +98,7 @@ func TestAnHL7MergeMakesOneChartUntilItIsUndone(t *testing.T) {
 
 func TestAnHL7MergeSaysWhatBecameOfEachPair(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 0)
+	c := startLinkingCluster(t, 0)
 	b := c.inbound(c.ProfilePath())
 	b.answers(hl7Message("RDE", "m1", "ann", "ORC|NW|1"), "|AA|")
 	several := hl7Merge("A40", "m2", "ann", "bob", "ann") + "PID|2||SECRET-cy^^^NHS\rMRG|SECRET-di^^^NHS\rPID|3||SECRET-bob^^^NHS\rMRG|SECRET-ed^^^NHS\r"
@@ -155,7 +162,7 @@ func nextOf[T any](t *testing.T, from <-chan T) (value T) {
 
 func TestLinksAreDeliveredInTheirPlaceByEveryFeed(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 0)
+	c := startLinkingCluster(t, 0)
 	b := c.inbound(c.ProfilePath())
 	b.answers(hl7Message("RDE", "m1", "ann"), "|AA|")
 	b.answers(hl7Merge("A40", "m2", "ann", "bob"), "|AA|")
@@ -268,7 +275,7 @@ func (b *bridge) operate(name, old, survivor string, headers ...string) fhirRepl
 
 func TestAFHIRLinkMakesOneChartUntilItIsUndone(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 0)
+	c := startLinkingCluster(t, 0)
 	south, err := c.ProfileFor("south")
 	check(t, err)
 	b, other := c.fhirBridge(c.ProfilePath()), c.fhirBridge(south)

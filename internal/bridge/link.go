@@ -37,7 +37,7 @@ const undoNote = "undoes"
 var ErrLinkedAgain = fmt.Errorf("%w: the same request has undone an earlier link, and the two have been linked again since", client.ErrLinkRefused)
 
 // ErrNoLinker reports that the bridge's key may not link.
-var ErrNoLinker = fmt.Errorf("%w: see kestrel link allow", client.ErrLinkRefused)
+var ErrNoLinker = fmt.Errorf("%w", client.ErrLinkRefused)
 
 // Change links two keys, or undoes their link. The name is the same for every resend of the request.
 // A refusal is [client.ErrLinkRefused]. After any other error the change may or may not be in the log.

@@ -127,7 +127,7 @@ func (m *merge) answer(fates []pairAnswer) answer {
 		switch {
 		case f.refusal != nil:
 			a.status, a.code = "AE", codeLocked
-			texts[i] = "not " + done + ", and " + f.refusal.Error() + adviceOn(f.refusal)
+			texts[i] = "not " + done + strings.TrimPrefix(f.refusal.Error(), client.ErrLinkRefused.Error()) + adviceOn(f.refusal)
 		case f.result == nil:
 			texts[i] = "both have one shared identifier, so there is nothing to link"
 		case f.result.Already:

@@ -123,7 +123,7 @@ func TestACursorHoldsBothPatientsBehindALink(t *testing.T) {
 			l.hasAfterRetries(t, "cy")
 			check(t, os.Remove(filepath.Join(d.undelivered.givenUpDir, "1-bob.hl7")))
 			check(t, d.retryWaiting(t.Context()))
-			l.hasAfterRetries(t, "cy", "bob+ann\r", "ann\r")
+			l.hasAfterRetries(t, "cy", "bob+ann", "ann")
 		})
 	}
 }
