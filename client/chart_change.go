@@ -26,8 +26,6 @@ var (
 	ErrLinkRefused = errors.New("refused")
 	// ErrLinkUndone reports a link that would join two keys whose link was undone. It is also [ErrLinkRefused]. See [LinkRequest.Again].
 	ErrLinkUndone = fmt.Errorf("%w: that link has been undone", ErrLinkRefused)
-	// ErrLinkIsLater reports an undo whose link is not before [LinkRequest.MadeBefore]. It is also [ErrLinkRefused].
-	ErrLinkIsLater = fmt.Errorf("%w: the link was made later", ErrLinkRefused)
 	// ErrNoLink reports the undo of two keys that no link joins directly. It is also [ErrLinkRefused].
 	ErrNoLink = fmt.Errorf("%w: no link joins just those two keys", ErrLinkRefused)
 )
@@ -38,8 +36,6 @@ type LinkRequest struct {
 	User, Reason  string // who decided, and why: each 1 to 255 bytes, which every hospital of either key is given
 	// Again makes a link that has been undone. Without it, a resent merge cannot bring a wrong link back.
 	Again bool
-	// MadeBefore, if not 0, lets an undo take only a link from before that position. So a late copy of the call spares a link that was made again.
-	MadeBefore ledger.Position
 }
 
 // A LinkResult says where the log has a link or an undo.
@@ -178,8 +174,6 @@ func (ch chartChange) judge(charts [2]*History) (already *ChartLink, _ error) {
 	undone := between(old.keysWith(ch.Old), survivor.keysWith(ch.Survivor), true)
 	mayBeOwn := func(h *History) bool { return len(h.Entries) > 0 || h.CompleteFrom > 0 }
 	switch {
-	case ch.undo && direct(false) != nil && ch.MadeBefore > 0 && direct(false).Position >= ch.MadeBefore:
-		return nil, fmt.Errorf("%w, at position %d", ErrLinkIsLater, direct(false).Position)
 	case ch.undo && direct(false) != nil:
 		return nil, nil
 	case ch.undo && together:
