@@ -80,8 +80,9 @@ func (c *Client) Linkers(ctx context.Context) (*admin.Linkers, error) {
 			return nil
 		})
 	}
-	if _ = asking.Wait(); newest == nil {
-		return nil, fmt.Errorf("%w: no acceptor answered: %w", ErrUnavailable, why)
+	_ = asking.Wait()
+	if newest == nil { // the nodes may be too old to have the call
+		return nil, cmp.Or(c.operator.takesLinks(ctx, 0), fmt.Errorf("%w: no acceptor answered: %w", ErrUnavailable, why))
 	}
 	for _, l := range slices.Concat(newest.GetAllowed(), newest.GetAsked()) {
 		result.Systems = append(result.Systems, admin.Linker{System: l.GetName(), PerDay: l.GetPerDay(), AskedBy: l.GetAskedBy()})

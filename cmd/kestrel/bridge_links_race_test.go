@@ -93,7 +93,7 @@ func goPrescriber(ctx context.Context, t *testing.T, c *client.Client) orderer {
 
 // In each round, HL7, FHIR and Go prescribers race on both numbers of a patient, beside a link and perhaps its undo. Meanwhile the leader is replaced.
 // The log is then replayed: each order must have landed in a chart that had none, and exactly as its sender was told.
-func TestRacingOrdersNeverGiveALinkedChartTwoAnticoagulants(t *testing.T) {
+func TestRacingBridgesNeverGiveALinkedChartTwoAnticoagulants(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
 	const leastRounds = 24
@@ -113,11 +113,6 @@ func TestRacingOrdersNeverGiveALinkedChartTwoAnticoagulants(t *testing.T) {
 	var told sync.Map
 	race := func(round int) {
 		keys := []string{fmt.Sprint("old", round), fmt.Sprint("new", round)}
-		seen := strings.Replace(fhirOrder(keys[0], "visit", ""), "MedicationRequest", "MedicationDispense", 1) // only a hospital that knows the patient may link
-		seen = strings.Replace(seen, `"active","intent":"order"`, `"completed"`, 1)
-		persist(ctx, func() bool {
-			return web.call(http.MethodPost, "MedicationDispense", seen, "Idempotency-Key: "+keys[0]).status/100 == 2
-		})
 		var racers sync.WaitGroup
 		prescribe := func(wave int) {
 			for i := range 2 * len(prescribers) {

@@ -74,9 +74,9 @@ func TestAnHL7MergeMakesOneChartUntilItIsUndone(t *testing.T) {
 	}
 	b.answers(hl7Message("RDE", "m7", "ann", "ZKC|H"+linked), "|AE|", "ZKC-1 must be")
 	won := b.send(hl7Message("RDE", "m7", "ann", "ZKC|"+linked))
-	wantAck(t, won, "|AA|", "|L")
+	wantAck(t, won, "|AA|", "\rZKR|7|L8|")
 	other.answers(hl7Message("RDE", "m8", "bob", "ZKC|"+linked), "|AE|", "came first")
-	other.answers(hl7Message("RDE", "m8", "bob", "ZKC|"+regexp.MustCompile(`L\d+`).FindString(won)), "|AA|")
+	other.answers(hl7Message("RDE", "m8", "bob", "ZKC|"+regexp.MustCompile(`\|(L\d+)\|`).FindStringSubmatch(won)[1]), "|AA|")
 
 	undo := hl7Merge("A37", "m9", "ann", "bob")
 	b.answers(undo, "|AA|m9|unlinked at", "review both")
@@ -100,11 +100,12 @@ func TestAnHL7MergeSaysWhatBecameOfEachPair(t *testing.T) {
 	t.Parallel()
 	c := startLinkingCluster(t, 0)
 	b := c.inbound(c.ProfilePath())
-	b.answers(hl7Message("RDE", "m1", "ann", "ORC|NW|1"), "|AA|")
+	b.answers(hl7Merge("A24", "m0", "cy", "di"), "|AA|") // though neither has an entry
+	b.answers(hl7Merge("A37", "m1", "cy", "di"), "|AA|")
 	several := hl7Merge("A40", "m2", "ann", "bob", "ann") + "PID|2||SECRET-cy^^^NHS\rMRG|SECRET-di^^^NHS\rPID|3||SECRET-bob^^^NHS\rMRG|SECRET-ed^^^NHS\r"
 	b.answers(several, "|AE|m2|pair 1: linked at", "pair 2: both have one", "pair 3: not linked", "pair 4: linked at", "review")
-	b.answers(hl7Message("RDE", "m3", "di"), "|AA|")
-	b.answers(several, "|AA|m2|pair 1: already linked", "pair 3: linked at", "pair 4: already linked")
+	c.run("", "link SECRET-di SECRET-cy --again"+byClerk).exits(cli.ExitDone)
+	b.answers(several, "|AA|m2|pair 1: already linked", "pair 3: already linked", "pair 4: already linked")
 	b.answers(hl7Merge("A37", "m4", "ann", "ed"), "|AE|", "through other keys")
 	b.answers(hl7Merge("A37", "m5", "ann", "cy"), "|AE|", "no link joins")
 

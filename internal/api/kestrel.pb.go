@@ -391,7 +391,10 @@ type Failure struct {
 	// With REASON_CONDITION_FAILED: the link to give with the writer's next entry, as in AppendResponse.
 	Link string `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
 	// With REASON_OUTCOME_UNKNOWN, from a scoped node: an entry that is owed, and that no source gave it. Believe no answer that leaves it out.
-	Lacked        *LackedEntry `protobuf:"bytes,8,opt,name=lacked,proto3" json:"lacked,omitempty"`
+	Lacked *LackedEntry `protobuf:"bytes,8,opt,name=lacked,proto3" json:"lacked,omitempty"`
+	// With REASON_GONE from a read: the first position inside the declared range, after the one that failed, whose entry is left.
+	// Read on from there, if it is set, and otherwise from first_position. That read may be refused in turn.
+	LeftPosition  uint64 `protobuf:"varint,9,opt,name=left_position,json=leftPosition,proto3" json:"left_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +483,13 @@ func (x *Failure) GetLacked() *LackedEntry {
 		return x.Lacked
 	}
 	return nil
+}
+
+func (x *Failure) GetLeftPosition() uint64 {
+	if x != nil {
+		return x.LeftPosition
+	}
+	return 0
 }
 
 type LackedEntry struct {
@@ -3919,6 +3929,158 @@ func (*ReportResponse) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
+type GapsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GapsRequest) Reset() {
+	*x = GapsRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GapsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GapsRequest) ProtoMessage() {}
+
+func (x *GapsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GapsRequest.ProtoReflect.Descriptor instead.
+func (*GapsRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+}
+
+type GapsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The era that the node is in.
+	Era uint64 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	// The first position whose entry has neither been discarded nor expired.
+	DiscardedBefore uint64 `protobuf:"varint,2,opt,name=discarded_before,json=discardedBefore,proto3" json:"discarded_before,omitempty"`
+	// What a recovery or the operators have written off, in order. A run takes in the entries before it that it cuts off from the log.
+	Lost          []*Positions `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GapsResponse) Reset() {
+	*x = GapsResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GapsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GapsResponse) ProtoMessage() {}
+
+func (x *GapsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GapsResponse.ProtoReflect.Descriptor instead.
+func (*GapsResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *GapsResponse) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *GapsResponse) GetDiscardedBefore() uint64 {
+	if x != nil {
+		return x.DiscardedBefore
+	}
+	return 0
+}
+
+func (x *GapsResponse) GetLost() []*Positions {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+// Positions is those from one up to, and without, another.
+type Positions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Before        uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Positions) Reset() {
+	*x = Positions{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Positions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Positions) ProtoMessage() {}
+
+func (x *Positions) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Positions.ProtoReflect.Descriptor instead.
+func (*Positions) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Positions) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Positions) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 type LineageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hash of the last charter wanted. Empty means the latest certified one.
@@ -3939,7 +4101,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3951,7 +4113,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3964,7 +4126,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -4016,7 +4178,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4028,7 +4190,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4041,7 +4203,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -4075,7 +4237,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4087,7 +4249,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4100,7 +4262,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EvidenceRequest) GetPart() *EvidencePart {
@@ -4122,7 +4284,7 @@ type EvidencePart struct {
 
 func (x *EvidencePart) Reset() {
 	*x = EvidencePart{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4134,7 +4296,7 @@ func (x *EvidencePart) String() string {
 func (*EvidencePart) ProtoMessage() {}
 
 func (x *EvidencePart) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4147,7 +4309,7 @@ func (x *EvidencePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidencePart.ProtoReflect.Descriptor instead.
 func (*EvidencePart) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *EvidencePart) GetHeights() []*HeightRun {
@@ -4176,7 +4338,7 @@ type HeightRun struct {
 
 func (x *HeightRun) Reset() {
 	*x = HeightRun{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4188,7 +4350,7 @@ func (x *HeightRun) String() string {
 func (*HeightRun) ProtoMessage() {}
 
 func (x *HeightRun) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4201,7 +4363,7 @@ func (x *HeightRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRun.ProtoReflect.Descriptor instead.
 func (*HeightRun) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *HeightRun) GetLow() uint64 {
@@ -4230,7 +4392,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4242,7 +4404,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4255,7 +4417,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -4285,7 +4447,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4297,7 +4459,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4310,7 +4472,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -4346,7 +4508,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4358,7 +4520,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4371,7 +4533,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -4451,7 +4613,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4463,7 +4625,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4476,7 +4638,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Member) GetName() string {
@@ -4606,7 +4768,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4618,7 +4780,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4631,7 +4793,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 type StatusResponse struct {
@@ -4701,7 +4863,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4713,7 +4875,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4726,7 +4888,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -4973,7 +5135,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4985,7 +5147,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4998,7 +5160,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -5106,7 +5268,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5118,7 +5280,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5131,7 +5293,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *StoreStatus) GetName() string {
@@ -5222,7 +5384,7 @@ type StoreAsk struct {
 
 func (x *StoreAsk) Reset() {
 	*x = StoreAsk{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5234,7 +5396,7 @@ func (x *StoreAsk) String() string {
 func (*StoreAsk) ProtoMessage() {}
 
 func (x *StoreAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5247,7 +5409,7 @@ func (x *StoreAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
 func (*StoreAsk) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *StoreAsk) GetHospital() string {
@@ -5284,7 +5446,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5296,7 +5458,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5309,7 +5471,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Peer) GetName() string {
@@ -5381,7 +5543,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5393,7 +5555,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5406,7 +5568,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -5434,7 +5596,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5446,7 +5608,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5459,7 +5621,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Seat) GetName() string {
@@ -5488,7 +5650,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5500,7 +5662,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5513,7 +5675,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -5539,7 +5701,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5551,7 +5713,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5564,7 +5726,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -5598,7 +5760,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5610,7 +5772,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5623,7 +5785,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -5641,7 +5803,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5653,7 +5815,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5666,7 +5828,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
 }
 
 type ShutOutRequest struct {
@@ -5681,7 +5843,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5693,7 +5855,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5706,7 +5868,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -5733,7 +5895,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5745,7 +5907,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5758,7 +5920,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -5776,7 +5938,7 @@ type LinkersRequest struct {
 
 func (x *LinkersRequest) Reset() {
 	*x = LinkersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5788,7 +5950,7 @@ func (x *LinkersRequest) String() string {
 func (*LinkersRequest) ProtoMessage() {}
 
 func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5801,7 +5963,7 @@ func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersRequest.ProtoReflect.Descriptor instead.
 func (*LinkersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
 }
 
 type LinkersResponse struct {
@@ -5820,7 +5982,7 @@ type LinkersResponse struct {
 
 func (x *LinkersResponse) Reset() {
 	*x = LinkersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5832,7 +5994,7 @@ func (x *LinkersResponse) String() string {
 func (*LinkersResponse) ProtoMessage() {}
 
 func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5845,7 +6007,7 @@ func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersResponse.ProtoReflect.Descriptor instead.
 func (*LinkersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *LinkersResponse) GetAllowed() []*Linker {
@@ -5890,7 +6052,7 @@ type Linker struct {
 
 func (x *Linker) Reset() {
 	*x = Linker{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5902,7 +6064,7 @@ func (x *Linker) String() string {
 func (*Linker) ProtoMessage() {}
 
 func (x *Linker) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5915,7 +6077,7 @@ func (x *Linker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Linker.ProtoReflect.Descriptor instead.
 func (*Linker) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Linker) GetName() string {
@@ -5951,7 +6113,7 @@ type PlainLookup struct {
 
 func (x *PlainLookup) Reset() {
 	*x = PlainLookup{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5963,7 +6125,7 @@ func (x *PlainLookup) String() string {
 func (*PlainLookup) ProtoMessage() {}
 
 func (x *PlainLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5976,7 +6138,7 @@ func (x *PlainLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlainLookup.ProtoReflect.Descriptor instead.
 func (*PlainLookup) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *PlainLookup) GetName() string {
@@ -6004,7 +6166,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6016,7 +6178,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6029,7 +6191,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -6057,7 +6219,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6069,7 +6231,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6082,7 +6244,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -6131,7 +6293,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6143,7 +6305,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6156,7 +6318,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -6199,7 +6361,7 @@ var File_kestrel_v1_kestrel_proto protoreflect.FileDescriptor
 const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"\x18kestrel/v1/kestrel.proto\x12\n" +
-	"kestrel.v1\"\xc2\x02\n" +
+	"kestrel.v1\"\xe7\x02\n" +
 	"\aFailure\x12*\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
@@ -6208,7 +6370,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x11conflict_position\x18\x05 \x01(\x04H\x00R\x10conflictPosition\x88\x01\x01\x12\x18\n" +
 	"\arefusal\x18\x06 \x01(\tR\arefusal\x12\x12\n" +
 	"\x04link\x18\a \x01(\tR\x04link\x12/\n" +
-	"\x06lacked\x18\b \x01(\v2\x17.kestrel.v1.LackedEntryR\x06lackedB\x14\n" +
+	"\x06lacked\x18\b \x01(\v2\x17.kestrel.v1.LackedEntryR\x06lacked\x12#\n" +
+	"\rleft_position\x18\t \x01(\x04R\fleftPositionB\x14\n" +
 	"\x12_conflict_position\"n\n" +
 	"\vLackedEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
@@ -6484,7 +6647,15 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aexhibit\x18\x01 \x01(\fR\aexhibit\x12\x16\n" +
 	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x16\n" +
 	"\x06anchor\x18\x03 \x01(\fR\x06anchor\"\x10\n" +
-	"\x0eReportResponse\"\x96\x01\n" +
+	"\x0eReportResponse\"\r\n" +
+	"\vGapsRequest\"v\n" +
+	"\fGapsResponse\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x12)\n" +
+	"\x10discarded_before\x18\x02 \x01(\x04R\x0fdiscardedBefore\x12)\n" +
+	"\x04lost\x18\x03 \x03(\v2\x15.kestrel.v1.PositionsR\x04lost\"7\n" +
+	"\tPositions\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\"\x96\x01\n" +
 	"\x0eLineageRequest\x12\x18\n" +
 	"\acharter\x18\x01 \x01(\fR\acharter\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
@@ -6707,7 +6878,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fSTAGE_COMMITTED\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_SWITCHED\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STAGE_DONE\x10\x052\xec\t\n" +
+	"STAGE_DONE\x10\x052\xa7\n" +
+	"\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12N\n" +
 	"\vAppendBatch\x12\x1e.kestrel.v1.AppendBatchRequest\x1a\x1f.kestrel.v1.AppendBatchResponse\x12U\n" +
@@ -6721,6 +6893,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\tCopyIndex\x12\x1c.kestrel.v1.CopyIndexRequest\x1a\x1d.kestrel.v1.CopyIndexResponse\x12Q\n" +
 	"\fCopyPatients\x12\x1f.kestrel.v1.CopyPatientsRequest\x1a .kestrel.v1.CopyPatientsResponse\x12B\n" +
 	"\aReceipt\x12\x1a.kestrel.v1.ReceiptRequest\x1a\x1b.kestrel.v1.ReceiptResponse\x129\n" +
+	"\x04Gaps\x12\x17.kestrel.v1.GapsRequest\x1a\x18.kestrel.v1.GapsResponse\x129\n" +
 	"\x04Head\x12\x17.kestrel.v1.HeadRequest\x1a\x18.kestrel.v1.HeadResponse\x12?\n" +
 	"\x06Report\x12\x19.kestrel.v1.ReportRequest\x1a\x1a.kestrel.v1.ReportResponse\x12B\n" +
 	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\x12G\n" +
@@ -6747,7 +6920,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -6799,37 +6972,40 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*HeadResponse)(nil),         // 47: kestrel.v1.HeadResponse
 	(*ReportRequest)(nil),        // 48: kestrel.v1.ReportRequest
 	(*ReportResponse)(nil),       // 49: kestrel.v1.ReportResponse
-	(*LineageRequest)(nil),       // 50: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 51: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 52: kestrel.v1.EvidenceRequest
-	(*EvidencePart)(nil),         // 53: kestrel.v1.EvidencePart
-	(*HeightRun)(nil),            // 54: kestrel.v1.HeightRun
-	(*EvidenceResponse)(nil),     // 55: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 56: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 57: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 58: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 59: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 60: kestrel.v1.StatusResponse
-	(*ArchiveStatus)(nil),        // 61: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),          // 62: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),             // 63: kestrel.v1.StoreAsk
-	(*Peer)(nil),                 // 64: kestrel.v1.Peer
-	(*Campaign)(nil),             // 65: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 66: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 67: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 68: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 69: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 70: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 71: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 72: kestrel.v1.ShutOutResponse
-	(*LinkersRequest)(nil),       // 73: kestrel.v1.LinkersRequest
-	(*LinkersResponse)(nil),      // 74: kestrel.v1.LinkersResponse
-	(*Linker)(nil),               // 75: kestrel.v1.Linker
-	(*PlainLookup)(nil),          // 76: kestrel.v1.PlainLookup
-	(*ActionsRequest)(nil),       // 77: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 78: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 79: kestrel.v1.Action
-	nil,                          // 80: kestrel.v1.TraceResponse.OthersEntry
+	(*GapsRequest)(nil),          // 50: kestrel.v1.GapsRequest
+	(*GapsResponse)(nil),         // 51: kestrel.v1.GapsResponse
+	(*Positions)(nil),            // 52: kestrel.v1.Positions
+	(*LineageRequest)(nil),       // 53: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 54: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 55: kestrel.v1.EvidenceRequest
+	(*EvidencePart)(nil),         // 56: kestrel.v1.EvidencePart
+	(*HeightRun)(nil),            // 57: kestrel.v1.HeightRun
+	(*EvidenceResponse)(nil),     // 58: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 59: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 60: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 61: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 62: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 63: kestrel.v1.StatusResponse
+	(*ArchiveStatus)(nil),        // 64: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),          // 65: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),             // 66: kestrel.v1.StoreAsk
+	(*Peer)(nil),                 // 67: kestrel.v1.Peer
+	(*Campaign)(nil),             // 68: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 69: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 70: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 71: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 72: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 73: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 74: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 75: kestrel.v1.ShutOutResponse
+	(*LinkersRequest)(nil),       // 76: kestrel.v1.LinkersRequest
+	(*LinkersResponse)(nil),      // 77: kestrel.v1.LinkersResponse
+	(*Linker)(nil),               // 78: kestrel.v1.Linker
+	(*PlainLookup)(nil),          // 79: kestrel.v1.PlainLookup
+	(*ActionsRequest)(nil),       // 80: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 81: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 82: kestrel.v1.Action
+	nil,                          // 83: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -6846,7 +7022,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 11: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 12: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 13: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	80, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	83, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 15: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	34, // 16: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 17: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -6861,73 +7037,76 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	38, // 26: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
 	36, // 27: kestrel.v1.LookupResponse.chart:type_name -> kestrel.v1.Chart
 	2,  // 28: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	53, // 29: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	54, // 30: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	58, // 31: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 32: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	58, // 33: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	64, // 34: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	65, // 35: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	61, // 36: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	62, // 37: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	63, // 38: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	66, // 39: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 40: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	75, // 41: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
-	75, // 42: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
-	76, // 43: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
-	79, // 44: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 45: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 46: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 47: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 48: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 49: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 50: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 51: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	35, // 52: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	30, // 53: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	40, // 54: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	42, // 55: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	44, // 56: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	46, // 57: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	48, // 58: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	50, // 59: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	52, // 60: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	56, // 61: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	59, // 62: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	67, // 63: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	69, // 64: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	71, // 65: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	77, // 66: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	73, // 67: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	8,  // 68: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 69: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 70: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 71: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 72: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 73: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 74: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	39, // 75: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 76: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	41, // 77: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	43, // 78: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	45, // 79: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	47, // 80: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	49, // 81: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	51, // 82: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	55, // 83: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	57, // 84: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	60, // 85: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	68, // 86: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	70, // 87: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	72, // 88: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	78, // 89: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	74, // 90: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	68, // [68:91] is the sub-list for method output_type
-	45, // [45:68] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	52, // 29: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
+	56, // 30: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	57, // 31: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	61, // 32: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 33: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	61, // 34: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	67, // 35: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	68, // 36: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	64, // 37: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	65, // 38: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	66, // 39: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	69, // 40: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 41: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	78, // 42: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	78, // 43: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	79, // 44: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	82, // 45: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 46: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 47: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 48: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 49: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 50: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 51: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 52: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	35, // 53: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	30, // 54: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	40, // 55: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	42, // 56: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	44, // 57: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	50, // 58: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	46, // 59: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	48, // 60: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	53, // 61: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	55, // 62: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	59, // 63: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	62, // 64: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	70, // 65: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	72, // 66: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	74, // 67: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	80, // 68: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	76, // 69: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	8,  // 70: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 71: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 72: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 73: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 74: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 75: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 76: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	39, // 77: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 78: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	41, // 79: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	43, // 80: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	45, // 81: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	51, // 82: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	47, // 83: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	49, // 84: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	54, // 85: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	58, // 86: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	60, // 87: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	63, // 88: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	71, // 89: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	73, // 90: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	75, // 91: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	81, // 92: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	77, // 93: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	70, // [70:94] is the sub-list for method output_type
+	46, // [46:70] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -6939,15 +7118,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[2].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[55].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[56].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[58].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[59].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   76,
+			NumMessages:   79,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

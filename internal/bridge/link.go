@@ -36,21 +36,16 @@ const undoNote = "undoes"
 // ErrLinkedAgain reports the resend of an undo, after a person has linked its keys again.
 var ErrLinkedAgain = fmt.Errorf("%w: the same request has undone an earlier link, and the two have been linked again since", client.ErrLinkRefused)
 
-// ErrNoLinker reports that the bridge's key may not link.
-var ErrNoLinker = fmt.Errorf("%w", client.ErrLinkRefused)
-
 // Change links two keys, or undoes their link. The name is the same for every resend of the request.
 // A refusal is [client.ErrLinkRefused]. After any other error the change may or may not be in the log.
 func (l Linker) Change(ctx context.Context, name string, request client.LinkRequest, undo bool) (result *client.LinkResult, err error) {
 	if undo {
 		result, err = l.unlink(ctx, name, request)
 	} else {
+		request.AnyKeys = true // no person has typed them, and a registry's merge may come before the hospital's first order
 		result, err = l.Log.Link(ctx, request)
 	}
-	switch {
-	case errors.Is(err, client.ErrDenied): // which must not stop a bridge that may still take orders
-		return nil, fmt.Errorf("%w: %s", ErrNoLinker, err.Error())
-	case errors.Is(err, ErrNoteDiscarded):
+	if errors.Is(err, ErrNoteDiscarded) {
 		return nil, fmt.Errorf("%w: %s, so it may be a resend: undo the link with kestrel link undo", client.ErrLinkRefused, err.Error())
 	}
 	return result, err
@@ -66,15 +61,15 @@ func (l Linker) unlink(ctx context.Context, name string, request client.LinkRequ
 		return slices.Contains(pair, l.Keys[0]) && slices.Contains(pair, l.Keys[1])
 	})
 	if i < 0 {
-		request.MadeBefore = max(found.AsOf.Position, 1) // only the refusal's reason is wanted
+		request.MadeAt = new(ledger.Position(math.MaxUint64)) // there is nothing to undo, and the client says why
 		return l.Log.Unlink(ctx, request)
 	}
+	last := found.Chart.Links[i]
 	name = fmt.Sprintf("%s undoes %x", name, pair)
 	book := Notes{Log: l.Log, Window: math.MaxUint64}
 	notes, err := book.Of(ctx, name, found.AsOf.Position, false)
 	if err == nil && len(notes) == 0 {
-		met := found.Chart.Links[i].Position
-		notes, err = book.Add(ctx, name, found.AsOf.Position, Note{Kind: undoNote, Detail: strconv.AppendUint(nil, uint64(met), 10)})
+		notes, err = book.Add(ctx, name, found.AsOf.Position, Note{Kind: undoNote, Detail: strconv.AppendUint(nil, uint64(last.Position), 10)})
 	}
 	if err != nil {
 		return nil, err
@@ -82,12 +77,11 @@ func (l Linker) unlink(ctx context.Context, name string, request client.LinkRequ
 		return nil, fmt.Errorf("%w: the index lacks a note that has just been appended", client.ErrUnavailable)
 	}
 	met, _ := strconv.ParseUint(string(notes[0].Detail), 10, 64) // a note of another form undoes nothing
-	request.MadeBefore = ledger.Position(met) + 1
-	result, err := l.Log.Unlink(ctx, request)
-	if errors.Is(err, client.ErrLinkIsLater) {
-		err = ErrLinkedAgain
+	request.MadeAt = new(ledger.Position(met))
+	if !last.Undone && last.Position > *request.MadeAt {
+		return nil, ErrLinkedAgain
 	}
-	return result, err
+	return l.Log.Unlink(ctx, request)
 }
 
 // A ChartLog is what [ChartOf] needs of the cluster.

@@ -29,7 +29,7 @@ func (s *server) changeLink(r *request, undo bool) (*answer, error) {
 		return nil, problemf(http.StatusConflict, "business-rule", "%v: if they are one patient after all, run kestrel link --again", err)
 	case errors.Is(err, bridge.ErrLinkedAgain):
 		return nil, problemf(http.StatusConflict, "duplicate", "%v: to undo that link too, send a new Idempotency-Key", err)
-	case errors.Is(err, bridge.ErrNoLinker):
+	case errors.Is(err, client.ErrLinkRefused) && errors.Is(err, client.ErrDenied):
 		return nil, problemf(http.StatusForbidden, "forbidden", "%v", err)
 	case errors.Is(err, client.ErrLinkRefused):
 		return nil, problemf(http.StatusUnprocessableEntity, "business-rule", "%v", err)

@@ -12,8 +12,9 @@ from dataclasses import dataclass, field
 from itertools import takewhile
 from typing import Any, NamedTuple
 
+from .charts import link_half
 from .client import Client, Page, Writer
-from .consumer_links import Link, first_of_link, read_at, read_link
+from .consumer_links import Link, read_at, read_link
 from .consumer_records import (
     MAX_SHARDS,
     READS_LOG,
@@ -287,8 +288,8 @@ class Instance:
             self._changed.notify_all()
 
     def _link_of(self, receipt: Any) -> Link | None:
-        first = first_of_link(receipt)
-        return None if first is None else self._links[first]
+        half = link_half(receipt)
+        return self._links[half.first] if half else None
 
     def _is_behind_partner(self, receipt: Any) -> bool:
         """Reports whether an entry is half of a link whose other key may have earlier entries left to deliver."""
@@ -383,8 +384,8 @@ class Instance:
     def _take(self, receipt: Any) -> bool:
         entry, after = receipt.entry, receipt.position + 1
         chosen = (not self._origins or entry.origin in self._origins) and (not self._keys or entry.key in self._keys)
-        first = first_of_link(receipt) if chosen else None
-        link = None if first is None else self._links.get(first) or read_link(self._client, first, CALL_SECONDS)
+        half = link_half(receipt) if chosen else None
+        link = (self._links.get(half.first) or read_link(self._client, half, CALL_SECONDS)) if half else None
         shard = shard_of(entry.key, self._shards)
         with self._changed:
             while self._bytes >= MAX_BACKLOG_BYTES and self._is_reader() and self._would_lengthen(shard, receipt):

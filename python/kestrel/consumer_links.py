@@ -3,10 +3,9 @@
 import json
 from typing import Any, NamedTuple
 
+from .charts import LinkHalf
 from .client import Client, Page
 from .errors import Unavailable
-
-JOINS, PARTS = 1 << 61, 1 << 60  # flags in the era of an entry's condition
 
 
 class Link(NamedTuple):
@@ -23,14 +22,6 @@ class Link(NamedTuple):
         return self.survivor if key == self.old else self.old
 
 
-def first_of_link(receipt: Any) -> int | None:
-    """Returns the position of the first entry of the link or undo that an entry is half of, if it is."""
-    entry = receipt.entry
-    if entry.condition is None or not entry.condition.era & (JOINS | PARTS):
-        return None
-    return int(receipt.position - (1 - entry.sequence % 2))
-
-
 def read_at(client: Client, first: int, count: int, timeout: float) -> list[Any]:
     """Returns the receipts of some consecutive positions."""
     page, receipts = Page([], first, None), []
@@ -44,11 +35,11 @@ def read_at(client: Client, first: int, count: int, timeout: float) -> list[Any]
     return receipts
 
 
-def read_link(client: Client, first: int, timeout: float) -> Link:
-    old, survivor = (receipt.entry for receipt in read_at(client, first, 2, timeout))
+def read_link(client: Client, half: LinkHalf, timeout: float) -> Link:
+    old, survivor = (receipt.entry for receipt in read_at(client, half.first, 2, timeout))
     try:
         said = json.loads(old.payload)
         user, reason = (said[name] if isinstance(said[name], str) else "" for name in ("user", "reason"))
     except (ValueError, KeyError, TypeError, RecursionError):
         user = reason = ""
-    return Link(old.key, survivor.key, bool(old.condition.era & PARTS), first, user, reason)
+    return Link(old.key, survivor.key, half.undo, half.first, user, reason)

@@ -9,7 +9,6 @@ Independent checks found them all. Unless a row says otherwise, its options were
 | K64: by default one refused message stops a feed | Promise 56 gives the log's order, so no message may pass it | `OneRefusedMessageStopsAFeed` |
 | K74: a FHIR id holds the patient's identifier | A bridge keeps nothing, so it finds a resource by that. To hide it needs a secret that all hospitals share, and new ids | `AResourcesIDHoldsItsPatientsIdentifier` |
 | K102: a FHIR write needs its patient's archived entries, and a chart has a bound that any writer can pass | A write is judged by the whole chart. Digests, as for HL7, would be a new stored format | `AFHIROrderWaitsForTheArchive`, `OneWriterCanMakeAChartTooLarge` |
-| K135: a merge is refused | An entry has one key for good, so to link two needs lookups and conditions over both | `AMergeIsRefused` |
 | K136: plain readers are given consumers' records, and bridges' notes | A read is a prefix of the log with no gap, and readers check that | `PlainReadersAreGivenConsumersRecords` |
 | K90: a client that was long off cannot connect while the archive is away | It takes no head without a descent to the last that it saw. Without that it could go on in a fork | none: with three acceptors that had dropped the client's last block, and the archive's folder renamed, its append succeeded |
 | K37: one node's word can leave an entry out for a JSON caller, or a bridge's write | A JSON caller talks to one node. A hospital's own node [can make its bridges' writes land anyway](../fhir/bug-write-was-answered-with-a-replaced-version.md) | `TestLimitTheOnlyNodeAskedCanLeaveAnEntryOutOfALookup` |
