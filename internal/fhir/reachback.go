@@ -46,15 +46,9 @@ func (s *server) reachBack(ctx context.Context, ch *change, by reader) error {
 	defer s.reachingBack.Release(1)
 	var floor ledger.Position // what is just before it is discarded, or not owed
 	for step := ledger.Position(firstReach); !enough(c) && floor < c.completeFrom; step = min(2*step, c.completeFrom) {
-<<<<<<< HEAD
 		earlier, err := s.readRange(ctx, keys, c.completeFrom-min(step, c.completeFrom-floor), ledger.Mark{Era: c.asOf.Era, Position: c.completeFrom})
-		if gone, ok := errors.AsType[*client.GoneError](err); ok && gone.First > floor {
-			floor = gone.First
-=======
-		earlier, err := s.readRange(ctx, ch.key, c.completeFrom-min(step, c.completeFrom-floor), ledger.Mark{Era: c.asOf.Era, Position: c.completeFrom})
 		if gone, ok := errors.AsType[*client.GoneError](err); ok && gone.Next() > floor {
 			floor = gone.Next()
->>>>>>> w-links
 			continue
 		} else if outside, ok := errors.AsType[*client.ScopeError](err); ok && outside.Position >= floor {
 			floor = outside.Position + 1
