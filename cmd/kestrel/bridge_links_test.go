@@ -20,8 +20,6 @@ import (
 	"example.com/kestrel/internal/tools/cli"
 )
 
-const byClerk = " --user clerk-7 --reason test"
-
 // startLinkingCluster starts three acceptors, and lets the cluster's own profile link.
 func startLinkingCluster(t *testing.T, spares int) cluster {
 	c := startCluster(t, 3, spares)
