@@ -41,9 +41,10 @@ func (w *world) watchLinks(stuck func(*client.Entry) bool) {
 	}
 }
 
-func keyInShard(shard, shards, nth int) string {
+// keyInShard returns a key of one of two shards.
+func keyInShard(shard, nth int) string {
 	for i := 0; ; i++ {
-		if key := fmt.Sprint("patient-", i); shardOf(key, shards) == shard {
+		if key := fmt.Sprint("patient-", i); shardOf(key, 2) == shard {
 			if nth--; nth < 0 {
 				return key
 			}
@@ -56,11 +57,11 @@ func TestALinkWaitsForItsOtherKeyAndForNoOtherPatient(t *testing.T) {
 		for _, otherShard := range []int{0, 1} {
 			for _, stuckOnOld := range []bool{false, true} {
 				story(t, func(t *testing.T, w *world) {
-					old, survivor, bystander := keyInShard(0, 2, 0), keyInShard(otherShard, 2, 1), keyInShard(otherShard, 2, 2)
+					old, survivor, bystander := keyInShard(0, 0), keyInShard(otherShard, 1), keyInShard(otherShard, 2)
 					if stuckOnOld {
 						old, survivor = survivor, old
 					}
-					stuck := []string{keyInShard(otherShard, 2, 1), bystander}
+					stuck := []string{keyInShard(otherShard, 1), bystander}
 					w.watchLinks(func(e *client.Entry) bool { return slices.Contains(stuck, e.Key) })
 					for range instances {
 						w.start(Config{Name: pharmacy.Name, Shards: 2})
@@ -68,7 +69,7 @@ func TestALinkWaitsForItsOtherKeyAndForNoOtherPatient(t *testing.T) {
 					time.Sleep(2 * shareAfter)
 					w.order(stuck...)
 					w.link(old, survivor)
-					w.order(old, survivor, keyInShard(0, 2, 3), keyInShard(1, 2, 3))
+					w.order(old, survivor, keyInShard(0, 3), keyInShard(1, 3))
 					w.settled(old, survivor, bystander)
 					w.do(func() { stuck = stuck[1:] })
 					w.settled(bystander)

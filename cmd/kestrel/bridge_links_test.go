@@ -11,11 +11,13 @@ import (
 	"net/url"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/sink"
 	"example.com/kestrel/internal/tools/cli"
 )
@@ -40,9 +42,9 @@ func hl7Merge(trigger, id, survivor string, olds ...string) string {
 	return hl7Message("ADT^"+trigger, id, survivor, segments...)
 }
 
-func (c cluster) markOf(patient string) string {
+func (c cluster) annsMark() string {
 	c.t.Helper()
-	h, err := c.dialAs("south").Lookup(deadline(c.t), "SECRET-"+patient, client.LookupOptions{Fresh: true})
+	h, err := c.dialAs("south").Lookup(deadline(c.t), "SECRET-ann", client.LookupOptions{Fresh: true})
 	check(c.t, err)
 	return h.AsOf.String()
 }
@@ -55,7 +57,7 @@ func TestAnHL7MergeMakesOneChartUntilItIsUndone(t *testing.T) {
 	b.answers(warfarin, "|AA|")
 	b.answers(hl7Message("RDE", "m2", "bob", "ORC|CA|2"), "|AA|")
 	b.answers(hl7Message("RDE", "m3", "ann", "ORC|NW|3"), "|AA|") // so the bridge has her chart in its cache
-	before := c.markOf("ann")
+	before := c.annsMark()
 
 	merge := hl7Merge("A40", "m4", "ann", "bob")
 	other.answers(merge, "|AA|m4|linked at position 3", "review")
@@ -66,7 +68,7 @@ func TestAnHL7MergeMakesOneChartUntilItIsUndone(t *testing.T) {
 	overtaken := hl7Message("RDE", "m6", "ann", "ORC|NW|2")
 	b.answers(overtaken, "|AE|", "cancellation came first, at position 1")
 
-	linked := c.markOf("ann")
+	linked := c.annsMark()
 	for _, mark := range []string{"0", before, strings.TrimPrefix(linked, "L"), "H" + strings.TrimPrefix(linked, "L")} {
 		b.answers(hl7Message("RDE", "m7", "ann", "ZKC|"+mark), "|AE|", "the condition failed")
 	}
@@ -84,11 +86,11 @@ func TestAnHL7MergeMakesOneChartUntilItIsUndone(t *testing.T) {
 	b.answers(hl7Message("RDE", "m10", "ann", "ORC|NW|2"), "|AA|")
 	b.answers(hl7Message("RDE", "m11", "bob", "ORC|NW|2"), "|AE|", "cancellation came first")
 	c.awaitDigests("n1", "SECRET-ann", 5)
-	b.answers(hl7Message("RDE", "m12", "ann", "ZKC|H"+c.markOf("ann")), "|AA|")
+	b.answers(hl7Message("RDE", "m12", "ann", "ZKC|H"+c.annsMark()), "|AA|")
 
 	c.run("", "link SECRET-bob SECRET-ann --again"+byClerk).exits(cli.ExitDone)
 	other.answers(undo, "|AE|m9|", "linked again since")
-	if !strings.HasPrefix(c.markOf("ann"), "L") {
+	if !strings.HasPrefix(c.annsMark(), "L") {
 		t.Error("the resend of an undo has undone a later link")
 	}
 	b.answers(hl7Merge("A37", "m13", "bob", "ann"), "|AA|m13|unlinked at")
@@ -118,6 +120,37 @@ func TestAnHL7MergeSaysWhatBecameOfEachPair(t *testing.T) {
 	barred.answers(hl7Message("RDE", "m11", "hal"), "|AA|")
 	barred.answers(hl7Merge("A40", "m12", "hal", "ida"), "|AE|m12|", "kestrel link allow")
 	barred.answers(hl7Message("RDE", "m13", "hal"), "|AA|") // the bridge has not stopped
+}
+
+// The clinic has never had Bob, whom another hospital treats.
+func TestAScopedHospitalMergesAndIsShownNoEarlierEntryWithoutAUser(t *testing.T) {
+	t.Parallel()
+	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Scoped: 1, DieWithParent: true})
+	clinic := c.Scoped()[0]
+	c.fhirBridge(c.ProfilePath()).order(fhirOrder("bob", "1", "")).is(201)
+	mllp, web := c.inbound(clinic.Profile), c.fhirBridge(clinic.Profile)
+	wantAck(t, mllp.insist(hl7Message("RDE", "m1", "ann", "ORC|NW|1")), "|AA|")
+	check(t, c.AllowLinks(deadline(t), clinic.Hospital, clinic.Hospital+".scoped"))
+	address, messages := listenForAll(t)
+	c.bridge(clinic.Profile, "--deliver", address, "--consumer", "pharmacy", "--order", "patient")
+
+	mllp.answers("BHS|^~\\&\r"+hl7Merge("A40", "m2", "ann", "bob")+hl7Message("RDS", "m3", "cy")+"BTS|2\r", "|AA|m2|linked", "|AA|m3|")
+	web.search("ann", "&partial=true").is(403)
+	found := web.call(http.MethodGet, "MedicationRequest?partial=true&patient.identifier=urn:nhs|SECRET-ann", "", "Kestrel-User: dr-a").is(200, `"total":1`, "SECRET-bob")
+	mark := regexp.MustCompile(`L\d+`).FindString(found.etag)
+	mllp.answers(hl7Message("RDE", "m4", "ann", "ORC|CA|1", "ZKC|"+mark), "|AA|")
+	mllp.answers(hl7Message("RDE", "m5", "bob", "ZKC|"+mark), "|AE|", "came first")
+	mllp.answers(hl7Merge("A37", "m6", "ann", "bob"), "|AA|m6|unlinked")
+	web.search("ann", "&partial=true").is(200, `"total":0`)
+	var kinds []string
+	for !slices.Contains(kinds, "ADT^A37^ADT_A37") {
+		if kind := msh(nextOf(t, messages), 9); kind != "RDS" {
+			kinds = append(kinds, kind)
+		}
+	}
+	if got := strings.Join(kinds, " "); got != "RDE ADT^A24^ADT_A24 RDE ADT^A37^ADT_A37" {
+		t.Errorf("the clinic's listener got %s", got)
+	}
 }
 
 // listenForAll returns the address of an MLLP listener that accepts every message, and passes on each new one.
@@ -191,7 +224,7 @@ func TestLinksAreDeliveredInTheirPlaceByEveryFeed(t *testing.T) {
 		}
 		feed.kill()
 	}
-	if !strings.HasPrefix(c.markOf("ann"), "L") {
+	if !strings.HasPrefix(c.annsMark(), "L") {
 		t.Error("an A37 that came back has undone a later link")
 	}
 

@@ -45,9 +45,12 @@ func (k kafkaTopic) has(want map[string]string) {
 	}
 }
 
-func (k kafkaTopic) committed() map[string]string {
+func (k kafkaTopic) committed() map[string]string { return k.shown(`%k %s\n`) }
+
+// shown returns each key's committed records, in one of kcat's formats that begins with the key.
+func (k kafkaTopic) shown(format string) map[string]string {
 	k.t.Helper()
-	args := []string{"-C", "-b", k.fake.ListenAddrs()[0], "-t", "orders", "-e", "-q", "-X", "isolation.level=read_committed", "-f", `%k %s\n`}
+	args := []string{"-C", "-b", k.fake.ListenAddrs()[0], "-t", "orders", "-e", "-q", "-X", "isolation.level=read_committed", "-f", format}
 	kcat := exec.CommandContext(deadline(k.t), "kcat", args...)
 	kcat.Stderr = os.Stderr
 	out, err := kcat.Output()
@@ -92,6 +95,20 @@ func TestKafkaGetsEachEntryOnceWhileInstancesFail(t *testing.T) {
 	load()
 	c.caughtUp("warehouse")
 	topic.has(want)
+}
+
+func TestKafkaNamesALinkInAHeader(t *testing.T) {
+	t.Parallel()
+	topic, c := startKafka(t), startLinkingCluster(t, 0)
+	c.run("warfarin\n", "append --key ann").exits(0)
+	c.run("", "link ann bob"+byClerk).exits(0)
+	c.instance("consume warehouse --shards 1 " + topic.flags())
+	c.caughtUp("warehouse")
+	for _, key := range []string{"ann", "bob"} {
+		if headers := topic.shown(`%k %h\n`)[key]; strings.Count(headers, `link={"old":"ann","survivor":"bob","undo":false,`) != 1 {
+			t.Errorf("the records of %s have %q", key, headers)
+		}
+	}
 }
 
 func TestKafkaWithALogin(t *testing.T) {

@@ -34,6 +34,7 @@ type fakeLog struct {
 	given        int             // entries, by all lookups
 	lookupErr    error           // if set, of every lookup
 	failFrom     ledger.Position // if set, a lookup from there on runs out of time
+	chart        client.Chart    // the one link, if there is any
 	// If intercept is set, it is given the next append, whose outcome is then unknown.
 	intercept func(land func())
 	// If beforeNote is set, it is called just before the next note lands.
@@ -68,8 +69,11 @@ func (l *fakeLog) Lookup(_ context.Context, key string, options client.LookupOpt
 		h.AsOf.Position = options.Before
 		h.CompleteFrom = min(h.CompleteFrom, options.Before)
 	}
+	if l.chart.Has(key) {
+		h.Chart, h.AsOf = l.chart, h.AsOf.With(ledger.WholeChart)
+	}
 	for _, e := range l.entries[h.CompleteFrom:h.AsOf.Position] {
-		if e.Key != key || options.OwnWord && l.hiddenFrom > 0 && e.Position >= l.hiddenFrom {
+		if e.Key != key && !h.Chart.Has(e.Key) || options.OwnWord && l.hiddenFrom > 0 && e.Position >= l.hiddenFrom {
 			continue
 		}
 		if e.Position < l.notesGoneTo && consumer.IsRecord(&e) {
@@ -140,7 +144,7 @@ func (c fakeClient) AppendIf(ctx context.Context, key string, since ledger.Mark,
 	return &ledger.Receipt{Position: position, Commit: ledger.Commit{Proposals: make([]ledger.Proposal, 1)}}, nil
 }
 
-// Links are tested on real nodes, in cmd/kestrel.
+// Making links is tested on real nodes, in cmd/kestrel.
 func (*fakeLog) Link(context.Context, client.LinkRequest) (*client.LinkResult, error) {
 	return nil, client.ErrDenied
 }
