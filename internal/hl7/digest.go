@@ -204,7 +204,8 @@ func summarize(found *client.History, hospital string) (history, error) {
 	for i, b := range briefs {
 		e := earlier{position: b.Position, origin: strings.Clone(b.Origin), isHL7: len(b.Digest) > 0, proved: i >= len(found.Briefs)}
 		if e.isHL7 && b.Origin == hospital { // another hospital must not be able to use up this one's control ids, even with a true copy
-			if e.digest = readDigest(b.Digest); e.digest == nil {
+			e.digest = readDigest(b.Digest)
+			if e.digest == nil {
 				return history{}, fmt.Errorf("the node's digest of position %d cannot be read", b.Position)
 			}
 		}
