@@ -463,7 +463,7 @@ class ClientTest(unittest.TestCase):
     def test_a_lookup_goes_on_from_nothing_of_another_era(self):
         receipts = [self.writer.append(b"order", key=self.key) for _ in range(2)]
         empty = Progress(1, receipts[-1].position + 1, [], 0)
-        self.client._unfinished[self.key, 0, ""] = dict.fromkeys(("n1", "n2", "n3"), empty)
+        self.client._unfinished[0, self.key, ""] = dict.fromkeys(("n1", "n2", "n3"), empty)
         self.assertEqual(facts(self.client.lookup(self.key, timeout=HANG_SECONDS).receipts), facts(receipts))
 
     def test_a_follower_leaves_a_node_whose_page_keeps_coming_too_slowly(self):

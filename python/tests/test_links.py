@@ -5,6 +5,7 @@ import unittest
 from typing import Any
 
 import kestrel
+from kestrel.client import Progress
 from kestrel.files import json_mark
 
 from .cluster import HANG_SECONDS, Cluster, needs_cluster
@@ -64,6 +65,11 @@ class LinkTest(unittest.TestCase):
         self.assertEqual((self.chart("a"), self.chart("b")), ("a a a 6", "b b b 6"))
         self.assert_refused("LINK_UNDONE", client.link, "a", "b", **WHO)
         self.assertEqual(client.link("a", "b", again=True, **WHO).position, 6)
+
+    def test_an_unfinished_lookup_begins_again_after_a_link(self) -> None:
+        self.client.link("a", "b", **WHO)
+        self.client._unfinished[0, "b", ""] = dict.fromkeys(("n1", "n2", "n3"), Progress(0, 1, [], 0))  # b alone had nothing before position 1
+        self.assertEqual(self.chart("b"), "a a b L3")
 
     def test_one_hospital_cannot_hide_a_link(self) -> None:
         lied = []
