@@ -269,6 +269,29 @@ func TestBridgeAfterARestore(t *testing.T) {
 	wantAck(t, after.insist(hl7Message("RDE", "m3", "ann", "ZKC|1:1")), "\rMSA|AA|")
 }
 
+// A message that is older than a change of its order is an orphan, unless it was written long after the restore.
+func TestOnARestoredLogABridgeKeepsAnOrphanOutByTheDigests(t *testing.T) {
+	d := newDisaster(t, 3, false)
+	d.run("before\n", "append").exits(cli.ExitDone)
+	d.run("", "read --fresh --node n2").exits(cli.ExitDone)
+	check(t, d.Stop("n2"))
+	d.strike("n2")
+	d.restore()
+	b := d.inbound(d.ProfilePath())
+	for patient, c := range map[string]struct {
+		day  time.Time
+		want string
+	}{"ann": {time.Now().AddDate(0, 0, -2), "|AE|"}, "bob": {time.Now().AddDate(0, 0, 2), "|AE|"}, "cy": {time.Now().AddDate(0, 1, 0), "|AA|"}} {
+		at := func(hour string) string {
+			return strings.Replace(hl7Message("RDE", hour, patient, "ORC|XO|7"), "20270104120000", c.day.Format("20060102")+hour, 1)
+		}
+		wantAck(t, b.insist(at("1100")), "|AA|")
+		d.awaitDigests("n1", "SECRET-"+patient, 1)
+		wantAck(t, b.insist(at("1200")), "|AA|")
+		wantAck(t, b.insist(at("0900")), c.want)
+	}
+}
+
 func TestBridgeDeliversItsBacklogAfterARestore(t *testing.T) {
 	d := newDisaster(t, 3, false)
 	var pharmacy dispensary
