@@ -85,7 +85,7 @@ func TestAnHL7MergeMakesOneChartUntilItIsUndone(t *testing.T) {
 	other.answers(overtaken, "|AR|", "refused while its patient was linked") // or a copy would land after its AE
 	b.answers(hl7Message("RDE", "m10", "ann", "ORC|NW|2"), "|AA|")
 	b.answers(hl7Message("RDE", "m11", "bob", "ORC|NW|2"), "|AE|", "cancellation came first")
-	c.awaitDigests("n1", "SECRET-ann", 5)
+	c.awaitDigests("SECRET-ann", 5)
 	b.answers(hl7Message("RDE", "m12", "ann", "ZKC|H"+c.annsMark()), "|AA|")
 
 	c.run("", "link SECRET-bob SECRET-ann --again"+byClerk).exits(cli.ExitDone)

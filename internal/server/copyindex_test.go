@@ -19,7 +19,19 @@ func (copiedIndex) CopyIndex(context.Context, *api.CopyIndexRequest) (*api.CopyI
 func TestOnlyANodeOfTheSameHospitalCopiesAnIndex(t *testing.T) {
 	n := start(t, func(c *server.Config) { c.Index = copiedIndex{} })
 	n.as(enrol.Identity{Node: true}, false).post("Log/CopyIndex", "{}", 200, `"from":"7"`)
+	n.as(enrol.Identity{Node: true}, false).post("Log/CopyIndex", `{"digests":true}`, 403, "not copied")
 	n.as(enrol.Identity{Reader: true, Writer: true, Operator: true}, false).post("Log/CopyIndex", "{}", 403)
 	foreign := enroltest.Credentials(t, n.authority, enrol.Identity{Name: "n9", Hospital: "south", Node: true})
 	n.with(foreign, false).post("Log/CopyIndex", "{}", 403, "own hospital")
+}
+
+func (copiedIndex) IndexBucket(context.Context, *api.IndexBucketRequest) (*api.IndexBucketResponse, error) {
+	return &api.IndexBucketResponse{More: true}, nil
+}
+
+func TestAnyNodeAndNoClientIsGivenABucketOfTheIndex(t *testing.T) {
+	n := start(t, func(c *server.Config) { c.Index = copiedIndex{} })
+	scoped := enroltest.Credentials(t, n.authority, enrol.Identity{Name: "n9", Hospital: "south", Node: true, Scoped: true})
+	n.with(scoped, false).post("Log/IndexBucket", "{}", 200, `"more":true`)
+	n.as(enrol.Identity{Reader: true, Writer: true, Operator: true}, false).post("Log/IndexBucket", "{}", 403)
 }

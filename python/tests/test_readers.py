@@ -138,7 +138,7 @@ class ReadersByEventsTest(unittest.TestCase):
             self.search(self.whole)
 
     def test_a_short_index(self):
-        self.begin()
+        self.begin("--retain", "1GiB")  # only a log that discards has an index that forgets
         owed = self.write(2)
         with kestrel.Client(self.cluster.profile) as client:
             client.writer(timeout=HANG_SECONDS).append_batch([b"filler"] * 200, HANG_SECONDS)
