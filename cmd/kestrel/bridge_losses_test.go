@@ -286,7 +286,7 @@ func TestOnARestoredLogABridgeKeepsAnOrphanOutByTheDigests(t *testing.T) {
 			return strings.Replace(hl7Message("RDE", hour, patient, "ORC|XO|7"), "20270104120000", c.day.Format("20060102")+hour, 1)
 		}
 		wantAck(t, b.insist(at("1100")), "|AA|")
-		d.awaitDigests("n1", "SECRET-"+patient, 1)
+		d.awaitDigests("SECRET-"+patient, 1)
 		wantAck(t, b.insist(at("1200")), "|AA|")
 		wantAck(t, b.insist(at("0900")), c.want)
 	}
