@@ -200,6 +200,18 @@ func TestAScopedNodeChecksWhatFullNodesReadForIt(t *testing.T) {
 	scoped(hidingRelay{full}, scoped(full), full).knows("a", 0)
 }
 
+func TestANodeThatStopsForgettingKeepsWhatItHadShelved(t *testing.T) {
+	t.Parallel()
+	x, _, config := shelvedLog(t)
+	x.stop()
+	forgetful := config
+	forgetful.Retain, forgetful.Forgets = stretchSize, always
+	x = start(t, x.log.grow(1), forgetful)
+	x.hasShelved(extent{stretchSize, 2 * stretchSize})
+	x.stop()
+	start(t, x.log.grow(1), config).knows("a", 0)
+}
+
 func TestAStretchThatNoStoreHasIsMadeAgain(t *testing.T) {
 	t.Parallel()
 	x, stores, _ := shelvedLog(t)

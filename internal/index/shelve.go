@@ -51,7 +51,7 @@ func (f *feeder) passShelved(c coverage) bool {
 	}
 	return f.write(additions{}, func(now *coverage) {
 		if now.From == c.From {
-			now.From, now.Shelved = due.From, extent{due.From, c.From}
+			now.From, now.Shelved = due.From, extent{due.From, max(c.From, now.Shelved.End)}
 		}
 	}) == nil
 }
@@ -107,6 +107,9 @@ func (s *shelver) shelveDue(ctx context.Context) error {
 		next := due.within(c.Shelved.End, noEnd)
 		if next.isEmpty() || next.From < c.From {
 			return nil
+		} else if !c.Shelved.isEmpty() && c.Shelved.End != next.From { // the log's roots have begun again
+			s.table.fail(errOtherLog)
+			return errOtherLog
 		}
 		next.End = startOf(stretchOf(next.From) + 1)
 		stretches, _ := s.closedOver(next)
@@ -116,7 +119,7 @@ func (s *shelver) shelveDue(ctx context.Context) error {
 			}
 			delete(s.offered, st.Root)
 		}
-		if err := s.write(additions{}, func(c *coverage) { c.Shelved = extent{due.From, next.End} }); err != nil {
+		if err := s.write(additions{}, func(c *coverage) { c.Shelved = extent{next.From - (c.Shelved.End - c.Shelved.From), next.End} }); err != nil {
 			return err
 		}
 		s.config.Logger.Info("left part of the index to the stores", "from", next.From, "until", next.End)
