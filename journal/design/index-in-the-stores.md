@@ -22,6 +22,7 @@ A closed stretch goes to the stores, under [its root](index-roots.md), as 256 ob
 A visit has a first position and a last time, and no last position. So each root has the time of its stretch's first rows. Visits rule a stretch out only if their runs cover it with no hole.
 
 The names fit the pattern that the runbook's bucket policy already allows, so no bucket needs a change.
+The first build passed on folders, and listed none of these objects in a bucket, whose listing drops the names that it cannot parse. A store could then have been dropped with the only copy of a stretch. A test on MinIO found that.
 
 | `BenchmarkAFullPart`, three runs | |
 |---|--:|
