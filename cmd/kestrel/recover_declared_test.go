@@ -124,7 +124,7 @@ func (d disaster) archived(at int, want string) func() bool {
 // archiveAroundTwoLosses declares two entries lost that the archive never had, and requires that it gets those before each.
 func archiveAroundTwoLosses(t *testing.T, declare func(disaster)) disaster {
 	t.Parallel()
-	o := dev.Options{Dir: t.TempDir(), Acceptors: 3, Spares: 1, DieWithParent: true, Archive: "file://" + t.TempDir()}
+	o := dev.Options{Dir: t.TempDir(), Acceptors: 3, Spares: 1, DieWithParent: true, Archive: "file://" + t.TempDir(), Copies: 1} // a second store might get them
 	d := disaster{startClusterWith(t, o), o}
 	d.run("archived\n", "append").exits(cli.ExitDone)
 	await(t, "the entry is archived", d.archived(0, "archived"))
