@@ -35,7 +35,7 @@ operator may ask about its own hospital's.`,
 		},
 	}
 	cmd.Flags().StringVar(&key, "key", "", "the patient's `KEY`")
-	cmd.AddCommand(accessImportCommand(), accessExportCommand())
+	cmd.AddCommand(accessImportCommand(), accessExportCommand(), accessRenewalsCommand())
 	return withClient(cmd, func(c *client.Client, _ []string) error {
 		disclosures, err := c.Disclosures(cmd.Context(), key)
 		for _, d := range disclosures {

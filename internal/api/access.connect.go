@@ -42,6 +42,9 @@ const (
 	AccessFlushRecordsProcedure = "/kestrel.v1.Access/FlushRecords"
 	// AccessImportRecordsProcedure is the fully-qualified name of the Access's ImportRecords RPC.
 	AccessImportRecordsProcedure = "/kestrel.v1.Access/ImportRecords"
+	// AccessExchangeCertificatesProcedure is the fully-qualified name of the Access's
+	// ExchangeCertificates RPC.
+	AccessExchangeCertificatesProcedure = "/kestrel.v1.Access/ExchangeCertificates"
 )
 
 // AccessClient is a client for the kestrel.v1.Access service.
@@ -57,6 +60,9 @@ type AccessClient interface {
 	// ImportRecords adds the records that a revoked or released node never handed over. They are listed as late, and close no gap.
 	// Only an acceptor answers, once most acceptors have them. It needs protocol version 9. Operator.
 	ImportRecords(context.Context, *ImportRecordsRequest) (*ImportRecordsResponse, error)
+	// ExchangeCertificates tells an acceptor of keys' latest certificates, and tells a node of those that the acceptor knows.
+	// Every node refuses a certificate that gives a right which its key's latest lacks. Node or operator.
+	ExchangeCertificates(context.Context, *ExchangeCertificatesRequest) (*ExchangeCertificatesResponse, error)
 }
 
 // NewAccessClient constructs a client for the kestrel.v1.Access service. By default, it uses the
@@ -94,15 +100,22 @@ func NewAccessClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(accessMethods.ByName("ImportRecords")),
 			connect.WithClientOptions(opts...),
 		),
+		exchangeCertificates: connect.NewClient[ExchangeCertificatesRequest, ExchangeCertificatesResponse](
+			httpClient,
+			baseURL+AccessExchangeCertificatesProcedure,
+			connect.WithSchema(accessMethods.ByName("ExchangeCertificates")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // accessClient implements AccessClient.
 type accessClient struct {
-	disclosures   *connect.Client[DisclosuresRequest, DisclosuresResponse]
-	keepRecords   *connect.Client[KeepRecordsRequest, KeepRecordsResponse]
-	flushRecords  *connect.Client[FlushRecordsRequest, FlushRecordsResponse]
-	importRecords *connect.Client[ImportRecordsRequest, ImportRecordsResponse]
+	disclosures          *connect.Client[DisclosuresRequest, DisclosuresResponse]
+	keepRecords          *connect.Client[KeepRecordsRequest, KeepRecordsResponse]
+	flushRecords         *connect.Client[FlushRecordsRequest, FlushRecordsResponse]
+	importRecords        *connect.Client[ImportRecordsRequest, ImportRecordsResponse]
+	exchangeCertificates *connect.Client[ExchangeCertificatesRequest, ExchangeCertificatesResponse]
 }
 
 // Disclosures calls kestrel.v1.Access.Disclosures.
@@ -141,6 +154,15 @@ func (c *accessClient) ImportRecords(ctx context.Context, req *ImportRecordsRequ
 	return nil, err
 }
 
+// ExchangeCertificates calls kestrel.v1.Access.ExchangeCertificates.
+func (c *accessClient) ExchangeCertificates(ctx context.Context, req *ExchangeCertificatesRequest) (*ExchangeCertificatesResponse, error) {
+	response, err := c.exchangeCertificates.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AccessHandler is an implementation of the kestrel.v1.Access service.
 type AccessHandler interface {
 	// Disclosures says who was given one key's entries. Only an acceptor answers, and it first asks every member
@@ -154,6 +176,9 @@ type AccessHandler interface {
 	// ImportRecords adds the records that a revoked or released node never handed over. They are listed as late, and close no gap.
 	// Only an acceptor answers, once most acceptors have them. It needs protocol version 9. Operator.
 	ImportRecords(context.Context, *ImportRecordsRequest) (*ImportRecordsResponse, error)
+	// ExchangeCertificates tells an acceptor of keys' latest certificates, and tells a node of those that the acceptor knows.
+	// Every node refuses a certificate that gives a right which its key's latest lacks. Node or operator.
+	ExchangeCertificates(context.Context, *ExchangeCertificatesRequest) (*ExchangeCertificatesResponse, error)
 }
 
 // NewAccessHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -187,6 +212,12 @@ func NewAccessHandler(svc AccessHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(accessMethods.ByName("ImportRecords")),
 		connect.WithHandlerOptions(opts...),
 	)
+	accessExchangeCertificatesHandler := connect.NewUnaryHandlerSimple(
+		AccessExchangeCertificatesProcedure,
+		svc.ExchangeCertificates,
+		connect.WithSchema(accessMethods.ByName("ExchangeCertificates")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/kestrel.v1.Access/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AccessDisclosuresProcedure:
@@ -197,6 +228,8 @@ func NewAccessHandler(svc AccessHandler, opts ...connect.HandlerOption) (string,
 			accessFlushRecordsHandler.ServeHTTP(w, r)
 		case AccessImportRecordsProcedure:
 			accessImportRecordsHandler.ServeHTTP(w, r)
+		case AccessExchangeCertificatesProcedure:
+			accessExchangeCertificatesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -220,4 +253,8 @@ func (UnimplementedAccessHandler) FlushRecords(context.Context, *FlushRecordsReq
 
 func (UnimplementedAccessHandler) ImportRecords(context.Context, *ImportRecordsRequest) (*ImportRecordsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Access.ImportRecords is not implemented"))
+}
+
+func (UnimplementedAccessHandler) ExchangeCertificates(context.Context, *ExchangeCertificatesRequest) (*ExchangeCertificatesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Access.ExchangeCertificates is not implemented"))
 }

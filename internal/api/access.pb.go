@@ -648,6 +648,130 @@ func (x *ImportRecordsResponse) GetImported() uint64 {
 	return 0
 }
 
+type ExchangeCertificatesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In DER, and at most 256.
+	Certificates [][]byte `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	// The run and the last of this acceptor's previous response, if there was one.
+	Run           uint64 `protobuf:"varint,2,opt,name=run,proto3" json:"run,omitempty"`
+	After         uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeCertificatesRequest) Reset() {
+	*x = ExchangeCertificatesRequest{}
+	mi := &file_kestrel_v1_access_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeCertificatesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeCertificatesRequest) ProtoMessage() {}
+
+func (x *ExchangeCertificatesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_access_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeCertificatesRequest.ProtoReflect.Descriptor instead.
+func (*ExchangeCertificatesRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_access_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ExchangeCertificatesRequest) GetCertificates() [][]byte {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+func (x *ExchangeCertificatesRequest) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *ExchangeCertificatesRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+type ExchangeCertificatesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that the acceptor has learned since that response. If there are 256, ask again. An operator is given none.
+	Certificates [][]byte `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	// It changes each time that the acceptor starts.
+	Run           uint64 `protobuf:"varint,2,opt,name=run,proto3" json:"run,omitempty"`
+	Last          uint64 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeCertificatesResponse) Reset() {
+	*x = ExchangeCertificatesResponse{}
+	mi := &file_kestrel_v1_access_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeCertificatesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeCertificatesResponse) ProtoMessage() {}
+
+func (x *ExchangeCertificatesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_access_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeCertificatesResponse.ProtoReflect.Descriptor instead.
+func (*ExchangeCertificatesResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_access_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ExchangeCertificatesResponse) GetCertificates() [][]byte {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+func (x *ExchangeCertificatesResponse) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *ExchangeCertificatesResponse) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type FlushRecordsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's run.
@@ -662,7 +786,7 @@ type FlushRecordsRequest struct {
 
 func (x *FlushRecordsRequest) Reset() {
 	*x = FlushRecordsRequest{}
-	mi := &file_kestrel_v1_access_proto_msgTypes[8]
+	mi := &file_kestrel_v1_access_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +798,7 @@ func (x *FlushRecordsRequest) String() string {
 func (*FlushRecordsRequest) ProtoMessage() {}
 
 func (x *FlushRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_access_proto_msgTypes[8]
+	mi := &file_kestrel_v1_access_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +811,7 @@ func (x *FlushRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRecordsRequest.ProtoReflect.Descriptor instead.
 func (*FlushRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_access_proto_rawDescGZIP(), []int{8}
+	return file_kestrel_v1_access_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FlushRecordsRequest) GetRun() uint64 {
@@ -725,7 +849,7 @@ type FlushRecordsResponse struct {
 
 func (x *FlushRecordsResponse) Reset() {
 	*x = FlushRecordsResponse{}
-	mi := &file_kestrel_v1_access_proto_msgTypes[9]
+	mi := &file_kestrel_v1_access_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +861,7 @@ func (x *FlushRecordsResponse) String() string {
 func (*FlushRecordsResponse) ProtoMessage() {}
 
 func (x *FlushRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_access_proto_msgTypes[9]
+	mi := &file_kestrel_v1_access_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +874,7 @@ func (x *FlushRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRecordsResponse.ProtoReflect.Descriptor instead.
 func (*FlushRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_access_proto_rawDescGZIP(), []int{9}
+	return file_kestrel_v1_access_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FlushRecordsResponse) GetRun() uint64 {
@@ -831,7 +955,15 @@ const file_kestrel_v1_access_proto_rawDesc = "" +
 	"\x14ImportRecordsRequest\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\"3\n" +
 	"\x15ImportRecordsResponse\x12\x1a\n" +
-	"\bimported\x18\x01 \x01(\x04R\bimported\"]\n" +
+	"\bimported\x18\x01 \x01(\x04R\bimported\"i\n" +
+	"\x1bExchangeCertificatesRequest\x12\"\n" +
+	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x04R\x03run\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"h\n" +
+	"\x1cExchangeCertificatesResponse\x12\"\n" +
+	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x04R\x03run\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\"]\n" +
 	"\x13FlushRecordsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12\x1e\n" +
@@ -848,12 +980,13 @@ const file_kestrel_v1_access_proto_rawDesc = "" +
 	"\x13TROUBLE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTROUBLE_NONE\x10\x01\x12\x13\n" +
 	"\x0fTROUBLE_ENTRIES\x10\x02\x12\x13\n" +
-	"\x0fTROUBLE_RECORDS\x10\x032\xd1\x02\n" +
+	"\x0fTROUBLE_RECORDS\x10\x032\xbc\x03\n" +
 	"\x06Access\x12N\n" +
 	"\vDisclosures\x12\x1e.kestrel.v1.DisclosuresRequest\x1a\x1f.kestrel.v1.DisclosuresResponse\x12N\n" +
 	"\vKeepRecords\x12\x1e.kestrel.v1.KeepRecordsRequest\x1a\x1f.kestrel.v1.KeepRecordsResponse\x12Q\n" +
 	"\fFlushRecords\x12\x1f.kestrel.v1.FlushRecordsRequest\x1a .kestrel.v1.FlushRecordsResponse\x12T\n" +
-	"\rImportRecords\x12 .kestrel.v1.ImportRecordsRequest\x1a!.kestrel.v1.ImportRecordsResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
+	"\rImportRecords\x12 .kestrel.v1.ImportRecordsRequest\x1a!.kestrel.v1.ImportRecordsResponse\x12i\n" +
+	"\x14ExchangeCertificates\x12'.kestrel.v1.ExchangeCertificatesRequest\x1a(.kestrel.v1.ExchangeCertificatesResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
 
 var (
 	file_kestrel_v1_access_proto_rawDescOnce sync.Once
@@ -868,19 +1001,21 @@ func file_kestrel_v1_access_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_access_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_kestrel_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_kestrel_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_kestrel_v1_access_proto_goTypes = []any{
-	(Trouble)(0),                  // 0: kestrel.v1.Trouble
-	(*DisclosuresRequest)(nil),    // 1: kestrel.v1.DisclosuresRequest
-	(*DisclosuresResponse)(nil),   // 2: kestrel.v1.DisclosuresResponse
-	(*Disclosure)(nil),            // 3: kestrel.v1.Disclosure
-	(*RecordRange)(nil),           // 4: kestrel.v1.RecordRange
-	(*KeepRecordsRequest)(nil),    // 5: kestrel.v1.KeepRecordsRequest
-	(*KeepRecordsResponse)(nil),   // 6: kestrel.v1.KeepRecordsResponse
-	(*ImportRecordsRequest)(nil),  // 7: kestrel.v1.ImportRecordsRequest
-	(*ImportRecordsResponse)(nil), // 8: kestrel.v1.ImportRecordsResponse
-	(*FlushRecordsRequest)(nil),   // 9: kestrel.v1.FlushRecordsRequest
-	(*FlushRecordsResponse)(nil),  // 10: kestrel.v1.FlushRecordsResponse
+	(Trouble)(0),                         // 0: kestrel.v1.Trouble
+	(*DisclosuresRequest)(nil),           // 1: kestrel.v1.DisclosuresRequest
+	(*DisclosuresResponse)(nil),          // 2: kestrel.v1.DisclosuresResponse
+	(*Disclosure)(nil),                   // 3: kestrel.v1.Disclosure
+	(*RecordRange)(nil),                  // 4: kestrel.v1.RecordRange
+	(*KeepRecordsRequest)(nil),           // 5: kestrel.v1.KeepRecordsRequest
+	(*KeepRecordsResponse)(nil),          // 6: kestrel.v1.KeepRecordsResponse
+	(*ImportRecordsRequest)(nil),         // 7: kestrel.v1.ImportRecordsRequest
+	(*ImportRecordsResponse)(nil),        // 8: kestrel.v1.ImportRecordsResponse
+	(*ExchangeCertificatesRequest)(nil),  // 9: kestrel.v1.ExchangeCertificatesRequest
+	(*ExchangeCertificatesResponse)(nil), // 10: kestrel.v1.ExchangeCertificatesResponse
+	(*FlushRecordsRequest)(nil),          // 11: kestrel.v1.FlushRecordsRequest
+	(*FlushRecordsResponse)(nil),         // 12: kestrel.v1.FlushRecordsResponse
 }
 var file_kestrel_v1_access_proto_depIdxs = []int32{
 	3,  // 0: kestrel.v1.DisclosuresResponse.disclosures:type_name -> kestrel.v1.Disclosure
@@ -889,14 +1024,16 @@ var file_kestrel_v1_access_proto_depIdxs = []int32{
 	4,  // 3: kestrel.v1.KeepRecordsResponse.wanted:type_name -> kestrel.v1.RecordRange
 	1,  // 4: kestrel.v1.Access.Disclosures:input_type -> kestrel.v1.DisclosuresRequest
 	5,  // 5: kestrel.v1.Access.KeepRecords:input_type -> kestrel.v1.KeepRecordsRequest
-	9,  // 6: kestrel.v1.Access.FlushRecords:input_type -> kestrel.v1.FlushRecordsRequest
+	11, // 6: kestrel.v1.Access.FlushRecords:input_type -> kestrel.v1.FlushRecordsRequest
 	7,  // 7: kestrel.v1.Access.ImportRecords:input_type -> kestrel.v1.ImportRecordsRequest
-	2,  // 8: kestrel.v1.Access.Disclosures:output_type -> kestrel.v1.DisclosuresResponse
-	6,  // 9: kestrel.v1.Access.KeepRecords:output_type -> kestrel.v1.KeepRecordsResponse
-	10, // 10: kestrel.v1.Access.FlushRecords:output_type -> kestrel.v1.FlushRecordsResponse
-	8,  // 11: kestrel.v1.Access.ImportRecords:output_type -> kestrel.v1.ImportRecordsResponse
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
+	9,  // 8: kestrel.v1.Access.ExchangeCertificates:input_type -> kestrel.v1.ExchangeCertificatesRequest
+	2,  // 9: kestrel.v1.Access.Disclosures:output_type -> kestrel.v1.DisclosuresResponse
+	6,  // 10: kestrel.v1.Access.KeepRecords:output_type -> kestrel.v1.KeepRecordsResponse
+	12, // 11: kestrel.v1.Access.FlushRecords:output_type -> kestrel.v1.FlushRecordsResponse
+	8,  // 12: kestrel.v1.Access.ImportRecords:output_type -> kestrel.v1.ImportRecordsResponse
+	10, // 13: kestrel.v1.Access.ExchangeCertificates:output_type -> kestrel.v1.ExchangeCertificatesResponse
+	9,  // [9:14] is the sub-list for method output_type
+	4,  // [4:9] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -913,7 +1050,7 @@ func file_kestrel_v1_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_access_proto_rawDesc), len(file_kestrel_v1_access_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

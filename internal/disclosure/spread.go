@@ -16,6 +16,7 @@ import (
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/internal/ranges"
+	"example.com/kestrel/ledger"
 )
 
 const (
@@ -63,6 +64,20 @@ func (r *Recorder) setKeepers(members []Member) []*keeper {
 		}
 	}
 	return slices.Collect(maps.Values(r.keepers))
+}
+
+// A Way is a client of another node that keeps records.
+type Way struct {
+	Key    ledger.Key
+	Client api.AccessClient
+}
+
+// Ways lends the recorder's connections to the acceptors, for the service's other calls.
+func (r *Recorder) Ways() (ways []Way) {
+	for _, k := range r.setKeepers(r.config.Keepers()) {
+		ways = append(ways, Way{k.Key, k.client})
+	}
+	return ways
 }
 
 // keepSpreading hands over this node's own batches.

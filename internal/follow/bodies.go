@@ -46,6 +46,7 @@ type FetchView struct {
 	Membership *state.Membership
 	Charter    *ledger.Charter
 	Leader     ledger.Key
+	Released   bool // the node hears of no more revocations, so it gives no one a body
 }
 
 // FetchConfig is what a BodyFetcher needs of its node.

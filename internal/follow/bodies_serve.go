@@ -217,7 +217,8 @@ func (s *bodyServer) lookUp(q *queue, jobs []job) (answers []bodyAnswer) {
 		keys[i] = jobs[i].Key
 	}
 	bodies, err := s.config.Packs.Read(keys, replyBytes)
-	if err != nil {
+	released := s.config.View().Released
+	if err != nil || released {
 		bodies = make([][]byte, len(jobs)) // the store reports its own failure
 	}
 	var held []job
@@ -228,7 +229,7 @@ func (s *bodyServer) lookUp(q *queue, jobs []job) (answers []bodyAnswer) {
 		body := bodies[done]
 		bytes += lookupBytes
 		// The order matters: a body that is no longer sought has been stored.
-		if body == nil && j.Hold && (j.Height >= s.walker.reached() || s.scheduler.seeks(j.Key.ID) || s.config.Packs.Holds(j.Key)) {
+		if body == nil && j.Hold && !released && (j.Height >= s.walker.reached() || s.scheduler.seeks(j.Key.ID) || s.config.Packs.Holds(j.Key)) {
 			held = append(held, j)
 			continue
 		}

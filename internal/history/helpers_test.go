@@ -48,6 +48,7 @@ type historyCluster struct {
 }
 
 type historyNode struct {
+	dismissed atomic.Bool
 	*History
 	cluster   *historyCluster
 	key       ledger.Key
@@ -153,7 +154,7 @@ func (n *historyNode) status() *paxos.Status {
 	}
 	membership.Members = slices.Clone(membership.Members)
 	membership.Members[len(membership.Members)-1].Replica = n.cluster.replica.Load()
-	status := &paxos.Status{Following: true, Relayed: membership.Member(n.key).Relayed(), Membership: &membership, Committed: *n.committed.Load()}
+	status := &paxos.Status{Following: true, Relayed: membership.Member(n.key).Relayed(), Membership: &membership, Committed: *n.committed.Load(), Dismissed: n.dismissed.Load()}
 	if membership.HasArchive() { // restocking asks who is seated
 		status.Charter = n.cluster.log.Charter()
 		status.Seat = n.seat

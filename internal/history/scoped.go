@@ -48,7 +48,9 @@ func withoutBodies(answer ledger.Coder) ledger.Coder {
 
 // passToArchive queues a request that this disk could not answer, if it is a scoped node's, and reports whether it did.
 func (h *History) passToArchive(in *incoming, unread error) bool {
-	if h.archive == nil || !errors.Is(unread, blockstore.ErrMissing) || !h.isScoped(in.from) || h.config.Status().Membership.Released(in.from) {
+	if h.archive == nil || !errors.Is(unread, blockstore.ErrMissing) || !h.isScoped(in.from) {
+		return false
+	} else if status := h.config.Status(); status.Released() || status.Membership.Released(in.from) {
 		return false
 	}
 	select {

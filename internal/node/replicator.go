@@ -55,7 +55,7 @@ func (n *node) openReplicator() error {
 
 func (n *node) fetchView() follow.FetchView {
 	s := n.Status()
-	return follow.FetchView{Committed: s.Committed.Height, Membership: s.Membership, Charter: s.Charter, Leader: s.Leader.Node}
+	return follow.FetchView{Committed: s.Committed.Height, Membership: s.Membership, Charter: s.Charter, Leader: s.Leader.Node, Released: s.Released()}
 }
 
 // Run copies what the node must hold, until ctx ends.

@@ -43,6 +43,7 @@ type gate struct {
 	quotas    *quotas
 	rights    *rights
 	freshness *freshness
+	staleness *staleness
 	appends   *appendServer
 
 	places      *places
@@ -74,6 +75,8 @@ func rule(procedure string, c *call) (uses resource, right string, has bool) {
 		return otherCalls, "a node, on its own connection", id.Node && !c.passedOn()
 	case api.LogGapsProcedure:
 		return otherCalls, "a writer, a reader or an operator", id.Writer || id.Reader || id.Operator
+	case api.AccessExchangeCertificatesProcedure:
+		return otherCalls, "a node or an operator, on its own connection", (id.Node || id.Operator) && !c.passedOn()
 	case api.LogReportProcedure, api.LogEvidenceProcedure:
 		return otherCalls, "an auditor, a writer, a reader or an operator", id.Auditor || id.Writer || id.Reader || id.Operator || id.Node
 	case api.LogHeadProcedure, api.LogLineageProcedure, api.LogMembersProcedure, api.LogStatusProcedure,
@@ -230,6 +233,13 @@ func (s *gate) serveCall(mux *http.ServeMux, w *timedWriter, r *http.Request, us
 func (s *gate) handle(mux *http.ServeMux, w *timedWriter, r *http.Request) error {
 	ctx := r.Context()
 	w.check = func() error { return s.rights.checkKey(ctx) }
+	if w.reads {
+		w.check = func() error { return s.checkReader(ctx, w.begun) }
+		if err := w.check(); err != nil { // before the answer is made, and recorded as given
+			s.recorder.noteDenial(ctx, err)
+			return err
+		}
+	}
 	w.answers = s.quotas.allowance(ctx, answerBytes)
 	mux.ServeHTTP(w, r)
 	if w.withheld != nil { // the web server would send 200 and no bytes, which in protobuf is an answer
@@ -238,6 +248,17 @@ func (s *gate) handle(mux *http.ServeMux, w *timedWriter, r *http.Request) error
 	}
 	w.finish(r)
 	return nil
+}
+
+// checkReader is checkKey for a call that reads, once the node knows what it should of replaced certificates and of revocations.
+func (s *gate) checkReader(ctx context.Context, begun bool) error {
+	if !begun {
+		s.rights.renewals.awaitFirstExchange(ctx)
+	}
+	if err := s.staleness.check(ctx); err != nil {
+		return err
+	}
+	return s.rights.checkKey(ctx)
 }
 
 // costOfCall returns the meter that a call's sender is charged on, and how much.

@@ -56,7 +56,7 @@ func assemble(config *Config) *server {
 	}
 	keeper := keeper{
 		host: host, activity: activity, quotas: quotas, pacer: pacer, freshness: freshness,
-		records: config.Disclosures, searches: make(chan struct{}, 1),
+		rights: rights, records: config.Disclosures, searches: make(chan struct{}, 1),
 	}
 	forwarder := forwarder{
 		host: host, activity: activity, quotas: quotas, commits: commits, pacer: pacer, freshness: freshness,
@@ -64,6 +64,7 @@ func assemble(config *Config) *server {
 	}
 
 	gate := &gate{host: host, activity: activity, quotas: quotas, rights: rights, freshness: freshness, appends: appends}
+	gate.staleness = &staleness{host: host, activity: activity, freshness: freshness, bound: config.OthersStaleFor}
 	gate.places = newPlaces(cmp.Or(config.yieldAfter, yieldAfter))
 	gate.connLimiter = connLimiter{
 		usages:     quotas.usages,

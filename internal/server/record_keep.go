@@ -30,6 +30,7 @@ type keeper struct {
 	quotas    *quotas
 	pacer     *readPacer
 	freshness *freshness
+	rights    *rights
 
 	records  *disclosure.Recorder
 	searches chan struct{} // holds an item while a search reads the disk

@@ -52,14 +52,12 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | A local caller acts as the hospital | only reasoned about | [Four options](fhir/bug-any-caller-cancels-any-order.md) |
 | A FHIR id holds its patient's identifier | only reasoned about | [Row K74](hl7/bug-open-in-the-bridges.md) |
 | A writer can make a chart too large | only reasoned about | [Row K102](hl7/bug-open-in-the-bridges.md) |
-| A key that an earlier release narrowed keeps its rights | partly fixed | [No key is narrowed any more, and a node that has seen the new certificate refuses the old](keys/bug-narrowed-key-kept-its-rights.md) |
-| A cut-off node serves a revoked key | only reasoned about | [Row K65](consensus/bug-open-among-members.md) |
 | A key that may only write learns of entries | only reasoned about | [Row K61](scopes/bug-what-stays-open.md) |
 | Outlines show who treated a patient | only reasoned about | [Row K58](scopes/bug-what-stays-open.md) |
 | A pack's size confirms a guess | only reasoned about | [Row K84](scopes/bug-what-stays-open.md) |
 | Each source counts gains alone | only reasoned about | [Row K72](scopes/bug-what-stays-open.md) |
 | False objects hold up drops | partly fixed | [Fixed unless they keep coming](archive/bug-dropped-without-reading-back.md) |
-| A leader can backdate a request | partly fixed | [Fixed under an honest leader](keys/bug-request-outlives-certificate.md#what-is-left) |
+| A leader can backdate a request | partly fixed | [Acceptors go by their own clocks, with a day's grace](keys/bug-request-outlives-certificate.md#what-is-left) |
 | A leader can starve a member that no witness watches | partly fixed | [Fixed for a member that is watched](consensus/bug-leader-starved-a-member.md) |
 
 ## The log, a replacement or a client can wait

@@ -14,7 +14,7 @@ import (
 // since a node that refuses is as good as dead, and a clock set to the wrong zone must not cause that.
 const maxClockLead = 24 * time.Hour
 
-// ErrClock is why a node refuses a block that is dated too far ahead.
+// ErrClock is why a node refuses a block that is dated too far ahead, or that obeys an operator who has expired.
 var ErrClock = errors.New("its leader's clock is wrong, or this one is")
 
 // clock returns the node's time as headers give it.

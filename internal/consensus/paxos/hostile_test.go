@@ -262,7 +262,7 @@ func TestALongLineageComesInPages(t *testing.T) {
 func TestNoChangeIsMadeOnTheLeadersWord(t *testing.T) {
 	l := ledgertest.New(1, 3, 3)
 	l.Add(replacing(l, 3))
-	forged := l.Request(&ledgertest.Member{Enrolment: l.Operator.Enrolment, Private: l.Nodes[0].Private}, ledger.Cancelling("n3"))
+	forged := l.Request(&ledgertest.Member{Enrolment: l.Enrol(ledger.OperatorUntil(math.MaxUint64), "dated").Enrolment, Private: l.Nodes[0].Private}, ledger.Cancelling("n3"))
 	newVictim(t, l).mustRefuse(&Request{*forged.AdminRequest}, "bad signature")
 	last := l.Head().Height + state.DeedBlocks
 	for why, change := range map[string]state.Change{

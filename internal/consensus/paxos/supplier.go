@@ -35,8 +35,13 @@ type poll struct {
 }
 
 // onFetch replies at once, unless it is a poll and there is nothing new. Each node has one poll at most.
-func (s *supplier) onFetch(from ledger.Key, m *Fetch) {
+// A released node hears of no more revocations, so it sends every asker elsewhere.
+func (s *supplier) onFetch(from ledger.Key, m *Fetch, dismissed bool) {
 	s.polls = slices.DeleteFunc(s.polls, func(p poll) bool { return p.from == from })
+	if dismissed || s.released(s.seat.Node) {
+		s.send(new(Blocks), from)
+		return
+	}
 	if m.Poll && m.From > s.chain.Height() && len(s.polls) < maxPolls {
 		s.polls = append(s.polls, poll{from, m, s.now + pollFor})
 		return

@@ -14,9 +14,17 @@ This does not replace the registrar's refusal, since the holder need never show 
 
 **Cost.** Taking a right away needs a new name.
 
-**What is left.** A key that was narrowed under an earlier release keeps its old rights at a node that has never seen the new certificate, such as a newcomer. Revoke it.
-The registrar cannot list such keys, since it keeps only the last certificate of each.
+**Nodes that were never shown the new certificate** went on serving the old, and the holder chooses which those are. So the nodes now tell each other.
+Each exchanges its news with two acceptors, when it has any and every 5 s, and holds every key's latest certificate. A node that has just started holds its first read for up to a second, until it has heard from one.
+
+| Where else it could have gone | Against it |
+|---|---|
+| the replicated state | No node can tell which certificate narrows, so every key's would take a block and stay in each snapshot. It would work only from protocol 9. A certificate is the root key's word, and needs no agreement |
+| asking the acceptors at a key's first call | The acceptors are replaced, and would forget. Every first read would wait for a round trip |
+| a mark on certificates that cannot have been narrowed | A registrar that is restored from a backup narrows unawares too |
+
+**A new certificate that is never shown** is known only to the registrar, which cannot list such keys, since it keeps only the last certificate of each. `kestrel access renewals` hands the nodes all of those.
 
 **Scripts.** The refusal stops those of K59, O04 and V02. A copy of the first follows its advice, and checks both keys. Copies of the others remove the issued certificate, so that the renewal is taken. Each shows on `0a5b7b2`. Later copies of O04 and V02 have that release's registrar make the renewal. An independent check read both kinds as strict.
 
-**Tests.** `TestNoRenewalSeemsToTakeARightThatAValidCertificateGives`, `TestACertificateIsRefusedOnceALaterOneHasFewerRights`.
+**Tests.** `TestNoRenewalSeemsToTakeARightThatAValidCertificateGives`, `TestACertificateIsRefusedOnceALaterOneHasFewerRights`, `TestAKeyThatWasNarrowedIsRefusedAtNodesThatWereNeverShownItsNewCertificate`.

@@ -1,4 +1,4 @@
-"""Open bugs that take several hospitals' operators. Each test passes only while its bug shows: see docs/known-issues.md."""
+"""What an earlier release's registrar could do to a key, with several hospitals' operators."""
 import shutil
 import time
 import unittest
@@ -6,8 +6,8 @@ import unittest
 from consortium import Consortium, until
 
 
-class KnownBugs(unittest.TestCase):
-    def test_a_key_that_an_earlier_release_narrowed_reads_on_until_it_shows_its_new_certificate(self):
+class Renewals(unittest.TestCase):
+    def test_a_key_that_an_earlier_release_narrowed_is_refused_though_it_never_shows_its_new_certificate(self):
         c = Consortium(self)
         c.key("ward", "east", "reader --whole-log")
         shutil.copytree(c.dir / "ward", c.dir / "old")
@@ -17,4 +17,6 @@ class KnownBugs(unittest.TestCase):
         c.install("ward")
         c.must("append --key ann", "op1", b"warfarin\n")
         self.assertIn("warfarin", c.must("read --fresh --raw", "old"))
-        until("the old certificate was refused", lambda: c.run("read --fresh --raw", "ward") == (0, "") and c.run("read --fresh --raw", "old")[0] != 0)
+        c.must(f"access renewals {c.dir}/c/issued/ward/certificate.pem", "op1")
+        until("the old certificate was refused", lambda: c.run("read --fresh --raw", "old")[0] != 0)
+        self.assertEqual(c.run("read --fresh --raw", "ward"), (0, ""))

@@ -18,7 +18,7 @@ type unaware struct{ server.ForkDetector }
 
 func (unaware) Barred(ledger.Key) bool { return false }
 
-func TestKnownBugANodeThatIsCutOffServesARevokedKey(t *testing.T) {
+func TestLimitANodeThatIsCutOffServesARevokedKey(t *testing.T) {
 	n := start(t, func(c *server.Config) {
 		c.Node, c.ForkDetector = frozen{c.Node, c.Node.Status()}, unaware{c.ForkDetector}
 	})
@@ -29,5 +29,5 @@ func TestKnownBugANodeThatIsCutOffServesARevokedKey(t *testing.T) {
 	if thief.statusOf(api.LogReadPageProcedure, `{"limit":1}`, nil) == http.StatusOK {
 		broken = errors.New("a revoked key was served")
 	}
-	knownbug.Expect(t, broken, "was served")
+	knownbug.ExpectLimit(t, broken, "was served")
 }
