@@ -55,3 +55,7 @@ func TestANodeGivesNoOrderUntilAKeeperKnowsOfItsRun(t *testing.T) {
 	_, err := patiently(c, api.LogClient.Lookup, &api.LookupRequest{Key: "ann"})
 	w.must(err)
 }
+
+func (*gatedKeeper) ExchangeCertificates(context.Context, *api.ExchangeCertificatesRequest) (*api.ExchangeCertificatesResponse, error) {
+	return new(api.ExchangeCertificatesResponse), nil
+}
