@@ -3063,7 +3063,7 @@ func (x *LookupResponse) GetLastBlock() string {
 
 type CopyIndexRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Copy the table of digests, and not that of keys.
+	// Refused. Earlier releases copied the table of digests, which nothing can check.
 	Digests bool `protobuf:"varint,1,opt,name=digests,proto3" json:"digests,omitempty"`
 	// The era, the height and the hash of a block at or after `until`. The node must have that block too.
 	Era    uint64 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
@@ -3228,6 +3228,121 @@ func (x *CopyIndexResponse) GetNext() []byte {
 	return nil
 }
 
+type IndexBucketRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any position of the stretch.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The first two bytes of a key's hash.
+	Bucket []byte `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// How many bytes of the proof the earlier pages had.
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexBucketRequest) Reset() {
+	*x = IndexBucketRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexBucketRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexBucketRequest) ProtoMessage() {}
+
+func (x *IndexBucketRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexBucketRequest.ProtoReflect.Descriptor instead.
+func (*IndexBucketRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *IndexBucketRequest) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *IndexBucketRequest) GetBucket() []byte {
+	if x != nil {
+		return x.Bucket
+	}
+	return nil
+}
+
+func (x *IndexBucketRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type IndexBucketResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexBucketResponse) Reset() {
+	*x = IndexBucketResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexBucketResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexBucketResponse) ProtoMessage() {}
+
+func (x *IndexBucketResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexBucketResponse.ProtoReflect.Descriptor instead.
+func (*IndexBucketResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *IndexBucketResponse) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *IndexBucketResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 type CopyPatientsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The height and the hash of the block as of which the sets are wanted.
@@ -3246,7 +3361,7 @@ type CopyPatientsRequest struct {
 
 func (x *CopyPatientsRequest) Reset() {
 	*x = CopyPatientsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3373,7 @@ func (x *CopyPatientsRequest) String() string {
 func (*CopyPatientsRequest) ProtoMessage() {}
 
 func (x *CopyPatientsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3386,7 @@ func (x *CopyPatientsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPatientsRequest.ProtoReflect.Descriptor instead.
 func (*CopyPatientsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CopyPatientsRequest) GetHeight() uint64 {
@@ -3332,7 +3447,7 @@ type CopyPatientsResponse struct {
 
 func (x *CopyPatientsResponse) Reset() {
 	*x = CopyPatientsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3459,7 @@ func (x *CopyPatientsResponse) String() string {
 func (*CopyPatientsResponse) ProtoMessage() {}
 
 func (x *CopyPatientsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3472,7 @@ func (x *CopyPatientsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPatientsResponse.ProtoReflect.Descriptor instead.
 func (*CopyPatientsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CopyPatientsResponse) GetPage() []byte {
@@ -3400,7 +3515,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3527,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3425,7 +3540,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReceiptRequest) GetPosition() uint64 {
@@ -3452,7 +3567,7 @@ type ReceiptResponse struct {
 
 func (x *ReceiptResponse) Reset() {
 	*x = ReceiptResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3464,7 +3579,7 @@ func (x *ReceiptResponse) String() string {
 func (*ReceiptResponse) ProtoMessage() {}
 
 func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3477,7 +3592,7 @@ func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReceiptResponse) GetReceipt() string {
@@ -3502,7 +3617,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3629,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3642,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -3580,7 +3695,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3707,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3720,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -3664,7 +3779,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3676,7 +3791,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3689,7 +3804,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -3721,7 +3836,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3848,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3861,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 type GapsRequest struct {
@@ -3757,7 +3872,7 @@ type GapsRequest struct {
 
 func (x *GapsRequest) Reset() {
 	*x = GapsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3884,7 @@ func (x *GapsRequest) String() string {
 func (*GapsRequest) ProtoMessage() {}
 
 func (x *GapsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3897,7 @@ func (x *GapsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapsRequest.ProtoReflect.Descriptor instead.
 func (*GapsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 type GapsResponse struct {
@@ -3799,7 +3914,7 @@ type GapsResponse struct {
 
 func (x *GapsResponse) Reset() {
 	*x = GapsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3811,7 +3926,7 @@ func (x *GapsResponse) String() string {
 func (*GapsResponse) ProtoMessage() {}
 
 func (x *GapsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3824,7 +3939,7 @@ func (x *GapsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapsResponse.ProtoReflect.Descriptor instead.
 func (*GapsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GapsResponse) GetEra() uint64 {
@@ -3859,7 +3974,7 @@ type Positions struct {
 
 func (x *Positions) Reset() {
 	*x = Positions{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3871,7 +3986,7 @@ func (x *Positions) String() string {
 func (*Positions) ProtoMessage() {}
 
 func (x *Positions) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3884,7 +3999,7 @@ func (x *Positions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Positions.ProtoReflect.Descriptor instead.
 func (*Positions) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Positions) GetFrom() uint64 {
@@ -3921,7 +4036,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +4048,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +4061,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -3998,7 +4113,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4125,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4138,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -4057,7 +4172,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4069,7 +4184,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4082,7 +4197,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EvidenceRequest) GetPart() *EvidencePart {
@@ -4104,7 +4219,7 @@ type EvidencePart struct {
 
 func (x *EvidencePart) Reset() {
 	*x = EvidencePart{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4116,7 +4231,7 @@ func (x *EvidencePart) String() string {
 func (*EvidencePart) ProtoMessage() {}
 
 func (x *EvidencePart) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4129,7 +4244,7 @@ func (x *EvidencePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidencePart.ProtoReflect.Descriptor instead.
 func (*EvidencePart) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *EvidencePart) GetHeights() []*HeightRun {
@@ -4158,7 +4273,7 @@ type HeightRun struct {
 
 func (x *HeightRun) Reset() {
 	*x = HeightRun{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4170,7 +4285,7 @@ func (x *HeightRun) String() string {
 func (*HeightRun) ProtoMessage() {}
 
 func (x *HeightRun) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4183,7 +4298,7 @@ func (x *HeightRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRun.ProtoReflect.Descriptor instead.
 func (*HeightRun) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *HeightRun) GetLow() uint64 {
@@ -4212,7 +4327,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4224,7 +4339,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4237,7 +4352,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -4267,7 +4382,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4394,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4292,7 +4407,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -4328,7 +4443,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4340,7 +4455,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4353,7 +4468,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -4433,7 +4548,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4445,7 +4560,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4458,7 +4573,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Member) GetName() string {
@@ -4588,7 +4703,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4600,7 +4715,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4613,7 +4728,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 type StatusResponse struct {
@@ -4683,7 +4798,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4695,7 +4810,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4708,7 +4823,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -4955,7 +5070,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4967,7 +5082,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4980,7 +5095,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -5088,7 +5203,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5100,7 +5215,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5113,7 +5228,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *StoreStatus) GetName() string {
@@ -5204,7 +5319,7 @@ type StoreAsk struct {
 
 func (x *StoreAsk) Reset() {
 	*x = StoreAsk{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5216,7 +5331,7 @@ func (x *StoreAsk) String() string {
 func (*StoreAsk) ProtoMessage() {}
 
 func (x *StoreAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5229,7 +5344,7 @@ func (x *StoreAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
 func (*StoreAsk) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *StoreAsk) GetHospital() string {
@@ -5266,7 +5381,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5278,7 +5393,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5291,7 +5406,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Peer) GetName() string {
@@ -5363,7 +5478,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5375,7 +5490,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5388,7 +5503,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -5416,7 +5531,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5428,7 +5543,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5441,7 +5556,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Seat) GetName() string {
@@ -5470,7 +5585,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5482,7 +5597,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5495,7 +5610,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -5521,7 +5636,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5533,7 +5648,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5546,7 +5661,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -5580,7 +5695,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5592,7 +5707,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5605,7 +5720,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -5623,7 +5738,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5635,7 +5750,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5648,7 +5763,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
 }
 
 type ShutOutRequest struct {
@@ -5663,7 +5778,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5675,7 +5790,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5688,7 +5803,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -5715,7 +5830,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5727,7 +5842,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5740,7 +5855,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -5761,7 +5876,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5773,7 +5888,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5786,7 +5901,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -5814,7 +5929,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5826,7 +5941,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5839,7 +5954,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -5888,7 +6003,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5900,7 +6015,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5913,7 +6028,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -6191,7 +6306,14 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\fR\x06values\x12\x12\n" +
-	"\x04next\x18\x04 \x01(\fR\x04next\"\xa2\x01\n" +
+	"\x04next\x18\x04 \x01(\fR\x04next\"`\n" +
+	"\x12IndexBucketRequest\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\fR\x06bucket\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"=\n" +
+	"\x13IndexBucketResponse\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xa2\x01\n" +
 	"\x13CopyPatientsRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x10\n" +
 	"\x03tip\x18\x02 \x01(\fR\x03tip\x12\x1a\n" +
@@ -6445,7 +6567,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fSTAGE_COMMITTED\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_SWITCHED\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STAGE_DONE\x10\x052\xa7\n" +
+	"STAGE_DONE\x10\x052\xf7\n" +
 	"\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12N\n" +
@@ -6457,7 +6579,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bReadPage\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse\x12?\n" +
 	"\x06Lookup\x12\x19.kestrel.v1.LookupRequest\x1a\x1a.kestrel.v1.LookupResponse\x12@\n" +
 	"\aEntries\x12\x1a.kestrel.v1.EntriesRequest\x1a\x19.kestrel.v1.ProvedEntries\x12H\n" +
-	"\tCopyIndex\x12\x1c.kestrel.v1.CopyIndexRequest\x1a\x1d.kestrel.v1.CopyIndexResponse\x12Q\n" +
+	"\tCopyIndex\x12\x1c.kestrel.v1.CopyIndexRequest\x1a\x1d.kestrel.v1.CopyIndexResponse\x12N\n" +
+	"\vIndexBucket\x12\x1e.kestrel.v1.IndexBucketRequest\x1a\x1f.kestrel.v1.IndexBucketResponse\x12Q\n" +
 	"\fCopyPatients\x12\x1f.kestrel.v1.CopyPatientsRequest\x1a .kestrel.v1.CopyPatientsResponse\x12B\n" +
 	"\aReceipt\x12\x1a.kestrel.v1.ReceiptRequest\x1a\x1b.kestrel.v1.ReceiptResponse\x129\n" +
 	"\x04Gaps\x12\x17.kestrel.v1.GapsRequest\x1a\x18.kestrel.v1.GapsResponse\x129\n" +
@@ -6486,7 +6609,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -6528,44 +6651,46 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*LookupResponse)(nil),       // 37: kestrel.v1.LookupResponse
 	(*CopyIndexRequest)(nil),     // 38: kestrel.v1.CopyIndexRequest
 	(*CopyIndexResponse)(nil),    // 39: kestrel.v1.CopyIndexResponse
-	(*CopyPatientsRequest)(nil),  // 40: kestrel.v1.CopyPatientsRequest
-	(*CopyPatientsResponse)(nil), // 41: kestrel.v1.CopyPatientsResponse
-	(*ReceiptRequest)(nil),       // 42: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 43: kestrel.v1.ReceiptResponse
-	(*HeadRequest)(nil),          // 44: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 45: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 46: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 47: kestrel.v1.ReportResponse
-	(*GapsRequest)(nil),          // 48: kestrel.v1.GapsRequest
-	(*GapsResponse)(nil),         // 49: kestrel.v1.GapsResponse
-	(*Positions)(nil),            // 50: kestrel.v1.Positions
-	(*LineageRequest)(nil),       // 51: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 52: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 53: kestrel.v1.EvidenceRequest
-	(*EvidencePart)(nil),         // 54: kestrel.v1.EvidencePart
-	(*HeightRun)(nil),            // 55: kestrel.v1.HeightRun
-	(*EvidenceResponse)(nil),     // 56: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 57: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 58: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 59: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 60: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 61: kestrel.v1.StatusResponse
-	(*ArchiveStatus)(nil),        // 62: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),          // 63: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),             // 64: kestrel.v1.StoreAsk
-	(*Peer)(nil),                 // 65: kestrel.v1.Peer
-	(*Campaign)(nil),             // 66: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 67: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 68: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 69: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 70: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 71: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 72: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 73: kestrel.v1.ShutOutResponse
-	(*ActionsRequest)(nil),       // 74: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 75: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 76: kestrel.v1.Action
-	nil,                          // 77: kestrel.v1.TraceResponse.OthersEntry
+	(*IndexBucketRequest)(nil),   // 40: kestrel.v1.IndexBucketRequest
+	(*IndexBucketResponse)(nil),  // 41: kestrel.v1.IndexBucketResponse
+	(*CopyPatientsRequest)(nil),  // 42: kestrel.v1.CopyPatientsRequest
+	(*CopyPatientsResponse)(nil), // 43: kestrel.v1.CopyPatientsResponse
+	(*ReceiptRequest)(nil),       // 44: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),      // 45: kestrel.v1.ReceiptResponse
+	(*HeadRequest)(nil),          // 46: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 47: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 48: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 49: kestrel.v1.ReportResponse
+	(*GapsRequest)(nil),          // 50: kestrel.v1.GapsRequest
+	(*GapsResponse)(nil),         // 51: kestrel.v1.GapsResponse
+	(*Positions)(nil),            // 52: kestrel.v1.Positions
+	(*LineageRequest)(nil),       // 53: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 54: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 55: kestrel.v1.EvidenceRequest
+	(*EvidencePart)(nil),         // 56: kestrel.v1.EvidencePart
+	(*HeightRun)(nil),            // 57: kestrel.v1.HeightRun
+	(*EvidenceResponse)(nil),     // 58: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 59: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 60: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 61: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 62: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 63: kestrel.v1.StatusResponse
+	(*ArchiveStatus)(nil),        // 64: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),          // 65: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),             // 66: kestrel.v1.StoreAsk
+	(*Peer)(nil),                 // 67: kestrel.v1.Peer
+	(*Campaign)(nil),             // 68: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 69: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 70: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 71: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 72: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 73: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 74: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 75: kestrel.v1.ShutOutResponse
+	(*ActionsRequest)(nil),       // 76: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 77: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 78: kestrel.v1.Action
+	nil,                          // 79: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -6582,7 +6707,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 11: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 12: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 13: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	77, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	79, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 15: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	34, // 16: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 17: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -6595,20 +6720,20 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	28, // 24: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
 	36, // 25: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
 	2,  // 26: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	50, // 27: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
-	54, // 28: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	55, // 29: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	59, // 30: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	52, // 27: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
+	56, // 28: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	57, // 29: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	61, // 30: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
 	3,  // 31: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	59, // 32: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	65, // 33: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	66, // 34: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	62, // 35: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	63, // 36: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	64, // 37: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	67, // 38: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	61, // 32: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	67, // 33: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	68, // 34: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	64, // 35: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	65, // 36: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	66, // 37: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	69, // 38: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
 	4,  // 39: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	76, // 40: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	78, // 40: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
 	7,  // 41: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
 	9,  // 42: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
 	12, // 43: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
@@ -6619,44 +6744,46 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	35, // 48: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
 	30, // 49: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
 	38, // 50: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	40, // 51: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	42, // 52: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	48, // 53: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
-	44, // 54: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	46, // 55: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	51, // 56: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	53, // 57: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	57, // 58: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	60, // 59: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	68, // 60: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	70, // 61: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	72, // 62: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	74, // 63: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	8,  // 64: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 65: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 66: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 67: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 68: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 69: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 70: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	37, // 71: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 72: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	39, // 73: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	41, // 74: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	43, // 75: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	49, // 76: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	45, // 77: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	47, // 78: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	52, // 79: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	56, // 80: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	58, // 81: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	61, // 82: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	69, // 83: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	71, // 84: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	73, // 85: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	75, // 86: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	64, // [64:87] is the sub-list for method output_type
-	41, // [41:64] is the sub-list for method input_type
+	40, // 51: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
+	42, // 52: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	44, // 53: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	50, // 54: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	46, // 55: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	48, // 56: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	53, // 57: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	55, // 58: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	59, // 59: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	62, // 60: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	70, // 61: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	72, // 62: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	74, // 63: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	76, // 64: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	8,  // 65: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 66: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 67: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 68: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 69: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 70: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 71: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	37, // 72: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 73: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	39, // 74: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	41, // 75: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	43, // 76: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	45, // 77: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	51, // 78: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	47, // 79: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	49, // 80: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	54, // 81: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	58, // 82: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	60, // 83: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	63, // 84: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	71, // 85: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	73, // 86: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	75, // 87: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	77, // 88: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	65, // [65:89] is the sub-list for method output_type
+	41, // [41:65] is the sub-list for method input_type
 	41, // [41:41] is the sub-list for extension type_name
 	41, // [41:41] is the sub-list for extension extendee
 	0,  // [0:41] is the sub-list for field type_name
@@ -6671,15 +6798,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[2].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[56].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[57].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[58].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[59].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   73,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
