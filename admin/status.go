@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"time"
+
 	"example.com/kestrel/ledger"
 )
 
@@ -38,6 +40,10 @@ type Status struct {
 	SilentReplicas []string `json:"silent_replicas"`
 
 	Room Room `json:"room"`
+
+	// ProfileCharter is the round whose groups this client began with, or nil if those were the founders.
+	// The keys of most of those acceptors, if they have left since, could feign a quorum while no honest node answers.
+	ProfileCharter *ProfileCharter `json:"profile_charter,omitempty"`
 
 	// Archive is nil if the log has none, or the node that answered takes no part in filling it.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
@@ -98,10 +104,17 @@ type Member struct {
 	Standing    string     `json:"standing"`            // "serving", "leaving", "withdrawing" or "released"
 	Successor   string     `json:"successor,omitempty"` // who took over its roles
 	Heartbeat   *Heartbeat `json:"heartbeat,omitempty"` // nil if the node that answered does not hear from it
+	Heard       *Heard     `json:"heard,omitempty"`     // nil if word of it comes only through other replicas, or not at all
 
 	// Its program's version, and the latest protocol version that the program has, as the member last said.
 	Version  string          `json:"version"`
 	Protocol ledger.Protocol `json:"protocol"`
+}
+
+// Heard says how old the status's word on a member is, and whose it is.
+type Heard struct {
+	By         string  `json:"by,omitempty"` // the node that relayed it; empty if the member answered this client itself
+	AgeSeconds float64 `json:"age_s"`
 }
 
 // A Heartbeat is what a member last said of itself.
@@ -115,4 +128,10 @@ type Heartbeat struct {
 	HoldsFrom    uint64 `json:"holds_from"`
 	HoldsThrough uint64 `json:"holds_through"`
 	Whole        bool   `json:"whole"`
+}
+
+// A ProfileCharter is the anchored charter that came with a profile.
+type ProfileCharter struct {
+	Round string    `json:"round"`
+	Began time.Time `json:"began,omitzero"` // the time of the last block before it; zero for the log's first round
 }

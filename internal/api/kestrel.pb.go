@@ -208,6 +208,9 @@ const (
 	Confirm_CONFIRM_AS_KNOWN Confirm = 1
 	// Wait up to half a second for heads that are as high as the headers seen.
 	Confirm_CONFIRM_SOON Confirm = 2
+	// Send a head of another hospital than the caller's, as soon as one is as high as the headers seen. A node of another hospital
+	// waits up to half a second for its own disk. A node of the caller's asks an acceptor, and sends only heads and a descent.
+	Confirm_CONFIRM_ELSEWHERE Confirm = 3
 )
 
 // Enum value maps for Confirm.
@@ -216,11 +219,13 @@ var (
 		0: "CONFIRM_UNSPECIFIED",
 		1: "CONFIRM_AS_KNOWN",
 		2: "CONFIRM_SOON",
+		3: "CONFIRM_ELSEWHERE",
 	}
 	Confirm_value = map[string]int32{
 		"CONFIRM_UNSPECIFIED": 0,
 		"CONFIRM_AS_KNOWN":    1,
 		"CONFIRM_SOON":        2,
+		"CONFIRM_ELSEWHERE":   3,
 	}
 )
 
@@ -1948,7 +1953,9 @@ type ReadRequest struct {
 	AfterBlock string `protobuf:"bytes,11,opt,name=after_block,json=afterBlock,proto3" json:"after_block,omitempty"`
 	// With spans, and in place of origin, key and selections: send every block's outline, and the entries that this picks.
 	// The outlines show whether any is left out. A node of protocol version 6 ignores it, and sends every entry.
-	Outlined      *Filter `protobuf:"bytes,12,opt,name=outlined,proto3" json:"outlined,omitempty"`
+	Outlined *Filter `protobuf:"bytes,12,opt,name=outlined,proto3" json:"outlined,omitempty"`
+	// If set, 32 random bytes. The read is then fresh, and its first response has the proof. A node of an earlier release gives none.
+	Nonce         []byte `protobuf:"bytes,20,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2067,6 +2074,13 @@ func (x *ReadRequest) GetOutlined() *Filter {
 	return nil
 }
 
+func (x *ReadRequest) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
 // A Filter picks the entries from one hospital, or with one key's hash, or both. An empty field picks any.
 type Filter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2149,7 +2163,9 @@ type ReadResponse struct {
 	// With outlined: the entries that are picked, unless the span has their packs' bodies.
 	Proved *ProvedEntries `protobuf:"bytes,12,opt,name=proved,proto3" json:"proved,omitempty"`
 	// Set if the caller is scoped: its hospital. The response leaves out the entries that this hospital is not owed.
-	Scope         *string `protobuf:"bytes,13,opt,name=scope,proto3,oneof" json:"scope,omitempty"`
+	Scope *string `protobuf:"bytes,13,opt,name=scope,proto3,oneof" json:"scope,omitempty"`
+	// In the first response, if the request had a nonce. End is at least the end of its commit.
+	Fresh         *NonceProof `protobuf:"bytes,20,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2266,6 +2282,13 @@ func (x *ReadResponse) GetScope() string {
 		return *x.Scope
 	}
 	return ""
+}
+
+func (x *ReadResponse) GetFresh() *NonceProof {
+	if x != nil {
+		return x.Fresh
+	}
+	return nil
 }
 
 // A Selection is the entries of a span that were picked, in order, each with its proof.
@@ -3602,6 +3625,61 @@ func (x *ReceiptResponse) GetReceipt() string {
 	return ""
 }
 
+// A NonceProof shows that a block was made after a nonce was drawn.
+type NonceProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded ledger.Commit.
+	Commit []byte `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	// An encoded ledger.NoncePath, from the nonce to the commit's first block.
+	NoncePath     []byte `protobuf:"bytes,2,opt,name=nonce_path,json=noncePath,proto3" json:"nonce_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NonceProof) Reset() {
+	*x = NonceProof{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NonceProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NonceProof) ProtoMessage() {}
+
+func (x *NonceProof) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NonceProof.ProtoReflect.Descriptor instead.
+func (*NonceProof) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *NonceProof) GetCommit() []byte {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *NonceProof) GetNoncePath() []byte {
+	if x != nil {
+		return x.NoncePath
+	}
+	return nil
+}
+
 type HeadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in ReadRequest, and on the node's word. A nonce does the same with proof.
@@ -3617,7 +3695,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3707,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3720,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -3695,7 +3773,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3707,7 +3785,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3720,7 +3798,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -3779,7 +3857,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +3869,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +3882,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -3836,7 +3914,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3848,7 +3926,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3861,7 +3939,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 type GapsRequest struct {
@@ -3872,7 +3950,7 @@ type GapsRequest struct {
 
 func (x *GapsRequest) Reset() {
 	*x = GapsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3884,7 +3962,7 @@ func (x *GapsRequest) String() string {
 func (*GapsRequest) ProtoMessage() {}
 
 func (x *GapsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3897,7 +3975,7 @@ func (x *GapsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapsRequest.ProtoReflect.Descriptor instead.
 func (*GapsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 type GapsResponse struct {
@@ -3914,7 +3992,7 @@ type GapsResponse struct {
 
 func (x *GapsResponse) Reset() {
 	*x = GapsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3926,7 +4004,7 @@ func (x *GapsResponse) String() string {
 func (*GapsResponse) ProtoMessage() {}
 
 func (x *GapsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3939,7 +4017,7 @@ func (x *GapsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapsResponse.ProtoReflect.Descriptor instead.
 func (*GapsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GapsResponse) GetEra() uint64 {
@@ -3974,7 +4052,7 @@ type Positions struct {
 
 func (x *Positions) Reset() {
 	*x = Positions{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3986,7 +4064,7 @@ func (x *Positions) String() string {
 func (*Positions) ProtoMessage() {}
 
 func (x *Positions) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3999,7 +4077,7 @@ func (x *Positions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Positions.ProtoReflect.Descriptor instead.
 func (*Positions) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Positions) GetFrom() uint64 {
@@ -4036,7 +4114,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4048,7 +4126,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4061,7 +4139,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -4113,7 +4191,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4125,7 +4203,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4138,7 +4216,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -4172,7 +4250,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4262,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +4275,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *EvidenceRequest) GetPart() *EvidencePart {
@@ -4219,7 +4297,7 @@ type EvidencePart struct {
 
 func (x *EvidencePart) Reset() {
 	*x = EvidencePart{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4231,7 +4309,7 @@ func (x *EvidencePart) String() string {
 func (*EvidencePart) ProtoMessage() {}
 
 func (x *EvidencePart) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4244,7 +4322,7 @@ func (x *EvidencePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidencePart.ProtoReflect.Descriptor instead.
 func (*EvidencePart) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *EvidencePart) GetHeights() []*HeightRun {
@@ -4273,7 +4351,7 @@ type HeightRun struct {
 
 func (x *HeightRun) Reset() {
 	*x = HeightRun{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4285,7 +4363,7 @@ func (x *HeightRun) String() string {
 func (*HeightRun) ProtoMessage() {}
 
 func (x *HeightRun) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4298,7 +4376,7 @@ func (x *HeightRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRun.ProtoReflect.Descriptor instead.
 func (*HeightRun) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *HeightRun) GetLow() uint64 {
@@ -4327,7 +4405,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4339,7 +4417,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4352,7 +4430,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -4382,7 +4460,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4394,7 +4472,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4407,7 +4485,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -4443,7 +4521,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4455,7 +4533,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4468,7 +4546,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -4548,7 +4626,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4560,7 +4638,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4573,7 +4651,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Member) GetName() string {
@@ -4696,14 +4774,16 @@ func (x *Member) GetScoped() bool {
 }
 
 type StatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Give only this node's name and its own trouble, from memory. It commits nothing, and asks no other node.
+	Own           bool `protobuf:"varint,1,opt,name=own,proto3" json:"own,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4715,7 +4795,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4728,7 +4808,14 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *StatusRequest) GetOwn() bool {
+	if x != nil {
+		return x.Own
+	}
+	return false
 }
 
 type StatusResponse struct {
@@ -4791,14 +4878,16 @@ type StatusResponse struct {
 	// Appends are refused, since most acceptors' disks are full. Before protocol version 9 this and the next are of the node's own disk.
 	DisksFull bool `protobuf:"varint,72,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
 	// About how long it is until then, while nothing can be dropped. 0 if there is no telling, or no end in sight.
-	DisksFullInS  uint64 `protobuf:"varint,73,opt,name=disks_full_in_s,json=disksFullInS,proto3" json:"disks_full_in_s,omitempty"`
+	DisksFullInS uint64 `protobuf:"varint,73,opt,name=disks_full_in_s,json=disksFullInS,proto3" json:"disks_full_in_s,omitempty"`
+	// What members have told this node that they cannot do. Each is among the problems too.
+	Troubles      []*MemberTrouble `protobuf:"bytes,90,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4810,7 +4899,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4823,7 +4912,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -5043,6 +5132,75 @@ func (x *StatusResponse) GetDisksFullInS() uint64 {
 	return 0
 }
 
+func (x *StatusResponse) GetTroubles() []*MemberTrouble {
+	if x != nil {
+		return x.Troubles
+	}
+	return nil
+}
+
+type MemberTrouble struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// It reads on from the name.
+	Text string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	// How long ago the member last said so.
+	AgeMs         uint64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberTrouble) Reset() {
+	*x = MemberTrouble{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberTrouble) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberTrouble) ProtoMessage() {}
+
+func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberTrouble.ProtoReflect.Descriptor instead.
+func (*MemberTrouble) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *MemberTrouble) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MemberTrouble) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *MemberTrouble) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 type ArchiveStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The age of the oldest entry that is not yet archived and checked, or 0 if none is waiting.
@@ -5070,7 +5228,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5082,7 +5240,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5095,7 +5253,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -5203,7 +5361,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5215,7 +5373,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5228,7 +5386,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *StoreStatus) GetName() string {
@@ -5319,7 +5477,7 @@ type StoreAsk struct {
 
 func (x *StoreAsk) Reset() {
 	*x = StoreAsk{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5331,7 +5489,7 @@ func (x *StoreAsk) String() string {
 func (*StoreAsk) ProtoMessage() {}
 
 func (x *StoreAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5344,7 +5502,7 @@ func (x *StoreAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
 func (*StoreAsk) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StoreAsk) GetHospital() string {
@@ -5373,15 +5531,17 @@ type Peer struct {
 	Current bool `protobuf:"varint,6,opt,name=current,proto3" json:"current,omitempty"`
 	// Its disk, with the archive, holds all that it should.
 	Whole bool `protobuf:"varint,7,opt,name=whole,proto3" json:"whole,omitempty"`
-	// The leader has seen it make no headway, for half a minute, with catching up or with copying history.
-	Stuck         bool `protobuf:"varint,8,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// The leader has seen it make no headway, for half a minute, with catching up or with copying history. Or it says that its disk lags or hangs.
+	Stuck bool `protobuf:"varint,8,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// How long ago the node that answered last heard from it.
+	AgeMs         uint64 `protobuf:"varint,9,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5393,7 +5553,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5406,7 +5566,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Peer) GetName() string {
@@ -5465,6 +5625,13 @@ func (x *Peer) GetStuck() bool {
 	return false
 }
 
+func (x *Peer) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 // A Campaign is what an operator needs in order to vouch for a disk.
 type Campaign struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5478,7 +5645,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5490,7 +5657,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5503,7 +5670,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -5531,7 +5698,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5543,7 +5710,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5556,7 +5723,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Seat) GetName() string {
@@ -5585,7 +5752,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5597,7 +5764,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5610,7 +5777,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -5636,7 +5803,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5648,7 +5815,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5661,7 +5828,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -5695,7 +5862,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5707,7 +5874,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5720,7 +5887,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -5738,7 +5905,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5750,7 +5917,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5763,7 +5930,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
 }
 
 type ShutOutRequest struct {
@@ -5778,7 +5945,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5790,7 +5957,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5803,7 +5970,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -5830,7 +5997,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5842,7 +6009,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5855,7 +6022,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -5876,7 +6043,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5888,7 +6055,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5901,7 +6068,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -5929,7 +6096,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5941,7 +6108,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5954,7 +6121,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -6003,7 +6170,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6015,7 +6182,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6028,7 +6195,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -6192,7 +6359,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\vconflicting\x18\x04 \x03(\x04R\vconflicting\x1a9\n" +
 	"\vOthersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xce\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe4\x02\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
@@ -6209,10 +6376,11 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"selections\x12\x1f\n" +
 	"\vafter_block\x18\v \x01(\tR\n" +
 	"afterBlock\x12.\n" +
-	"\boutlined\x18\f \x01(\v2\x12.kestrel.v1.FilterR\boutlined\"2\n" +
+	"\boutlined\x18\f \x01(\v2\x12.kestrel.v1.FilterR\boutlined\x12\x14\n" +
+	"\x05nonce\x18\x14 \x01(\fR\x05nonce\"2\n" +
 	"\x06Filter\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\x89\x03\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xb7\x03\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x10\n" +
@@ -6226,7 +6394,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"last_block\x18\v \x01(\tR\tlastBlock\x121\n" +
 	"\x06proved\x18\f \x01(\v2\x19.kestrel.v1.ProvedEntriesR\x06proved\x12\x19\n" +
-	"\x05scope\x18\r \x01(\tH\x00R\x05scope\x88\x01\x01B\b\n" +
+	"\x05scope\x18\r \x01(\tH\x00R\x05scope\x88\x01\x01\x12,\n" +
+	"\x05fresh\x18\x14 \x01(\v2\x16.kestrel.v1.NonceProofR\x05freshB\b\n" +
 	"\x06_scopeJ\x04\b\n" +
 	"\x10\vR\bera_from\"S\n" +
 	"\tSelection\x12\x16\n" +
@@ -6331,7 +6500,12 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fwith_lineage\x18\x02 \x01(\bR\vwithLineage\"+\n" +
 	"\x0fReceiptResponse\x12\x18\n" +
-	"\areceipt\x18\x01 \x01(\tR\areceipt\"|\n" +
+	"\areceipt\x18\x01 \x01(\tR\areceipt\"C\n" +
+	"\n" +
+	"NonceProof\x12\x16\n" +
+	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1d\n" +
+	"\n" +
+	"nonce_path\x18\x02 \x01(\fR\tnoncePath\"|\n" +
 	"\vHeadRequest\x12\x14\n" +
 	"\x05fresh\x18\x01 \x01(\bR\x05fresh\x12\x12\n" +
 	"\x04seen\x18\x02 \x03(\fR\x04seen\x12\x14\n" +
@@ -6408,8 +6582,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06voting\x18\x10 \x01(\bR\x06voting\x12\x18\n" +
 	"\aversion\x18\x11 \x01(\tR\aversion\x12\x1a\n" +
 	"\bprotocol\x18\x12 \x01(\rR\bprotocol\x12\x16\n" +
-	"\x06scoped\x18\x13 \x01(\bR\x06scoped\"\x0f\n" +
-	"\rStatusRequest\"\xf7\a\n" +
+	"\x06scoped\x18\x13 \x01(\bR\x06scoped\"!\n" +
+	"\rStatusRequest\x12\x10\n" +
+	"\x03own\x18\x01 \x01(\bR\x03own\"\xae\b\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -6446,9 +6621,14 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"unanswered\x12\x1d\n" +
 	"\n" +
 	"disks_full\x18H \x01(\bR\tdisksFull\x12%\n" +
-	"\x0fdisks_full_in_s\x18I \x01(\x04R\fdisksFullInSB\f\n" +
+	"\x0fdisks_full_in_s\x18I \x01(\x04R\fdisksFullInS\x125\n" +
+	"\btroubles\x18Z \x03(\v2\x19.kestrel.v1.MemberTroubleR\btroublesB\f\n" +
 	"\n" +
-	"_tolerates\"\xa6\x03\n" +
+	"_tolerates\"N\n" +
+	"\rMemberTrouble\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12\x15\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\xa6\x03\n" +
 	"\rArchiveStatus\x12\x15\n" +
 	"\x06lag_ms\x18\x01 \x01(\x04R\x05lagMs\x12(\n" +
 	"\x10keep_from_height\x18\x02 \x01(\x04R\x0ekeepFromHeight\x12\x18\n" +
@@ -6481,7 +6661,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\ascrub_s\x18\v \x01(\x04R\x06scrubS\"@\n" +
 	"\bStoreAsk\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\tR\acommand\"\xd8\x01\n" +
+	"\acommand\x18\x02 \x01(\tR\acommand\"\xef\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05alive\x18\x02 \x01(\bR\x05alive\x12\x1c\n" +
@@ -6491,7 +6671,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\rholds_through\x18\x05 \x01(\x04R\fholdsThrough\x12\x18\n" +
 	"\acurrent\x18\x06 \x01(\bR\acurrent\x12\x14\n" +
 	"\x05whole\x18\a \x01(\bR\x05whole\x12\x14\n" +
-	"\x05stuck\x18\b \x01(\bR\x05stuck\"N\n" +
+	"\x05stuck\x18\b \x01(\bR\x05stuck\x12\x15\n" +
+	"\x06age_ms\x18\t \x01(\x04R\x05ageMs\"N\n" +
 	"\bCampaign\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\fR\x05round\x12,\n" +
 	"\brecalled\x18\x02 \x03(\v2\x10.kestrel.v1.SeatR\brecalled\".\n" +
@@ -6549,11 +6730,12 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06Briefs\x12\x16\n" +
 	"\x12BRIEFS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eBRIEFS_ORIGINS\x10\x01\x12\x12\n" +
-	"\x0eBRIEFS_DIGESTS\x10\x02*J\n" +
+	"\x0eBRIEFS_DIGESTS\x10\x02*a\n" +
 	"\aConfirm\x12\x17\n" +
 	"\x13CONFIRM_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CONFIRM_AS_KNOWN\x10\x01\x12\x10\n" +
-	"\fCONFIRM_SOON\x10\x02*\x81\x01\n" +
+	"\fCONFIRM_SOON\x10\x02\x12\x15\n" +
+	"\x11CONFIRM_ELSEWHERE\x10\x03*\x81\x01\n" +
 	"\bStanding\x12\x18\n" +
 	"\x14STANDING_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STANDING_SERVING\x10\x01\x12\x14\n" +
@@ -6609,7 +6791,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -6657,40 +6839,42 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*CopyPatientsResponse)(nil), // 43: kestrel.v1.CopyPatientsResponse
 	(*ReceiptRequest)(nil),       // 44: kestrel.v1.ReceiptRequest
 	(*ReceiptResponse)(nil),      // 45: kestrel.v1.ReceiptResponse
-	(*HeadRequest)(nil),          // 46: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 47: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 48: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 49: kestrel.v1.ReportResponse
-	(*GapsRequest)(nil),          // 50: kestrel.v1.GapsRequest
-	(*GapsResponse)(nil),         // 51: kestrel.v1.GapsResponse
-	(*Positions)(nil),            // 52: kestrel.v1.Positions
-	(*LineageRequest)(nil),       // 53: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 54: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 55: kestrel.v1.EvidenceRequest
-	(*EvidencePart)(nil),         // 56: kestrel.v1.EvidencePart
-	(*HeightRun)(nil),            // 57: kestrel.v1.HeightRun
-	(*EvidenceResponse)(nil),     // 58: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 59: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 60: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 61: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 62: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 63: kestrel.v1.StatusResponse
-	(*ArchiveStatus)(nil),        // 64: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),          // 65: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),             // 66: kestrel.v1.StoreAsk
-	(*Peer)(nil),                 // 67: kestrel.v1.Peer
-	(*Campaign)(nil),             // 68: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 69: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 70: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 71: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 72: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 73: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 74: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 75: kestrel.v1.ShutOutResponse
-	(*ActionsRequest)(nil),       // 76: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 77: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 78: kestrel.v1.Action
-	nil,                          // 79: kestrel.v1.TraceResponse.OthersEntry
+	(*NonceProof)(nil),           // 46: kestrel.v1.NonceProof
+	(*HeadRequest)(nil),          // 47: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 48: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 49: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 50: kestrel.v1.ReportResponse
+	(*GapsRequest)(nil),          // 51: kestrel.v1.GapsRequest
+	(*GapsResponse)(nil),         // 52: kestrel.v1.GapsResponse
+	(*Positions)(nil),            // 53: kestrel.v1.Positions
+	(*LineageRequest)(nil),       // 54: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 55: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 56: kestrel.v1.EvidenceRequest
+	(*EvidencePart)(nil),         // 57: kestrel.v1.EvidencePart
+	(*HeightRun)(nil),            // 58: kestrel.v1.HeightRun
+	(*EvidenceResponse)(nil),     // 59: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 60: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 61: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 62: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 63: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 64: kestrel.v1.StatusResponse
+	(*MemberTrouble)(nil),        // 65: kestrel.v1.MemberTrouble
+	(*ArchiveStatus)(nil),        // 66: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),          // 67: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),             // 68: kestrel.v1.StoreAsk
+	(*Peer)(nil),                 // 69: kestrel.v1.Peer
+	(*Campaign)(nil),             // 70: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 71: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 72: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 73: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 74: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 75: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 76: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 77: kestrel.v1.ShutOutResponse
+	(*ActionsRequest)(nil),       // 78: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 79: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 80: kestrel.v1.Action
+	nil,                          // 81: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -6707,86 +6891,88 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 11: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 12: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 13: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	79, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	81, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 15: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	34, // 16: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 17: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
 	32, // 18: kestrel.v1.ReadResponse.proved:type_name -> kestrel.v1.ProvedEntries
-	29, // 19: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
-	31, // 20: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
-	33, // 21: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
-	1,  // 22: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
-	34, // 23: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
-	28, // 24: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
-	36, // 25: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
-	2,  // 26: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	52, // 27: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
-	56, // 28: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	57, // 29: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	61, // 30: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 31: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	61, // 32: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	67, // 33: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	68, // 34: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	64, // 35: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	65, // 36: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	66, // 37: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	69, // 38: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 39: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	78, // 40: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 41: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 42: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 43: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 44: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 45: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 46: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 47: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	35, // 48: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	30, // 49: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	38, // 50: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	40, // 51: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
-	42, // 52: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	44, // 53: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	50, // 54: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
-	46, // 55: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	48, // 56: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	53, // 57: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	55, // 58: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	59, // 59: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	62, // 60: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	70, // 61: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	72, // 62: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	74, // 63: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	76, // 64: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	8,  // 65: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 66: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 67: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 68: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 69: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 70: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 71: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	37, // 72: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 73: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	39, // 74: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	41, // 75: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	43, // 76: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	45, // 77: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	51, // 78: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	47, // 79: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	49, // 80: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	54, // 81: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	58, // 82: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	60, // 83: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	63, // 84: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	71, // 85: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	73, // 86: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	75, // 87: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	77, // 88: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	65, // [65:89] is the sub-list for method output_type
-	41, // [41:65] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	46, // 19: kestrel.v1.ReadResponse.fresh:type_name -> kestrel.v1.NonceProof
+	29, // 20: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
+	31, // 21: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
+	33, // 22: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
+	1,  // 23: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
+	34, // 24: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
+	28, // 25: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
+	36, // 26: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
+	2,  // 27: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	53, // 28: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
+	57, // 29: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	58, // 30: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	62, // 31: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 32: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	62, // 33: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	69, // 34: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	70, // 35: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	66, // 36: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	65, // 37: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
+	67, // 38: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	68, // 39: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	71, // 40: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 41: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	80, // 42: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 43: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 44: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 45: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 46: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 47: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 48: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 49: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	35, // 50: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	30, // 51: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	38, // 52: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	40, // 53: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
+	42, // 54: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	44, // 55: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	51, // 56: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	47, // 57: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	49, // 58: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	54, // 59: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	56, // 60: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	60, // 61: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	63, // 62: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	72, // 63: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	74, // 64: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	76, // 65: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	78, // 66: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	8,  // 67: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 68: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 69: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 70: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 71: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 72: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 73: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	37, // 74: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 75: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	39, // 76: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	41, // 77: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	43, // 78: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	45, // 79: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	52, // 80: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	48, // 81: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	50, // 82: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	55, // 83: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	59, // 84: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	61, // 85: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	64, // 86: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	73, // 87: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	75, // 88: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	77, // 89: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	79, // 90: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	67, // [67:91] is the sub-list for method output_type
+	43, // [43:67] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -6798,15 +6984,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[2].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[58].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[59].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[61].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   75,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

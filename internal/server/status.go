@@ -134,7 +134,7 @@ func (s *statusServer) describe(status *paxos.Status) *api.StatusResponse {
 		Spares:      names(membership, membership.Keys(usable)),
 		Members:     s.members(status),
 		Protocol:    uint32(membership.Protocol), UpgradeAskedBy: membership.UpgradeAskedBy,
-		Notes: anchorNotes(s.lineage.SinceAnchor(status.Committed.Charter)),
+		Notes: append(anchorNotes(s.lineage.SinceAnchor(status.Committed.Charter)), witnessNotes(membership)...),
 	}
 	if scopes := &membership.Scopes; membership.Protocol >= ledger.Protocol7 {
 		res.ScopeDays, res.ScopeAskedBy, res.ScopeAskedDays = uint32(scopes.Days()), scopes.AskedBy, uint32(scopes.AskedDays)
@@ -163,7 +163,8 @@ func (s *statusServer) describe(status *paxos.Status) *api.StatusResponse {
 			res.Peers = append(res.Peers, &api.Peer{
 				Name: m.Name(), Alive: p.Alive, Committed: uint64(p.Committed),
 				HoldsFrom: uint64(p.Holding.From), HoldsThrough: uint64(p.Holding.Through),
-				Current: status.Current(m.Key()), Whole: status.Whole(m.Key()), Stuck: p.Stuck,
+				Current: status.Current(m.Key()), Whole: status.Whole(m.Key()), AgeMs: uint64(p.Age.Milliseconds()),
+				Stuck: p.Stuck || p.Unfit && m.Key() == status.Seat.Node,
 			})
 		}
 	}
