@@ -113,13 +113,14 @@ func TestBridgeNeverTakesPartOfAnOrder(t *testing.T) {
 	whole := hl7Message("RDE", "m1", "ann")
 	withHeader := func(end string) string { return strings.Replace(whole, "|P|2.5", end, 1) }
 	for message, why := range map[string]string{
-		withHeader("|T|2.5"):                          "--allow-training",
-		withHeader("|D^T|2.5"):                        "ERR|||202^",
-		withHeader("||2.5"):                           "MSH-11 must be P",
-		withHeader("|P|2.5||part-2"):                  "fragments",
-		whole + "DSC|part-2\r":                        "fragments",
-		"FHS|^~\\&\rBHS|^~\\&\r" + whole:              "batches",
-		hl7Message("ADT^A40", "m1", "ann", "MRG|bob"): "merges",
+		withHeader("|T|2.5"):                                "--allow-training",
+		withHeader("|D^T|2.5"):                              "ERR|||202^",
+		withHeader("||2.5"):                                 "MSH-11 must be P",
+		withHeader("|P|2.5||part-2"):                        "fragments",
+		whole + "DSC|part-2\r":                              "fragments",
+		"FHS|^~\\&\rBHS|^~\\&\r" + whole:                    "batches",
+		hl7Message("ADT^A40", "m1", "ann", "MRG|bob"):       "MRG-1 has no patient identifier whose assigning authority is NHS",
+		hl7Message("ADT^A18", "m1", "ann", "MRG|bob^^^NHS"): "merges",
 	} {
 		b.answers(message, "\rMSA|AE|", why)
 	}
@@ -266,6 +267,29 @@ func TestBridgeAfterARestore(t *testing.T) {
 	wantAck(t, after.insist(hl7Message("RDE", "m3", "ann", "ZKC|0")), "\rMSA|AE|", "\rZKW|0|1:1|")
 	wantAck(t, after.insist(hl7Message("RDE", "m3", "ann", "ZKC|1")), "\rMSA|AE|", "the log is in era 1")
 	wantAck(t, after.insist(hl7Message("RDE", "m3", "ann", "ZKC|1:1")), "\rMSA|AA|")
+}
+
+// A message that is older than a change of its order is an orphan, unless it was written long after the restore.
+func TestOnARestoredLogABridgeKeepsAnOrphanOutByTheDigests(t *testing.T) {
+	d := newDisaster(t, 3, false)
+	d.run("before\n", "append").exits(cli.ExitDone)
+	d.run("", "read --fresh --node n2").exits(cli.ExitDone)
+	check(t, d.Stop("n2"))
+	d.strike("n2")
+	d.restore()
+	b := d.inbound(d.ProfilePath())
+	for patient, c := range map[string]struct {
+		day  time.Time
+		want string
+	}{"ann": {time.Now().AddDate(0, 0, -2), "|AE|"}, "bob": {time.Now().AddDate(0, 0, 2), "|AE|"}, "cy": {time.Now().AddDate(0, 1, 0), "|AA|"}} {
+		at := func(hour string) string {
+			return strings.Replace(hl7Message("RDE", hour, patient, "ORC|XO|7"), "20270104120000", c.day.Format("20060102")+hour, 1)
+		}
+		wantAck(t, b.insist(at("1100")), "|AA|")
+		d.awaitDigests("SECRET-"+patient, 1)
+		wantAck(t, b.insist(at("1200")), "|AA|")
+		wantAck(t, b.insist(at("0900")), c.want)
+	}
 }
 
 func TestBridgeDeliversItsBacklogAfterARestore(t *testing.T) {
