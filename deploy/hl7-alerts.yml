@@ -39,7 +39,7 @@ groups:
         expr: increase(kestrel_hl7_merges_refused_total[1h]) > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has refused a merge, so one patient may have orders under two identifiers."
+          summary: "{{ $labels.instance }} has refused a merge or an undo, so a patient's chart may lack orders, or have another's."
           action: Find it in the sender's queue of errors, and settle it as docs/use/hl7.md says.
       - alert: KestrelHL7Down
         expr: up{job="kestrel-hl7"} == 0
