@@ -59,7 +59,7 @@ func TestABatchGetsNoAnswerWhileTheLogCannotShowWhoseItsCancellationIs(t *testin
 func TestAHeldOrderStopsNoOtherPatientOfItsBatch(t *testing.T) {
 	orders := []order{{key: "ann"}, {key: "ann"}}
 	for i := range 10 * batchPatientsAtOnce {
-		orders = append(orders, order{key: string(rune('A' + i))})
+		orders = append(orders, order{key: string(rune('A' + i)), patientNumber: 1 + i})
 	}
 	answers := settleBatch(orders, func(o order) answer {
 		if o.key == "ann" {

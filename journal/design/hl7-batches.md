@@ -11,7 +11,9 @@ An independent check found that the bridge took no batches or merges, and delive
 | One after another, as far as the first refusal | Safe, but two trips through the log for each of 1,000 messages outlasts a sender's timeout |
 | **Check all first; then each patient's in turn, and several patients at once** | Built. A malformed message refuses all after it, because its patient may be unknown. [Those before it are tried](../bugs/hl7/bug-hl7-refused-a-live-order.md#a-copy-that-was-still-on-its-way) |
 
-## Merges are refused
+## Merges were refused
+
+[They are now links](links-in-the-bridges.md).
 
 | Option | Why not |
 |---|---|

@@ -12,10 +12,6 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-func (c clerk) operatorUntil(time uint64) *ledgertest.Member {
-	return c.Enrol(ledger.OperatorUntil(time), "dated")
-}
-
 func TestARequestEndsWithItsOperatorsCertificate(t *testing.T) {
 	c := newClerk(t, 3, 1)
 	issued := enroltest.Credentials(t, enroltest.AuthorityOf(t, c.Root), enrol.Identity{Name: "ann", Hospital: "mercy", Operator: true})
