@@ -117,7 +117,7 @@ func (m *Machine) sealFindings(listed []*store) state.Findings {
 	var sets []ranges.Ranges
 	gone := membership.Custody.Lost.Minus(m.holding.Proven) // a header that is written off and is still here goes to the stores first
 	for _, s := range listed {
-		protected := s.sight.flaw == nil || m.config.Trusted != nil && m.config.Trusted(s.name)
+		protected := s.sight.flaw == nil || s.trusted()
 		if s.present() && protected && !s.record.Leaving() {
 			sets = append(sets, s.has().Union(s.sight.evidenced).Union(gone))
 		}

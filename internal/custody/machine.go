@@ -32,7 +32,8 @@ type Config struct {
 	Discard bool // the operator lets entries go that no store has
 	// Deletable lets the node rely on a store that any one node's keys can destroy.
 	Deletable bool
-	// Trusted reports whether it may leave headers to such a store too, where a liar could erase the evidence against itself. It may be nil.
+	// Trusted reports whether it may leave headers to such a store too, where a liar could erase the evidence against itself.
+	// Such a folder is also taken to be mounted, by a node that has never found its marker. Trusted may be nil.
 	Trusted func(store string) bool
 }
 

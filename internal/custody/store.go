@@ -123,7 +123,7 @@ func (s *store) noteLook(look Looked) {
 		v.last, v.flaw, v.evidenced, v.volume = look.Marker, look.Flaw, look.Evidenced, look.Volume
 	}
 	if look.Err == nil {
-		v.unmounted = look.Volume != v.volume
+		v.unmounted = look.Volume != v.volume && (v.volume != 0 || !s.trusted())
 	}
 	v.at, v.err = s.now, look.Err
 	if s.archivers == nil {
@@ -187,6 +187,9 @@ func (s *store) run(task Task, finish func(Done)) TaskID {
 }
 
 func (s *store) addressed() bool { return slices.Contains(s.config.Stores, s.name) }
+
+// trusted reports whether the store is a trial's folder.
+func (s *store) trusted() bool { return s.config.Trusted != nil && s.config.Trusted(s.name) }
 
 // answers reports whether the last look is recent, and was answered.
 func (s *store) answers() bool {

@@ -21,3 +21,4 @@ It did need two guards. An acceptor ignores a word on blocks that it has not com
 - Those blocks wait while archivers of only two hospitals are up. With under four hospitals the stores share their pairs, the status says so, and nothing has changed.
 
 The simulator now lets two liars live through swaps of hospitals and added stores, and repeat their lie after each new deal. They also stall the uploads around a swap, since a false word is otherwise made true within a second. It catches the old rule as a planted bug.
+The new draws also showed a gap in the model, at seed 827: it wiped a log's only store before that had a block, and had no operator to run `kestrel archive mark`. It now has one.

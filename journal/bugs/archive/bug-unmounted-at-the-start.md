@@ -9,4 +9,4 @@ So an acceptor that started first marked the empty mount point, and the cluster 
 | The log records the file system | each machine has its own numbers |
 | **The first, and each node saves where it last saw the marker** | one small file, which is written only when that changes |
 
-A newcomer, and a node whose reboot has renumbered its mounts, do as in the first. A bind mount from the same file system still looks like no mount.
+A newcomer, and a node whose reboot has renumbered its mounts, do as in the first. So does a restored node, except in a `dev` cluster, whose folders are taken on trust: the drills of `dev restore` wipe a store too. A bind mount from the same file system still looks like no mount.

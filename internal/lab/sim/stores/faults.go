@@ -82,6 +82,13 @@ func (w *World) wipe() {
 		return
 	}
 	w.note("wipe", "%s", s.name)
+	if len(w.log.membership.Stores) == 1 { // a log's only store waits for an operator to give it its marker again
+		w.after(w.upTo(longestFault), func() {
+			if record := w.log.membership.Store(s.name); record != nil && s.marker == (ledger.Hash{}) {
+				s.marker = record.Marker
+			}
+		})
+	}
 	if record.Leaving() || w.Liars < 2 && w.chance(0.2) {
 		w.log.command(ledger.WritingOffStore(s.name), "x", "y")
 	}
