@@ -26,8 +26,9 @@ func TestLimitAFreshAnswerInPlainJSONCanBeReplayed(t *testing.T) {
 	knownbug.ExpectLimit(t, broken, "an earlier answer passes")
 }
 
-// wantFresh requires that a response proves that a nonce was committed, and reaches as far as that commit.
-func (n *node) wantFresh(page *api.ReadResponse, nonce ledger.Nonce, end uint64) {
+// wantFresh requires that a response proves that a nonce was committed after the one entry of the log.
+func (n *node) wantFresh(page *api.ReadResponse, nonce ledger.Nonce) {
+	const end = 1
 	n.Helper()
 	var commit ledger.Commit
 	var path ledger.NoncePath
@@ -45,13 +46,13 @@ func TestAReadWithANonceComesWithProofThatItIsFresh(t *testing.T) {
 	nonce := ledger.Nonce{1}
 	body := fmt.Sprintf(`{"nonce":%q}`, base64.StdEncoding.EncodeToString(nonce[:]))
 	n.must(protojson.Unmarshal([]byte(n.curl().post("Log/ReadPage", body, 200, `"next":"1"`).text), &page))
-	n.wantFresh(&page, nonce, 1)
+	n.wantFresh(&page, nonce)
 
 	nonce = ledger.Nonce{2}
 	stream, err := n.grpc().log.Read(t.Context(), &api.ReadRequest{Nonce: nonce[:]})
 	n.must(err)
 	stream.Receive()
-	n.wantFresh(stream.Msg(), nonce, 1)
+	n.wantFresh(stream.Msg(), nonce)
 	n.must(stream.Close())
 	n.curl().post("Log/ReadPage", `{"nonce":"AAAA"}`, 400, "32 bytes")
 }
@@ -63,12 +64,12 @@ func TestAGatewayProvesItsCallersNonce(t *testing.T) {
 	nonce := ledger.Nonce{1}
 	page, err := reader.log.ReadPage(t.Context(), &api.ReadRequest{Nonce: nonce[:]})
 	n.must(err)
-	n.wantFresh(page, nonce, 1)
+	n.wantFresh(page, nonce)
 
 	nonce = ledger.Nonce{2}
 	stream, err := reader.log.Read(t.Context(), &api.ReadRequest{Nonce: nonce[:]})
 	n.must(err)
 	stream.Receive()
-	n.wantFresh(stream.Msg(), nonce, 1)
+	n.wantFresh(stream.Msg(), nonce)
 	n.must(stream.Close())
 }
