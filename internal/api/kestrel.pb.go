@@ -2778,7 +2778,14 @@ type LookupRequest struct {
 	OwedOnly bool `protobuf:"varint,12,opt,name=owed_only,json=owedOnly,proto3" json:"owed_only,omitempty"`
 	// The last_block of the page before. If a recovery has given that up, the call fails with REASON_ABANDONED: begin the lookup again.
 	// So does a call that has neither this nor as_of, if its from is beyond where any recovery went on from.
-	AfterBlock    string `protobuf:"bytes,13,opt,name=after_block,json=afterBlock,proto3" json:"after_block,omitempty"`
+	AfterBlock string `protobuf:"bytes,13,opt,name=after_block,json=afterBlock,proto3" json:"after_block,omitempty"`
+	// Give the entries of the key's whole chart: the key, and all that are linked to it. Without it, a linked key gets REASON_INVALID.
+	Links bool `protobuf:"varint,14,opt,name=links,proto3" json:"links,omitempty"`
+	// With links: the chart.changed of the pages that the caller holds. If the chart has changed since, and after `from`, those pages are of
+	// other keys, and the call fails with REASON_ABANDONED. Its first_position is the new value. A caller that sets selections must check for itself.
+	ChartChanged uint64 `protobuf:"varint,15,opt,name=chart_changed,json=chartChanged,proto3" json:"chart_changed,omitempty"`
+	// With links: take the chart as it was at this length of the log, if that is later than the lookup's mark.
+	ChartAt       uint64 `protobuf:"varint,16,opt,name=chart_at,json=chartAt,proto3" json:"chart_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2904,20 +2911,177 @@ func (x *LookupRequest) GetAfterBlock() string {
 	return ""
 }
 
+func (x *LookupRequest) GetLinks() bool {
+	if x != nil {
+		return x.Links
+	}
+	return false
+}
+
+func (x *LookupRequest) GetChartChanged() uint64 {
+	if x != nil {
+		return x.ChartChanged
+	}
+	return 0
+}
+
+func (x *LookupRequest) GetChartAt() uint64 {
+	if x != nil {
+		return x.ChartAt
+	}
+	return 0
+}
+
+// A Chart is the keys that are linked together. The log keeps only their hashes: the first 16 bytes of SHA-256.
+type Chart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ascending. Empty if the key is not linked now.
+	Keys [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The latest link or undo of each pair that has a key in the chart, in order. Of over 248 undos, the oldest are left out.
+	Links []*ChartLink `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	// The position after the last of those.
+	Changed       uint64 `protobuf:"varint,3,opt,name=changed,proto3" json:"changed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Chart) Reset() {
+	*x = Chart{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Chart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Chart) ProtoMessage() {}
+
+func (x *Chart) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Chart.ProtoReflect.Descriptor instead.
+func (*Chart) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Chart) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Chart) GetLinks() []*ChartLink {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *Chart) GetChanged() uint64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
+type ChartLink struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys of its two entries, in order.
+	Old      []byte `protobuf:"bytes,1,opt,name=old,proto3" json:"old,omitempty"`
+	Survivor []byte `protobuf:"bytes,2,opt,name=survivor,proto3" json:"survivor,omitempty"`
+	// Of the first entry.
+	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Undone        bool   `protobuf:"varint,4,opt,name=undone,proto3" json:"undone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChartLink) Reset() {
+	*x = ChartLink{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChartLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChartLink) ProtoMessage() {}
+
+func (x *ChartLink) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChartLink.ProtoReflect.Descriptor instead.
+func (*ChartLink) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ChartLink) GetOld() []byte {
+	if x != nil {
+		return x.Old
+	}
+	return nil
+}
+
+func (x *ChartLink) GetSurvivor() []byte {
+	if x != nil {
+		return x.Survivor
+	}
+	return nil
+}
+
+func (x *ChartLink) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ChartLink) GetUndone() bool {
+	if x != nil {
+		return x.Undone
+	}
+	return false
+}
+
 // A Brief is the word of a node's index on an entry, which may be only in the archive. It has no proof.
 type Brief struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Origin   string                 `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
 	// What the HL7 bridge needs of the payload, in its own encoding. Empty if that is no HL7 message.
-	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The hash of the entry's key, if the chart has several.
+	Key           []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Brief) Reset() {
 	*x = Brief{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +3093,7 @@ func (x *Brief) String() string {
 func (*Brief) ProtoMessage() {}
 
 func (x *Brief) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3106,7 @@ func (x *Brief) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Brief.ProtoReflect.Descriptor instead.
 func (*Brief) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Brief) GetPosition() uint64 {
@@ -2966,12 +3130,19 @@ func (x *Brief) GetDigest() []byte {
 	return nil
 }
 
-// A LookupResponse has every entry of the key from complete_from up to, but not, next.
+func (x *Brief) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+// A LookupResponse has every entry of the key's chart from complete_from up to, but not, next.
 // That none is left out is the node's word.
 type LookupResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	// The mark to give as unchanged_since. It is empty unless this is the last page.
+	// The mark to give as unchanged_since. It is empty unless this is the last page, and begins with L if the key is linked.
 	AsOf string `protobuf:"bytes,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// Later than the request's from if the index does not reach so far back, or an entry has been discarded.
 	CompleteFrom uint64 `protobuf:"varint,3,opt,name=complete_from,json=completeFrom,proto3" json:"complete_from,omitempty"`
@@ -2986,14 +3157,16 @@ type LookupResponse struct {
 	// In order, for the entries that are in no selection.
 	Briefs []*Brief `protobuf:"bytes,8,rep,name=briefs,proto3" json:"briefs,omitempty"`
 	// Names a block of the log that this page is of. Keep the last page's too, if you will ask for later entries.
-	LastBlock     string `protobuf:"bytes,9,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
+	LastBlock string `protobuf:"bytes,9,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
+	// Unset if the key has never been linked.
+	Chart         *Chart `protobuf:"bytes,10,opt,name=chart,proto3" json:"chart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3178,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3191,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LookupResponse) GetEntries() []*Entry {
@@ -3084,6 +3257,13 @@ func (x *LookupResponse) GetLastBlock() string {
 	return ""
 }
 
+func (x *LookupResponse) GetChart() *Chart {
+	if x != nil {
+		return x.Chart
+	}
+	return nil
+}
+
 type CopyIndexRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Refused. Earlier releases copied the table of digests, which nothing can check.
@@ -3103,7 +3283,7 @@ type CopyIndexRequest struct {
 
 func (x *CopyIndexRequest) Reset() {
 	*x = CopyIndexRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3295,7 @@ func (x *CopyIndexRequest) String() string {
 func (*CopyIndexRequest) ProtoMessage() {}
 
 func (x *CopyIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3308,7 @@ func (x *CopyIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyIndexRequest.ProtoReflect.Descriptor instead.
 func (*CopyIndexRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CopyIndexRequest) GetDigests() bool {
@@ -3195,7 +3375,7 @@ type CopyIndexResponse struct {
 
 func (x *CopyIndexResponse) Reset() {
 	*x = CopyIndexResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3387,7 @@ func (x *CopyIndexResponse) String() string {
 func (*CopyIndexResponse) ProtoMessage() {}
 
 func (x *CopyIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3400,7 @@ func (x *CopyIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyIndexResponse.ProtoReflect.Descriptor instead.
 func (*CopyIndexResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CopyIndexResponse) GetFrom() uint64 {
@@ -3265,7 +3445,7 @@ type IndexBucketRequest struct {
 
 func (x *IndexBucketRequest) Reset() {
 	*x = IndexBucketRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3457,7 @@ func (x *IndexBucketRequest) String() string {
 func (*IndexBucketRequest) ProtoMessage() {}
 
 func (x *IndexBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3470,7 @@ func (x *IndexBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexBucketRequest.ProtoReflect.Descriptor instead.
 func (*IndexBucketRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *IndexBucketRequest) GetPosition() uint64 {
@@ -3324,7 +3504,7 @@ type IndexBucketResponse struct {
 
 func (x *IndexBucketResponse) Reset() {
 	*x = IndexBucketResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3336,7 +3516,7 @@ func (x *IndexBucketResponse) String() string {
 func (*IndexBucketResponse) ProtoMessage() {}
 
 func (x *IndexBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3349,7 +3529,7 @@ func (x *IndexBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexBucketResponse.ProtoReflect.Descriptor instead.
 func (*IndexBucketResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *IndexBucketResponse) GetPage() []byte {
@@ -3384,7 +3564,7 @@ type CopyPatientsRequest struct {
 
 func (x *CopyPatientsRequest) Reset() {
 	*x = CopyPatientsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3576,7 @@ func (x *CopyPatientsRequest) String() string {
 func (*CopyPatientsRequest) ProtoMessage() {}
 
 func (x *CopyPatientsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3589,7 @@ func (x *CopyPatientsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPatientsRequest.ProtoReflect.Descriptor instead.
 func (*CopyPatientsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CopyPatientsRequest) GetHeight() uint64 {
@@ -3470,7 +3650,7 @@ type CopyPatientsResponse struct {
 
 func (x *CopyPatientsResponse) Reset() {
 	*x = CopyPatientsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3662,7 @@ func (x *CopyPatientsResponse) String() string {
 func (*CopyPatientsResponse) ProtoMessage() {}
 
 func (x *CopyPatientsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3675,7 @@ func (x *CopyPatientsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPatientsResponse.ProtoReflect.Descriptor instead.
 func (*CopyPatientsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CopyPatientsResponse) GetPage() []byte {
@@ -3538,7 +3718,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3730,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3743,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReceiptRequest) GetPosition() uint64 {
@@ -3590,7 +3770,7 @@ type ReceiptResponse struct {
 
 func (x *ReceiptResponse) Reset() {
 	*x = ReceiptResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3782,7 @@ func (x *ReceiptResponse) String() string {
 func (*ReceiptResponse) ProtoMessage() {}
 
 func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3795,7 @@ func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReceiptResponse) GetReceipt() string {
@@ -3638,7 +3818,7 @@ type NonceProof struct {
 
 func (x *NonceProof) Reset() {
 	*x = NonceProof{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3830,7 @@ func (x *NonceProof) String() string {
 func (*NonceProof) ProtoMessage() {}
 
 func (x *NonceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3843,7 @@ func (x *NonceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceProof.ProtoReflect.Descriptor instead.
 func (*NonceProof) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NonceProof) GetCommit() []byte {
@@ -3695,7 +3875,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3707,7 +3887,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3720,7 +3900,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -3773,7 +3953,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +3965,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +3978,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -3857,7 +4037,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3869,7 +4049,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3882,7 +4062,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -3914,7 +4094,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3926,7 +4106,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3939,7 +4119,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 type GapsRequest struct {
@@ -3950,7 +4130,7 @@ type GapsRequest struct {
 
 func (x *GapsRequest) Reset() {
 	*x = GapsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3962,7 +4142,7 @@ func (x *GapsRequest) String() string {
 func (*GapsRequest) ProtoMessage() {}
 
 func (x *GapsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3975,7 +4155,7 @@ func (x *GapsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapsRequest.ProtoReflect.Descriptor instead.
 func (*GapsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 type GapsResponse struct {
@@ -3992,7 +4172,7 @@ type GapsResponse struct {
 
 func (x *GapsResponse) Reset() {
 	*x = GapsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4004,7 +4184,7 @@ func (x *GapsResponse) String() string {
 func (*GapsResponse) ProtoMessage() {}
 
 func (x *GapsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4017,7 +4197,7 @@ func (x *GapsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapsResponse.ProtoReflect.Descriptor instead.
 func (*GapsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GapsResponse) GetEra() uint64 {
@@ -4052,7 +4232,7 @@ type Positions struct {
 
 func (x *Positions) Reset() {
 	*x = Positions{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4064,7 +4244,7 @@ func (x *Positions) String() string {
 func (*Positions) ProtoMessage() {}
 
 func (x *Positions) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4077,7 +4257,7 @@ func (x *Positions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Positions.ProtoReflect.Descriptor instead.
 func (*Positions) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Positions) GetFrom() uint64 {
@@ -4114,7 +4294,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4126,7 +4306,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4139,7 +4319,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -4191,7 +4371,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4203,7 +4383,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4216,7 +4396,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -4250,7 +4430,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4262,7 +4442,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4275,7 +4455,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *EvidenceRequest) GetPart() *EvidencePart {
@@ -4297,7 +4477,7 @@ type EvidencePart struct {
 
 func (x *EvidencePart) Reset() {
 	*x = EvidencePart{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4309,7 +4489,7 @@ func (x *EvidencePart) String() string {
 func (*EvidencePart) ProtoMessage() {}
 
 func (x *EvidencePart) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4322,7 +4502,7 @@ func (x *EvidencePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidencePart.ProtoReflect.Descriptor instead.
 func (*EvidencePart) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *EvidencePart) GetHeights() []*HeightRun {
@@ -4351,7 +4531,7 @@ type HeightRun struct {
 
 func (x *HeightRun) Reset() {
 	*x = HeightRun{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4363,7 +4543,7 @@ func (x *HeightRun) String() string {
 func (*HeightRun) ProtoMessage() {}
 
 func (x *HeightRun) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4376,7 +4556,7 @@ func (x *HeightRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRun.ProtoReflect.Descriptor instead.
 func (*HeightRun) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *HeightRun) GetLow() uint64 {
@@ -4405,7 +4585,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4417,7 +4597,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4430,7 +4610,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -4460,7 +4640,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4472,7 +4652,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4485,7 +4665,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -4521,7 +4701,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +4713,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +4726,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -4626,7 +4806,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4638,7 +4818,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4651,7 +4831,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Member) GetName() string {
@@ -4783,7 +4963,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4795,7 +4975,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4808,7 +4988,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *StatusRequest) GetOwn() bool {
@@ -4887,7 +5067,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4899,7 +5079,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4912,7 +5092,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -5152,7 +5332,7 @@ type MemberTrouble struct {
 
 func (x *MemberTrouble) Reset() {
 	*x = MemberTrouble{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5164,7 +5344,7 @@ func (x *MemberTrouble) String() string {
 func (*MemberTrouble) ProtoMessage() {}
 
 func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5177,7 +5357,7 @@ func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTrouble.ProtoReflect.Descriptor instead.
 func (*MemberTrouble) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *MemberTrouble) GetName() string {
@@ -5228,7 +5408,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5240,7 +5420,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5253,7 +5433,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -5361,7 +5541,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5373,7 +5553,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5386,7 +5566,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *StoreStatus) GetName() string {
@@ -5477,7 +5657,7 @@ type StoreAsk struct {
 
 func (x *StoreAsk) Reset() {
 	*x = StoreAsk{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5489,7 +5669,7 @@ func (x *StoreAsk) String() string {
 func (*StoreAsk) ProtoMessage() {}
 
 func (x *StoreAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5502,7 +5682,7 @@ func (x *StoreAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
 func (*StoreAsk) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *StoreAsk) GetHospital() string {
@@ -5541,7 +5721,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5553,7 +5733,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5566,7 +5746,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Peer) GetName() string {
@@ -5645,7 +5825,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5657,7 +5837,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5670,7 +5850,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -5698,7 +5878,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5710,7 +5890,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5723,7 +5903,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Seat) GetName() string {
@@ -5752,7 +5932,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5764,7 +5944,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5777,7 +5957,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -5803,7 +5983,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5815,7 +5995,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5828,7 +6008,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -5862,7 +6042,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5874,7 +6054,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5887,7 +6067,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -5905,7 +6085,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5917,7 +6097,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5930,7 +6110,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
 }
 
 type ShutOutRequest struct {
@@ -5945,7 +6125,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5957,7 +6137,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5970,7 +6150,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -5997,7 +6177,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6009,7 +6189,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6022,7 +6202,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -6030,6 +6210,231 @@ func (x *ShutOutResponse) GetAnyHospital() bool {
 		return x.AnyHospital
 	}
 	return false
+}
+
+type LinkersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkersRequest) Reset() {
+	*x = LinkersRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkersRequest) ProtoMessage() {}
+
+func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkersRequest.ProtoReflect.Descriptor instead.
+func (*LinkersRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
+}
+
+type LinkersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As of the last block that this node has. A gateway-only node gives none.
+	Allowed []*Linker `protobuf:"bytes,1,rep,name=allowed,proto3" json:"allowed,omitempty"`
+	// Each awaits an operator of another hospital.
+	Asked []*Linker `protobuf:"bytes,2,rep,name=asked,proto3" json:"asked,omitempty"`
+	// The systems that have made a lookup without `links` at this node in the last week.
+	PlainLookups []*PlainLookup `protobuf:"bytes,3,rep,name=plain_lookups,json=plainLookups,proto3" json:"plain_lookups,omitempty"`
+	// Of that last block.
+	Height        uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkersResponse) Reset() {
+	*x = LinkersResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkersResponse) ProtoMessage() {}
+
+func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkersResponse.ProtoReflect.Descriptor instead.
+func (*LinkersResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *LinkersResponse) GetAllowed() []*Linker {
+	if x != nil {
+		return x.Allowed
+	}
+	return nil
+}
+
+func (x *LinkersResponse) GetAsked() []*Linker {
+	if x != nil {
+		return x.Asked
+	}
+	return nil
+}
+
+func (x *LinkersResponse) GetPlainLookups() []*PlainLookup {
+	if x != nil {
+		return x.PlainLookups
+	}
+	return nil
+}
+
+func (x *LinkersResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+type Linker struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// HOSPITAL/SYSTEM.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Links in a UTC day. An ask for 0 is to bar the system.
+	PerDay uint64 `protobuf:"varint,2,opt,name=per_day,json=perDay,proto3" json:"per_day,omitempty"`
+	// Of an ask: whose it is.
+	AskedBy       string `protobuf:"bytes,3,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Linker) Reset() {
+	*x = Linker{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Linker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Linker) ProtoMessage() {}
+
+func (x *Linker) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Linker.ProtoReflect.Descriptor instead.
+func (*Linker) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
+}
+
+func (x *Linker) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Linker) GetPerDay() uint64 {
+	if x != nil {
+		return x.PerDay
+	}
+	return 0
+}
+
+func (x *Linker) GetAskedBy() string {
+	if x != nil {
+		return x.AskedBy
+	}
+	return ""
+}
+
+type PlainLookup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// HOSPITAL/SYSTEM.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Of its latest, to within an hour.
+	UnixMs        uint64 `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlainLookup) Reset() {
+	*x = PlainLookup{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlainLookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlainLookup) ProtoMessage() {}
+
+func (x *PlainLookup) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlainLookup.ProtoReflect.Descriptor instead.
+func (*PlainLookup) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
+}
+
+func (x *PlainLookup) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PlainLookup) GetUnixMs() uint64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 type ActionsRequest struct {
@@ -6043,7 +6448,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6055,7 +6460,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6068,7 +6473,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -6096,7 +6501,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6108,7 +6513,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6121,7 +6526,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -6170,7 +6575,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6182,7 +6587,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6195,7 +6600,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -6427,7 +6832,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12\x16\n" +
 	"\x06system\x18\a \x01(\tR\x06system\x12'\n" +
 	"\x0funchanged_since\x18\b \x01(\tR\x0eunchangedSince\x12\x17\n" +
-	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\xef\x02\n" +
+	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\xc5\x03\n" +
 	"\rLookupRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x12\n" +
@@ -6445,11 +6850,24 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\apurpose\x18\v \x01(\tR\apurpose\x12\x1b\n" +
 	"\towed_only\x18\f \x01(\bR\bowedOnly\x12\x1f\n" +
 	"\vafter_block\x18\r \x01(\tR\n" +
-	"afterBlock\"S\n" +
+	"afterBlock\x12\x14\n" +
+	"\x05links\x18\x0e \x01(\bR\x05links\x12#\n" +
+	"\rchart_changed\x18\x0f \x01(\x04R\fchartChanged\x12\x19\n" +
+	"\bchart_at\x18\x10 \x01(\x04R\achartAt\"b\n" +
+	"\x05Chart\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12+\n" +
+	"\x05links\x18\x02 \x03(\v2\x15.kestrel.v1.ChartLinkR\x05links\x12\x18\n" +
+	"\achanged\x18\x03 \x01(\x04R\achanged\"m\n" +
+	"\tChartLink\x12\x10\n" +
+	"\x03old\x18\x01 \x01(\fR\x03old\x12\x1a\n" +
+	"\bsurvivor\x18\x02 \x01(\fR\bsurvivor\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06undone\x18\x04 \x01(\bR\x06undone\"e\n" +
 	"\x05Brief\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xbc\x02\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\"\xe5\x02\n" +
 	"\x0eLookupResponse\x12+\n" +
 	"\aentries\x18\x01 \x03(\v2\x11.kestrel.v1.EntryR\aentries\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\tR\x04asOf\x12#\n" +
@@ -6462,7 +6880,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\breceipts\x18\a \x03(\tR\breceipts\x12)\n" +
 	"\x06briefs\x18\b \x03(\v2\x11.kestrel.v1.BriefR\x06briefs\x12\x1d\n" +
 	"\n" +
-	"last_block\x18\t \x01(\tR\tlastBlock\"\xa6\x01\n" +
+	"last_block\x18\t \x01(\tR\tlastBlock\x12'\n" +
+	"\x05chart\x18\n" +
+	" \x01(\v2\x11.kestrel.v1.ChartR\x05chart\"\xa6\x01\n" +
 	"\x10CopyIndexRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\bR\adigests\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +
@@ -6692,7 +7112,20 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\"4\n" +
 	"\x0fShutOutResponse\x12!\n" +
-	"\fany_hospital\x18\x01 \x01(\bR\vanyHospital\"1\n" +
+	"\fany_hospital\x18\x01 \x01(\bR\vanyHospital\"\x10\n" +
+	"\x0eLinkersRequest\"\xbf\x01\n" +
+	"\x0fLinkersResponse\x12,\n" +
+	"\aallowed\x18\x01 \x03(\v2\x12.kestrel.v1.LinkerR\aallowed\x12(\n" +
+	"\x05asked\x18\x02 \x03(\v2\x12.kestrel.v1.LinkerR\x05asked\x12<\n" +
+	"\rplain_lookups\x18\x03 \x03(\v2\x17.kestrel.v1.PlainLookupR\fplainLookups\x12\x16\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\"P\n" +
+	"\x06Linker\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\aper_day\x18\x02 \x01(\x04R\x06perDay\x12\x19\n" +
+	"\basked_by\x18\x03 \x01(\tR\aaskedBy\":\n" +
+	"\vPlainLookup\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x04R\x06unixMs\"1\n" +
 	"\x0eActionsRequest\x12\x1f\n" +
 	"\vonly_height\x18\x01 \x01(\bR\n" +
 	"onlyHeight\"\x9a\x01\n" +
@@ -6771,12 +7204,13 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\x12G\n" +
 	"\bEvidence\x12\x1b.kestrel.v1.EvidenceRequest\x1a\x1c.kestrel.v1.EvidenceResponse0\x01\x12B\n" +
 	"\aMembers\x12\x1a.kestrel.v1.MembersRequest\x1a\x1b.kestrel.v1.MembersResponse\x12?\n" +
-	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\x90\x02\n" +
+	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xd4\x02\n" +
 	"\x05Admin\x12A\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse0\x01\x12<\n" +
 	"\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x19.kestrel.v1.VouchResponse\x12B\n" +
 	"\aShutOut\x12\x1a.kestrel.v1.ShutOutRequest\x1a\x1b.kestrel.v1.ShutOutResponse\x12B\n" +
-	"\aActions\x12\x1a.kestrel.v1.ActionsRequest\x1a\x1b.kestrel.v1.ActionsResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
+	"\aActions\x12\x1a.kestrel.v1.ActionsRequest\x1a\x1b.kestrel.v1.ActionsResponse\x12B\n" +
+	"\aLinkers\x12\x1a.kestrel.v1.LinkersRequest\x1a\x1b.kestrel.v1.LinkersResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
 
 var (
 	file_kestrel_v1_kestrel_proto_rawDescOnce sync.Once
@@ -6791,7 +7225,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -6829,52 +7263,58 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*ProvedEntry)(nil),          // 33: kestrel.v1.ProvedEntry
 	(*Entry)(nil),                // 34: kestrel.v1.Entry
 	(*LookupRequest)(nil),        // 35: kestrel.v1.LookupRequest
-	(*Brief)(nil),                // 36: kestrel.v1.Brief
-	(*LookupResponse)(nil),       // 37: kestrel.v1.LookupResponse
-	(*CopyIndexRequest)(nil),     // 38: kestrel.v1.CopyIndexRequest
-	(*CopyIndexResponse)(nil),    // 39: kestrel.v1.CopyIndexResponse
-	(*IndexBucketRequest)(nil),   // 40: kestrel.v1.IndexBucketRequest
-	(*IndexBucketResponse)(nil),  // 41: kestrel.v1.IndexBucketResponse
-	(*CopyPatientsRequest)(nil),  // 42: kestrel.v1.CopyPatientsRequest
-	(*CopyPatientsResponse)(nil), // 43: kestrel.v1.CopyPatientsResponse
-	(*ReceiptRequest)(nil),       // 44: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 45: kestrel.v1.ReceiptResponse
-	(*NonceProof)(nil),           // 46: kestrel.v1.NonceProof
-	(*HeadRequest)(nil),          // 47: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 48: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 49: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 50: kestrel.v1.ReportResponse
-	(*GapsRequest)(nil),          // 51: kestrel.v1.GapsRequest
-	(*GapsResponse)(nil),         // 52: kestrel.v1.GapsResponse
-	(*Positions)(nil),            // 53: kestrel.v1.Positions
-	(*LineageRequest)(nil),       // 54: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 55: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 56: kestrel.v1.EvidenceRequest
-	(*EvidencePart)(nil),         // 57: kestrel.v1.EvidencePart
-	(*HeightRun)(nil),            // 58: kestrel.v1.HeightRun
-	(*EvidenceResponse)(nil),     // 59: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 60: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 61: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 62: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 63: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 64: kestrel.v1.StatusResponse
-	(*MemberTrouble)(nil),        // 65: kestrel.v1.MemberTrouble
-	(*ArchiveStatus)(nil),        // 66: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),          // 67: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),             // 68: kestrel.v1.StoreAsk
-	(*Peer)(nil),                 // 69: kestrel.v1.Peer
-	(*Campaign)(nil),             // 70: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 71: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 72: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 73: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 74: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 75: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 76: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 77: kestrel.v1.ShutOutResponse
-	(*ActionsRequest)(nil),       // 78: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 79: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 80: kestrel.v1.Action
-	nil,                          // 81: kestrel.v1.TraceResponse.OthersEntry
+	(*Chart)(nil),                // 36: kestrel.v1.Chart
+	(*ChartLink)(nil),            // 37: kestrel.v1.ChartLink
+	(*Brief)(nil),                // 38: kestrel.v1.Brief
+	(*LookupResponse)(nil),       // 39: kestrel.v1.LookupResponse
+	(*CopyIndexRequest)(nil),     // 40: kestrel.v1.CopyIndexRequest
+	(*CopyIndexResponse)(nil),    // 41: kestrel.v1.CopyIndexResponse
+	(*IndexBucketRequest)(nil),   // 42: kestrel.v1.IndexBucketRequest
+	(*IndexBucketResponse)(nil),  // 43: kestrel.v1.IndexBucketResponse
+	(*CopyPatientsRequest)(nil),  // 44: kestrel.v1.CopyPatientsRequest
+	(*CopyPatientsResponse)(nil), // 45: kestrel.v1.CopyPatientsResponse
+	(*ReceiptRequest)(nil),       // 46: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),      // 47: kestrel.v1.ReceiptResponse
+	(*NonceProof)(nil),           // 48: kestrel.v1.NonceProof
+	(*HeadRequest)(nil),          // 49: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 50: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 51: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 52: kestrel.v1.ReportResponse
+	(*GapsRequest)(nil),          // 53: kestrel.v1.GapsRequest
+	(*GapsResponse)(nil),         // 54: kestrel.v1.GapsResponse
+	(*Positions)(nil),            // 55: kestrel.v1.Positions
+	(*LineageRequest)(nil),       // 56: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 57: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 58: kestrel.v1.EvidenceRequest
+	(*EvidencePart)(nil),         // 59: kestrel.v1.EvidencePart
+	(*HeightRun)(nil),            // 60: kestrel.v1.HeightRun
+	(*EvidenceResponse)(nil),     // 61: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 62: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 63: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 64: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 65: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 66: kestrel.v1.StatusResponse
+	(*MemberTrouble)(nil),        // 67: kestrel.v1.MemberTrouble
+	(*ArchiveStatus)(nil),        // 68: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),          // 69: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),             // 70: kestrel.v1.StoreAsk
+	(*Peer)(nil),                 // 71: kestrel.v1.Peer
+	(*Campaign)(nil),             // 72: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 73: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 74: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 75: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 76: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 77: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 78: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 79: kestrel.v1.ShutOutResponse
+	(*LinkersRequest)(nil),       // 80: kestrel.v1.LinkersRequest
+	(*LinkersResponse)(nil),      // 81: kestrel.v1.LinkersResponse
+	(*Linker)(nil),               // 82: kestrel.v1.Linker
+	(*PlainLookup)(nil),          // 83: kestrel.v1.PlainLookup
+	(*ActionsRequest)(nil),       // 84: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 85: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 86: kestrel.v1.Action
+	nil,                          // 87: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -6891,88 +7331,95 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 11: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 12: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 13: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	81, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	87, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 15: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	34, // 16: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 17: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
 	32, // 18: kestrel.v1.ReadResponse.proved:type_name -> kestrel.v1.ProvedEntries
-	46, // 19: kestrel.v1.ReadResponse.fresh:type_name -> kestrel.v1.NonceProof
+	48, // 19: kestrel.v1.ReadResponse.fresh:type_name -> kestrel.v1.NonceProof
 	29, // 20: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
 	31, // 21: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
 	33, // 22: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
 	1,  // 23: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
-	34, // 24: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
-	28, // 25: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
-	36, // 26: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
-	2,  // 27: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	53, // 28: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
-	57, // 29: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	58, // 30: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	62, // 31: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 32: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	62, // 33: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	69, // 34: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	70, // 35: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	66, // 36: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	65, // 37: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
-	67, // 38: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	68, // 39: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	71, // 40: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 41: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	80, // 42: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 43: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 44: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 45: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 46: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 47: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 48: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 49: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	35, // 50: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	30, // 51: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	38, // 52: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	40, // 53: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
-	42, // 54: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	44, // 55: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	51, // 56: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
-	47, // 57: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	49, // 58: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	54, // 59: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	56, // 60: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	60, // 61: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	63, // 62: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	72, // 63: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	74, // 64: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	76, // 65: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	78, // 66: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	8,  // 67: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 68: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 69: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 70: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 71: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 72: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 73: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	37, // 74: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 75: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	39, // 76: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	41, // 77: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	43, // 78: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	45, // 79: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	52, // 80: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	48, // 81: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	50, // 82: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	55, // 83: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	59, // 84: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	61, // 85: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	64, // 86: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	73, // 87: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	75, // 88: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	77, // 89: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	79, // 90: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	67, // [67:91] is the sub-list for method output_type
-	43, // [43:67] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	37, // 24: kestrel.v1.Chart.links:type_name -> kestrel.v1.ChartLink
+	34, // 25: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
+	28, // 26: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
+	38, // 27: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
+	36, // 28: kestrel.v1.LookupResponse.chart:type_name -> kestrel.v1.Chart
+	2,  // 29: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	55, // 30: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
+	59, // 31: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	60, // 32: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	64, // 33: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 34: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	64, // 35: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	71, // 36: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	72, // 37: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	68, // 38: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	67, // 39: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
+	69, // 40: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	70, // 41: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	73, // 42: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 43: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	82, // 44: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	82, // 45: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	83, // 46: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	86, // 47: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 48: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 49: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 50: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 51: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 52: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 53: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 54: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	35, // 55: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	30, // 56: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	40, // 57: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	42, // 58: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
+	44, // 59: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	46, // 60: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	53, // 61: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	49, // 62: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	51, // 63: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	56, // 64: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	58, // 65: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	62, // 66: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	65, // 67: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	74, // 68: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	76, // 69: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	78, // 70: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	84, // 71: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	80, // 72: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	8,  // 73: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 74: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 75: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 76: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 77: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 78: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 79: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	39, // 80: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 81: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	41, // 82: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	43, // 83: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	45, // 84: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	47, // 85: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	54, // 86: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	50, // 87: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	52, // 88: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	57, // 89: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	61, // 90: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	63, // 91: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	66, // 92: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	75, // 93: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	77, // 94: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	79, // 95: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	85, // 96: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	81, // 97: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	73, // [73:98] is the sub-list for method output_type
+	48, // [48:73] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -6984,15 +7431,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[2].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[59].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[61].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[63].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   77,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
