@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -13,20 +14,21 @@ import (
 
 func TestTheStatusIsNotHealthyWhileAReplicaHasALastingFault(t *testing.T) {
 	slowtest.Mark(t)
-	options := dev.Options{Dir: t.TempDir(), Acceptors: 3, Replicas: 1, Archive: "file://" + t.TempDir(), DieWithParent: true}
-	options.Configure = func(name string, f *config.File) error {
-		if name == "n4" {
-			f.RemoveStores()
-		}
-		return nil
-	}
-	c := startClusterWith(t, options)
+	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Replicas: 1, Archive: "file://" + t.TempDir(), DieWithParent: true})
+	replica, err := c.Node("n4")
+	check(t, err)
+	settings, err := config.Read(replica.Config)
+	check(t, err)
+	settings.RemoveStores()
+	check(t, c.Stop("n4"))
+	check(t, os.WriteFile(replica.Config, settings.Encode(), 0o600))
+	check(t, c.Start(deadline(t), "n4"))
 	c.run("order\n", "append").exits(cli.ExitDone)
 	const problem = "set history.archive"
 	for ctx := deadline(t); !strings.Contains(c.run("", "status --node n4").stdout, problem); time.Sleep(200 * time.Millisecond) {
 		check(t, ctx.Err())
 	}
-	c.run("", "status --wait --timeout 5s").exits(cli.ExitLater)
+	c.run("", "status --wait --timeout 10s").exits(cli.ExitLater)
 	for ctx := deadline(t); ; time.Sleep(200 * time.Millisecond) {
 		status := c.run("", "status")
 		if strings.Contains(status.stdout, "kestrel status --node n4 says why") {
