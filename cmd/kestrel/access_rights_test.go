@@ -81,7 +81,7 @@ func TestANodeThatIsCutOffServesOtherHospitalsOnlyWithinItsBound(t *testing.T) {
 	own, err := c.ProfileFor(c.hospitalOf("n1"))
 	check(t, err)
 	read := func(profile string) error {
-		_, err := c.callN1(profile).ReadPage(deadline(t), &api.ReadRequest{})
+		_, err := c.callN1(profile).ReadPage(deadline(t), &api.ReadRequest{Spans: true}) // plain entries would wait for a second hospital
 		return err
 	}
 	for ctx := deadline(t); read(other) != nil; {
