@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/index"
@@ -64,6 +65,8 @@ func TestLookupsAndResendsAreWholeAtAnyAgeOfTheLog(t *testing.T) {
 		c.lookup("nobody --fresh --node n1", "")
 		kestrel(t, "", "lookup", "SECRET-ann1", "--fresh", "--node", scoped.Node, "--profile", scoped.Profile, "--timeout", "1m").exits(0)
 		sendEach("2037", "|already")
+		newPatient := fmt.Sprint("new", time.Now().UnixNano())
+		c.insistOnFHIR(http.MethodPut, "MedicationRequest?identifier=urn:orders%7C1", fhirOrder(newPatient, "1", "")) // which matches nothing
 		if again := post("bob"); again != order || !strings.Contains(c.insistOnFHIR(http.MethodGet, "MedicationRequest/"+order.ID, ""), "warfarin") {
 			t.Errorf("the order %s was stored again as %s, or cannot be read", order.ID, again.ID)
 		}

@@ -45,14 +45,6 @@ func TestKnownBugAPlainSearchFailsForAPatientWithHL7Messages(t *testing.T) {
 	knownbug.Expect(t, l.bridge(t, "north").get(medicationRequest+"?patient=ann").unless(200), "the answer is 409")
 }
 
-func TestKnownBugAConditionalCreateFailsBeyondTheIndex(t *testing.T) {
-	l := &fakeLog{completeFrom: 1, archived: true}
-	for range 5 {
-		l.add("south", "bob", "x")
-	}
-	knownbug.Expect(t, l.bridge(t, "north").create(order("1"), "If-None-Exist: identifier=urn:orders|1").unless(201), "the criteria may match an earlier resource")
-}
-
 func TestKnownBugAFHIROrderWaitsForTheArchive(t *testing.T) {
 	l := new(fakeLog)
 	l.bridge(t, "north").create(order("1")).is(201)

@@ -46,3 +46,11 @@ func TestAnOrderBeyondAShortIndexIsNotCalledMissing(t *testing.T) {
 	l.age(1)
 	l.bridge(t, "north").get(medicationRequest+"/"+id).is(503, "only from position 1")
 }
+
+func TestAShortIndexLetsNoConditionalCreateThrough(t *testing.T) {
+	l := &fakeLog{completeFrom: 1, archived: true}
+	for range 5 {
+		l.add("south", "bob", "x")
+	}
+	l.bridge(t, "north").create(order("1"), "If-None-Exist: identifier=urn:orders|1").is(503, "the criteria may match an earlier resource")
+}
