@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/slowtest"
+	"example.com/kestrel/internal/tools/cli"
 )
 
 // withTwoStores gives a cluster that retains little the folders of its stores main and second.
@@ -35,15 +36,16 @@ func TestAnOldResendGetsAAWhileOneOfTwoStoresIsAway(t *testing.T) {
 			first := hl7Message("RDE^O11", "m1", "ann", "ORC|NW|1")
 			wantAck(t, c.inbound(c.ProfilePath()).insist(first), "\rZKR|0|")
 			c.awaitDigests("SECRET-ann", 1)
-			restart := func() {
+			restart := func(withNoStore bool) {
 				check(t, c.Stop("n1"))
 				check(t, c.Start(deadline(t), "n1"))
+				await(t, "n1 is vouched for", func() bool { return !withNoStore || c.run("", "vouch n1").code == cli.ExitDone })
 				c.awaitDigests("SECRET-ann", 1)
 			}
 			for try := 1; ; try++ { // a small order rides in its block, whose file can outlast the packs'
 				c.takeArchiveAway(folders[away])
 				check(t, os.Rename(left, left+"-away"))
-				restart()
+				restart(true)
 				read := kestrel(t, "", "read", "--raw", "--limit", "1", "--profile", c.ProfilePath(), "--timeout", "3s")
 				check(t, os.Rename(left+"-away", left))
 				if read.stdout == "" {
@@ -54,7 +56,7 @@ func TestAnOldResendGetsAAWhileOneOfTwoStoresIsAway(t *testing.T) {
 				check(t, os.Rename(folders[away]+"-away", folders[away]))
 			}
 			block(t, folders[away])
-			restart()
+			restart(false)
 
 			b := c.inbound(c.ProfilePath())
 			b.answers(strings.Replace(first, "120000", "120500", 1), "\rMSA|AA|m1|already", "\rZKR|0|")

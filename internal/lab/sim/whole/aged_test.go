@@ -106,6 +106,9 @@ func replaceWithTheArchiveAway(c agedCluster) {
 	c.must(os.Rename(c.archiveDir, c.archiveDir+"-away"))
 	c.must(c.orderAfresh("ward"))
 	time.Sleep(2 * settleFor)
+	for _, name := range storeNames[:2] { // so that only its copies keep the leaver
+		c.twoHospitals(func(operator *client.Client) (bool, error) { return operator.WaiveStore(c.ctx, name) })
+	}
 	leaver, released := c.beginReplacing()
 	if time.Sleep(10 * time.Second); released() {
 		c.t.Fatal(broken + string(lastCopy) + ": the leaver was released")
