@@ -50,7 +50,17 @@ The simulator of the stores found that an acceptor whose own put had failed went
 
 ## Cost
 
-MEASURED
+All on four cores of a busy machine.
+
+| | Without the witness | With it |
+|---|--:|--:|
+| From the newcomer's seat to the release: three acceptors, two folders, five runs | 0.43 to 2.3 s, median 0.54 | 0.46 to 0.54 s, median 0.53 |
+| `dev up` on the stopped cluster, three runs | 1.1 to 3.2 s | 1.0 to 1.2 s |
+| The release of two leavers in the story `capped-stores`, in virtual time; 10 s are allowed | not run | 4.3 to 4.6 s |
+
+An object takes 3.5 to 5.2 KB. A replacement every 20 s makes at least 1,576,800 in a year, or about 7 GB in each store.
+With that many names in a folder in memory, a node's listing took 0.5 ms at the newest round and 1.0 ms in the middle. With 100 names it took 0.1 and 0.5 ms.
+Those heights were ten apart, and no bucket was filled that far. `TestASearchCostsTheSameAfterAnyNumberOfRounds` counts the requests.
 
 ## Two neighbouring limits
 
