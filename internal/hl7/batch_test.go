@@ -73,7 +73,7 @@ func TestNoOrderOfABatchPassesOneThatWasNotAccepted(t *testing.T) {
 	for _, failure := range []string{"AE", "AR"} {
 		var orders []order
 		for _, text := range []string{"ann order", "bob order", "ann fails", "bob dispense", "ann dispense"} {
-			orders = append(orders, order{key: text[:3], payload: []byte(text)})
+			orders = append(orders, order{key: text[:3], patientNumber: int(text[0]), payload: []byte(text)})
 		}
 		var mu sync.Mutex
 		tried := map[string][]string{}
