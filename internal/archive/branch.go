@@ -124,14 +124,7 @@ func (l *Linker) endBelow(ctx context.Context, height ledger.Height, last *ledge
 	if end, ok := l.ends.Load(key); ok {
 		return end.(*ledger.Header), nil
 	}
-	below := NewReader(l.Reader.archive, l.Reader.lineage)
-	below.Accept = func(_ context.Context, p *Segment) error {
-		if below.lineage.Diverge(p.Last(), last) {
-			return damaged(Evidence, p.Name, errors.New("it is of another branch"))
-		}
-		return nil
-	}
-	end, err := below.lastThrough(ctx, height-1)
+	end, err := l.Reader.allowedBelow(last).lastThrough(ctx, height-1)
 	if err == nil {
 		l.ends.Store(key, end)
 	}

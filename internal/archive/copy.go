@@ -141,6 +141,9 @@ func (a *Archive) CopyEvidence(ctx context.Context, marker ledger.Hash, lineage 
 		err = a.putLine(ctx, lineage, p.Last().Charter)
 	}
 	if err == nil {
+		err = a.putSpine(ctx, p)
+	}
+	if err == nil {
 		_, err = a.put(ctx, Evidence, Name{Range: p.Name.Range, Era: p.Name.Era}, p)
 	}
 	return err

@@ -154,6 +154,9 @@ func (a *Archive) Put(ctx context.Context, marker ledger.Hash, lineage *ledger.L
 		err = a.putLine(ctx, lineage, p.Last().Charter)
 	}
 	if err == nil {
+		err = a.putSpine(ctx, p)
+	}
+	if err == nil {
 		p.bodies, err = a.put(ctx, Bodies, p.Name, bodiesOf{p, bodies})
 	}
 	if err == nil {
@@ -186,6 +189,9 @@ func (a *Archive) PutEvidence(ctx context.Context, marker ledger.Hash, lineage *
 	}
 	if err == nil {
 		err = a.putLine(ctx, lineage, p.Last().Charter)
+	}
+	if err == nil {
+		err = a.putSpine(ctx, p)
 	}
 	if err != nil {
 		return p.Name, err

@@ -14,6 +14,7 @@ import (
 )
 
 // The rule: History returns a block only if hashes lead down to it from this node's last committed block.
+// The one exception is in buried.go, for where the archive has lost the headers of every way down.
 //
 // A certificate is not enough, since a lying leader can have a block certified and then leave it out.
 // Nor is it enough that the block is on this disk: the node may have committed such a block, and then
@@ -105,7 +106,11 @@ func (s descentStep) way() []ledger.Height {
 
 // committed returns the header at a height on this node's chain. It asks others for the headers that it lacks.
 func (h *History) committed(ctx context.Context, height ledger.Height) (*ledger.Header, error) {
-	return h.descend(h.memory(ctx), height, func(s descentStep) (*ledger.Header, error) { return h.fetchHeader(ctx, s) })
+	header, err := h.descend(h.memory(ctx), height, func(s descentStep) (*ledger.Header, error) { return h.fetchHeader(ctx, s) })
+	if lost, ok := errors.AsType[*lostHeaderError](err); ok {
+		return h.buried(ctx, height, lost)
+	}
+	return header, err
 }
 
 // Ancestor is committed, for the node's archiver.
@@ -143,24 +148,27 @@ func (h *History) descend(memory *headers, to ledger.Height, fetch func(descentS
 	if err == nil {
 		return header, nil
 	}
+	lowest := lacking // of the headers that any way has lacked
 	// The short way may lead into a gap that the way from the last block passes over.
 	top := h.store.Unbroken().High
 	if top > at.Height && !slices.Contains(ledger.Descent(top, to), lacking) {
 		if head, unread := h.foothold(top); unread == nil {
-			header, _, err = h.descendFrom(memory, head, to, fetch)
+			var next ledger.Height
+			header, next, err = h.descendFrom(memory, head, to, fetch)
+			lowest = min(lowest, next)
 		}
 	}
 	if err != nil { // the charters pass over any gap
 		if base := h.config.Lineage.BaseFrom(at, to); base != nil && !slices.Contains(ledger.Descent(base.Height, to), lacking) {
-			header, _, err = h.descendFrom(memory, base, to, fetch)
+			var next ledger.Height
+			header, next, err = h.descendFrom(memory, base, to, fetch)
+			lowest = min(lowest, next)
 		}
 	}
-	if err != nil {
-		why := errUnlinked
-		if archive.Lacks(err) {
-			why = errHeadersLost
-		}
-		return nil, fmt.Errorf("block %d: %w: %v", to, why, err) //nolint:errorlint // a lack of headers does not show that entries are gone
+	if archive.Lacks(err) {
+		return nil, &lostHeaderError{fmt.Errorf("block %d: %w: %v", to, errHeadersLost, err), lowest} //nolint:errorlint // a lack of headers does not show that entries are gone
+	} else if err != nil {
+		return nil, fmt.Errorf("block %d: %w: %v", to, errUnlinked, err) //nolint:errorlint // the same
 	}
 	return header, nil
 }

@@ -45,6 +45,8 @@ type Damage struct {
 	Unverified error
 	// Bundles is the paths of the kept bundles that are torn or damaged. They may have proved a later block, or a fork.
 	Bundles []string
+
+	buried blockstore.Ranges // would be unlinked, if they did not lie deep under a certified block
 }
 
 // damageBelow looks for the blocks that a plan does not need, since the log had left them to its archive.

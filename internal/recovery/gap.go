@@ -13,7 +13,8 @@ import (
 )
 
 // A node copies and serves only what hashes lead down to. If the headers of some blocks are lost, those lead on
-// only to the blocks that later headers name as their Skip, and to all below these. The blocks in between are cut off.
+// only to the blocks that later headers name as their Skip, and to all below these. The blocks in between are cut off,
+// unless they are buried: see [archive.Reader.Buried].
 
 // highestLinked returns the way from the base to the highest block, at or below a height, that hashes lead to. It is nil if there is none.
 func highestLinked(ctx context.Context, linker *archive.Linker, base *ledger.Header, height ledger.Height) ([]*ledger.Header, error) {
@@ -148,6 +149,14 @@ func (s *survey) cutOff(ctx context.Context, linker *archive.Linker, gap blockst
 			return cut, err
 		} else if way != nil {
 			cut.Low = max(cut.Low, way[len(way)-1].Height+1)
+		}
+	}
+	if deep := cut.High - min(cut.High, archive.BuriedDepth); deep >= cut.Low {
+		if _, err := s.archive.reader.Buried(ctx, deep, gap.Low, s.plan.Base()); err == nil {
+			s.buried = s.buried.With(blockstore.Range{Low: cut.Low, High: deep})
+			cut.Low = deep + 1
+		} else if !archive.Unusable(err) && !errors.Is(err, archive.ErrRival) {
+			return cut, err
 		}
 	}
 	if cut.Low == 1 || cut.Len() == 0 {

@@ -2,19 +2,19 @@ package recovery
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
 
-// gapped returns a trimmed log of 30 blocks, and an archive that has wholly lost the segment of blocks 21 to 26.
+// gapped returns a trimmed log of 30 blocks, and an archive that has wholly lost the segment of blocks 21 to 26, with its spine.
 // Of the blocks up to 26, later ones name only 15, 22, 25 and 26.
 func gapped(t *testing.T) (*ledgertest.Log, string) {
 	l := ledgertest.New(1, 3, 0)
@@ -158,16 +158,35 @@ func TestAFolderWithOnlyTheHeadersOfALostSegmentLinksWhatIsBeforeIt(t *testing.T
 	}
 }
 
-// No hash that is left names blocks 16 to 20.
-func TestKnownBugBlocksJustBeforeALostSegmentCannotBeReadFromTheLog(t *testing.T) {
+func TestASegmentThatIsLostCostsOnlyItself(t *testing.T) {
 	useFaultyDisks(t)
 	l, address := gapped(t)
-	damage, lost := restoreAcrossGap(t, l, address)
-	var broken error
-	if left := without(lost, damage.Missing); len(left) > 0 {
-		broken = fmt.Errorf("the archive has %v, which no node can link", left)
+	a, err := archive.Open(address, l.ID)
+	check(t, err)
+	_, err = a.Put(t.Context(), marker, l.Lineage, archive.Spans{*l.Span(21, 26)})
+	check(t, err)
+	for _, kind := range []archive.Kind{archive.Evidence, archive.Outlines, archive.Bodies} {
+		check(t, os.Remove(object(t, address, kind, 26)))
 	}
-	knownbug.Expect(t, broken, "no node can link")
+	damage, lost := restoreAcrossGap(t, l, address)
+	if want := (blockstore.Ranges{{Low: 21, High: 26}}); !slices.Equal(lost, want) || !slices.Equal(damage.Missing, want) || len(damage.Unlinked) > 0 {
+		t.Errorf("the node cannot serve %v, and the recovery names %v and %v", lost, damage.Missing, damage.Unlinked)
+	}
+}
+
+// The archive has lost blocks 501 to 520 with their spine, and every way down leads through block 511.
+func TestARecoveryCallsNoBuriedBlockCutOff(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	for l.Head().Height < 528 {
+		l.Append("order")
+	}
+	l.Change(l.Witnessed(state.Deed{Kind: state.Trim, KeepFrom: 521, Archive: marker}))
+	snapshot := l.Checkpoint()
+	a, address := newArchive(t, l, l.Span(1, 200), l.Span(201, 300), l.Span(301, 500), l.Span(521, 530))
+	check(t, a.PutSnapshot(t.Context(), marker, 0, snapshot))
+	if cut := draftFrom(t, l, address).Damage.Unlinked; !slices.Equal(cut, blockstore.Ranges{{Low: 201, High: 500}}) {
+		t.Errorf("it calls %v cut off", cut)
+	}
 }
 
 // No later header names a block below 15, but the charter names block 10.

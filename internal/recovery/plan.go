@@ -86,6 +86,9 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	if err != nil {
 		return nil, err
 	}
+	if forked { // the recovery will say so, and no block before it will count as buried
+		damage.Unlinked = damage.Unlinked.Union(damage.buried.Minus(damage.Missing))
+	}
 	damage.Unverified, damage.Unsearched = s.unverified, s.unsearched
 	damage.Bundles = slices.Concat(s.held.damagedBundles(), s.Given.damagedBundles())
 	damage.Records = s.withOtherRecords(p.History(damage))

@@ -34,7 +34,6 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | A lost segment can cost the entries after it | partly fixed | [A restore passes one lost object, and saves what it gives up](recovery/bug-lost-outline-stops-a-restore.md#what-is-left). The rest was only reasoned about |
 | A lost outline can take sound blocks with it | partly fixed | [Lost bodies cost no other block](recovery/bug-declared-loss-wrote-off-sound-entries.md#what-a-tail-cannot-do) |
 | JSON and HL7 callers keep no evidence | partly fixed | [Fixed for Python's callers](blame/bug-python-kept-no-commits.md). The rest was only reasoned about |
-| A lost segment can hide entries before it | no fix is possible, as shown | [Two logs can leave the same archive. Earlier rounds are now linked](archive/bug-lost-segment-hid-earlier-entries.md#what-is-left) |
 | Former founders' keys can feign a quorum | no fix is possible, as shown | [The client gets the same bytes as from a true quorum](status/bug-status-was-one-nodes-word.md#why-no-fix-is-possible-for-most-founders-keys) |
 | A machine that is resumed twice is convicted | tried, and failed | [Convicting only with a fork let liars go free](blame/bug-restored-node-named.md#what-cannot-be-closed) |
 | The status can miss a cut link | partly fixed | [Fixed if both ends report it](status/bug-status-missed-a-cut-between-followers.md). The rest was not tried |

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -21,14 +22,19 @@ const objectsAtOnce = 8
 // It fails unless each of those stores answers, and has the marker that the log records for it.
 func (s *Store) Stock(ctx context.Context, marker ledger.Hash, sources []string) error {
 	return s.withEach(ctx, marker, sources, func(from *Store) error {
-		err := from.eachLoose(ctx, func(ctx context.Context, o archive.Object) error {
+		copyObject := func(ctx context.Context, o archive.Object) error {
 			_, err := s.archive.CopyObject(ctx, from.archive, o)
 			return err
-		})
-		if err != nil {
+		}
+		if err := from.eachObject(ctx, from.whole.linked.Loose, copyObject); err != nil {
 			return err
 		}
-		return s.eachUnevidenced(ctx, func(gap ranges.Range) error { return s.evidenceCopier(marker, gap).fromStore(from)(ctx, gap) })
+		return s.eachUnevidenced(ctx, func(gap ranges.Range) error {
+			if err := s.evidenceCopier(marker, gap).fromStore(from)(ctx, gap); err != nil {
+				return err
+			}
+			return from.eachObject(ctx, from.spinesOf(gap), copyObject)
+		})
 	})
 }
 
@@ -42,7 +48,7 @@ func (s *Store) CheckStock(ctx context.Context, marker ledger.Hash, sources []st
 		return err
 	}
 	return s.withEach(ctx, marker, sources, func(from *Store) error {
-		err := from.eachLoose(ctx, func(ctx context.Context, o archive.Object) error {
+		err := from.eachObject(ctx, from.whole.linked.Loose, func(ctx context.Context, o archive.Object) error {
 			if o.IsLaterThan(due) {
 				return nil
 			}
@@ -51,7 +57,12 @@ func (s *Store) CheckStock(ctx context.Context, marker ledger.Hash, sources []st
 		if err != nil {
 			return err
 		}
-		return s.eachUnevidenced(ctx, func(gap ranges.Range) error { return from.requireNoEvidence(ctx, gap) })
+		return s.eachUnevidenced(ctx, func(gap ranges.Range) error {
+			if err := from.requireNoEvidence(ctx, gap); err != nil {
+				return err
+			}
+			return from.eachObject(ctx, from.spinesOf(gap), func(ctx context.Context, o archive.Object) error { return s.archive.CheckCopy(ctx, from.archive, o) })
+		})
 	})
 }
 
@@ -92,13 +103,21 @@ func (s *Store) withEach(ctx context.Context, marker ledger.Hash, sources []stri
 	return s.checkMarker(ctx, marker)
 }
 
-// eachLoose visits the objects of [archive.Reader.Loose], several at once. One that fails keeps none of the others from being visited.
-func (s *Store) eachLoose(ctx context.Context, visit func(context.Context, archive.Object) error) error {
+// An objectListing yields some of a store's objects.
+type objectListing = func(context.Context) iter.Seq2[archive.Object, error]
+
+// spinesOf lists the spines of blocks whose evidence is lost. Every other spine is made anew when its segment is copied.
+func (s *Store) spinesOf(gap ranges.Range) objectListing {
+	return func(ctx context.Context) iter.Seq2[archive.Object, error] { return s.archive.SpinesOf(ctx, gap) }
+}
+
+// eachObject visits the objects of a listing, several at once. One that fails keeps none of the others from being visited.
+func (s *Store) eachObject(ctx context.Context, objects objectListing, visit func(context.Context, archive.Object) error) error {
 	var visits errgroup.Group
 	visits.SetLimit(objectsAtOnce)
 	visiting, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	for o, err := range s.whole.linked.Loose(visiting) {
+	for o, err := range objects(visiting) {
 		if err != nil || visiting.Err() != nil {
 			stop(err)
 			break

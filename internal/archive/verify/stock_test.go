@@ -48,6 +48,24 @@ func (w *world) count(store string) int {
 	return len(paths)
 }
 
+func TestTheSpineOfALostSegmentMustBeCopied(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.grow(3, first)
+		w.cutOff(first)
+		w.fill(second, first)
+		w.must(w.stock())
+		w.must(w.checkStock())
+		spines := w.objects(second, archive.Spines)
+		if len(spines) != 3 {
+			w.Fatalf("the new store has %q", spines)
+		}
+		w.remove(spines[1])
+		if err := w.checkStock(); !errors.Is(err, archive.ErrNotCopied) {
+			w.Errorf("without that spine, the check gives %v", err)
+		}
+	})
+}
+
 func TestAStockedStoreHasEveryKindOfObject(t *testing.T) {
 	for _, kind := range []archive.Kind{"charters", "snapshots", archive.Headers, archive.Records, archive.OldRecords} {
 		t.Run(string(kind), func(t *testing.T) {

@@ -38,10 +38,30 @@ If the gap had a height of the form 2^k-1, it still cut off every earlier block 
 So a node whose way down is lost descends from the nearest base instead, and the recovery counts on that. No format changes, and nothing more is trusted.
 The tests are `TestALostSegmentHidesNoEarlierRound` and `TestALostSegmentCutsOffNoEarlierRound`.
 
+## Spines, and buried blocks
+
+That still left every earlier block of the gap's own round, at worst, which began at the last restart or replacement.
+
+| Option | Result |
+|---|---|
+| Signed seals: a trim names the last hash of each segment that it passes, and is stored with its witnesses | Not built. It changes the trim, and has each witness look up old hashes inside the core. It helps no segment that is stored already. And a seal is written while the next segments are, so a store that loses some minutes of its objects loses the last seals too |
+| The two attestations of a segment, kept as its seal | Not built. Two corrupt hospitals could sign both |
+| **A spine**: the segment's bare headers, in an object of their own | Chosen. They are taken by hash, so nothing more is trusted, and it holds after a fork |
+| **A buried block** counts as committed | Chosen, for where the spine is lost too, or was never written |
+
+A seal would say that an honest node has committed a block. A certificate says that already, of the block 256 below it in its round: an honest voter holds no more than that uncommitted, in every release.
+So a buried block has all a seal's strength, and needs no new signature. It has a seal's rules too. It counts only where no descent exists, and never across a recovery that knew of a fork. A rival in any store, or on the node's disk, fails the read.
+It also fails if a store has any block at the height of the missing header. The descent knows that header's hash, so such a block is proved to be of another branch, and the first draft would have served that branch.
+
+**Cost.** One more put for each segment, of about 250 bytes a block. No checker reads a spine, and the scrub does not: a liar that leaves one out gains only if the segment is then lost from every store.
+A spine is copied by itself only where its segment is lost, so no listing grows with the log. Each read of a buried block first fails its descents, which was not measured.
+
+**Tests.** `TestASegmentThatIsLostCostsOnlyItself`, `TestARecoveryCallsNoBuriedBlockCutOff`, `TestTheSpineOfALostSegmentMustBeCopied`, and those of `buried_test.go` in `history` and `archive`.
+
 ## What is left
 
-A block whose every way down leads through the lost segment cannot be linked, and nor can the rest of its own segment be served: `TestKnownBugBlocksJustBeforeALostSegmentCannotBeReadFromTheLog`.
-At worst that is every earlier block of the gap's own round, which began at the last restart or replacement. `kestrel archive read --unlinked` prints them.
+If the spine is lost too, a block in the last 256 before the gap may have no way down, and nor can the rest of its own segment be served: `TestLimitTheLastBlocksBeforeASegmentThatIsLostWithItsSpineCannotBeProved`.
+`kestrel archive read --unlinked` prints them. A scoped node reads no store, so it has the spines by way of its peers, and takes no block for buried.
 A certificate alone does not show that a block is in the log, since a lying leader can have one certified and then leave it out.
 No reader of the archive can tell. Let a lying leader have two blocks certified at one height, below the gap and in its round, and let the archive be left with only the first.
 Take one log that went on from the first, and one that went on from the second. Above the gap the two differ only in hashes of lost headers, and in signatures on those.
