@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"example.com/kestrel/internal/lab/ledgertest"
-	"example.com/kestrel/ledger"
 )
 
 func TestNoBlockIsBuriedAcrossARecoveryThatKnewOfAFork(t *testing.T) {
