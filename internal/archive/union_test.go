@@ -22,7 +22,7 @@ func TestAUnionReadsAnObjectThatIsDamagedInOneStoreFromAnother(t *testing.T) {
 			second, err := Open("file://"+copied, s.log.ID)
 			check(t, err)
 			objects, _ := filepath.Glob(dir + "/*/*/*/*/*/010-*")
-			if len(objects) != 3 {
+			if len(objects) != 4 { // with its spine
 				t.Fatalf("the segment's objects are %v", objects)
 			}
 			for _, path := range objects {
