@@ -159,6 +159,10 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		text += fmt.Sprintf("\nENTRIES OF BLOCKS %d TO %d ARE DECLARED LOST. They keep their positions. Copy what is left of those blocks, "+
 			"for the log no longer answers for them.", run.Low, run.High)
 	}
+	if len(r.Outlineless) > 0 {
+		text += fmt.Sprintf("\nWHAT %v DECIDED IS UNKNOWN. Repeat any revocation, change of members, link or undo that may have been made then. "+
+			"Every earlier writer has expired, and from now on a writer's id must end in @POSITION.", r.Outlineless)
+	}
 	if r.GivenUp != "" {
 		text += fmt.Sprintf("\n%d entries that are given up could still be read from the archive, and are saved with their proofs in %s, which holds patient data. "+
 			"Give it to `kestrel orphans`.", r.GivenUpEntries, r.GivenUp)
@@ -185,6 +189,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	result["stores_left_out"] = r.StoresLeftOut
 	result["declared_lost_through_height"] = lostThrough
 	result["declared_lost_heights"] = heightPairs(r.Lost)
+	result["forgotten_heights"] = heightPairs(r.Outlineless)
 	result["missing_old_heights"] = heightPairs(r.Damage.Missing)
 	result["unlinked_old_heights"] = heightPairs(r.Damage.Unlinked)
 	result["unlisted_through_height"] = r.Damage.Unlisted.High

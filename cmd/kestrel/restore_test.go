@@ -360,13 +360,13 @@ func TestEntriesThatNoDiskHasAreDeclaredLost(t *testing.T) {
 	d.run("", "read --raw --fresh --from 2 --node n1").exits(cli.ExitDone).prints("third\n")
 }
 
-func TestEntriesBeyondALostSegmentAreListedAfterARestore(t *testing.T) {
-	slowtest.Mark(t)
-	d, receipts := newDisaster(t, 3, true), t.TempDir()
-	var kept [3]ledger.Receipt
+// loseTheSecondOfThree archives three entries of one writer and key, destroys every disk, and takes some kinds of the second entry's objects from both stores.
+func loseTheSecondOfThree(t *testing.T, kinds ...string) (d disaster, kept [3]ledger.Receipt) {
+	d = newDisaster(t, 3, true)
+	receipts := t.TempDir()
 	operator := d.dial()
 	for i, order := range []string{"kept\n", "lost\n", "saved\n"} { // each gets a segment of its own
-		d.run(order, "append --receipts "+receipts).exits(cli.ExitDone)
+		d.run(order, "append --key anna --writer ward@0 --first-seq "+fmt.Sprint(i+1)+" --receipts "+receipts).exits(cli.ExitDone)
 		data, err := os.ReadFile(filepath.Join(receipts, fmt.Sprintf("%d.json", i)))
 		check(t, errors.Join(err, json.Unmarshal(data, &kept[i])))
 		await(t, "the log has recorded that the entry is archived", func() bool {
@@ -378,7 +378,7 @@ func TestEntriesBeyondALostSegmentAreListedAfterARestore(t *testing.T) {
 	d.strike()
 	lost := kept[1].Commit.Proposals[0].Height
 	first, second := strings.TrimPrefix(d.options.Archive, "file://"), d.OwnStoreDir()
-	for _, kind := range []string{first + "/*/outlines", first + "/*/bodies", second + "/*/outlines", second + "/*/bodies"} {
+	for _, kind := range slices.Concat(under(first, kinds), under(second, kinds)) {
 		paths, err := filepath.Glob(kind + "/*/*/*/[0-9]*")
 		check(t, err)
 		for _, path := range paths {
@@ -389,6 +389,19 @@ func TestEntriesBeyondALostSegmentAreListedAfterARestore(t *testing.T) {
 			}
 		}
 	}
+	return d, kept
+}
+
+func under(store string, kinds []string) (folders []string) {
+	for _, kind := range kinds {
+		folders = append(folders, store+"/*/"+kind)
+	}
+	return folders
+}
+
+func TestEntriesBeyondALostSegmentAreListedAfterARestore(t *testing.T) {
+	slowtest.Mark(t)
+	d, kept := loseTheSecondOfThree(t, "outlines", "bodies")
 	r := d.restore()
 	if r.Next != 1 || r.Saved == "" {
 		t.Fatalf("the restore is %+v", r)

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/consensus/chain"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/disk/vfs"
@@ -254,7 +255,7 @@ func (p *Plan) write(f *folder) error {
 			return err
 		}
 	}
-	if p.Snapshot != nil && p.Snapshot.Height <= top && f.found.Snapshot == nil { // the folder had that block, and has lost its own
+	if p.Snapshot != nil && p.Snapshot.Height <= top && (f.found.Snapshot == nil || state.Forgets(p.Recovery.Changes)) { // the folder had that block, and its own will not do
 		return f.sync(chain.Write{Snapshot: p.Snapshot})
 	}
 	return nil

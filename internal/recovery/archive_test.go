@@ -17,7 +17,6 @@ import (
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
@@ -162,17 +161,6 @@ func TestARestoreGoesPastBlocksThatHaveExpired(t *testing.T) {
 	if check(t, err); draft.Base().Height != 10 || !slices.Equal(draft.Lost, blockstore.Ranges{{Low: 7, High: 8}}) {
 		t.Errorf("the base is block %d, and %v are lost", draft.Base().Height, draft.Lost)
 	}
-}
-
-// The state after an outline of which no copy is left cannot be worked out. The later entries are saved: see TestWhatARestoreGivesUpIsSavedWithItsProofs.
-func TestKnownBugEntriesAfterASegmentThatIsWhollyLostAreSavedButNotRestored(t *testing.T) {
-	l, address := newHoledArchive(t, false, archive.Outlines, archive.Bodies)
-	draft, err := openArchived(t, l, address).Draft(t.Context(), true)
-	check(t, err)
-	if base := draft.Base().Height; base < 10 {
-		err = fmt.Errorf("the archive has blocks 9 and 10 whole, and the restore ends at block %d", base)
-	}
-	knownbug.Expect(t, err, "the restore ends at block 6")
 }
 
 // wantSaved requires that a saved folder gives just the entries of a branch's blocks, each verified from genesis alone.

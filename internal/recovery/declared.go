@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -66,13 +67,37 @@ func (s *Survivors) lastHeadless(ctx context.Context, p *Plan) (ledger.Height, e
 		}
 		segment, err := s.archive.reader.Find(ctx, highest, archive.EvidenceOnly)
 		if archive.Unusable(err) {
-			return highest, nil
+			run := headless[len(headless)-1]
+			if linked, err := s.linkedInArchive(ctx, p, run.Low); err != nil || !linked {
+				return highest, err
+			}
+			headless = headless.Without(run)
+			continue
 		} else if err != nil {
 			return 0, err
 		}
 		headless = headless.Without(segment.Name.Range)
 	}
 	return 0, nil
+}
+
+// linkedInArchive reports whether the plan's headers and the archive's, its spines among them, lead from the base to a block.
+func (s *Survivors) linkedInArchive(ctx context.Context, p *Plan, height ledger.Height) (bool, error) {
+	carried := func(h ledger.Height) (*ledger.Header, error) {
+		for _, span := range slices.Concat(p.Earlier, p.Spans) {
+			if first := span.Blocks[0].Height; first <= h && h <= span.Certificate.Tip.Height {
+				return &span.Blocks[h-first].Header, nil
+			}
+		}
+		return nil, blockstore.ErrMissing
+	}
+	linker := &archive.Linker{Reader: s.archive.reader}
+	linker.Local = append(linker.Local, carried)
+	_, err := linker.Descend(ctx, p.Base(), height)
+	if errors.As(err, new(*archive.UnlinkedError)) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // writeOffs returns the changes that declare d.Lost.

@@ -40,6 +40,7 @@ type Draft struct {
 	Plan
 	Membership *state.Membership // at the base
 	Lost       blockstore.Ranges // the blocks that are declared lost
+	Forgotten  blockstore.Ranges // those whose outlines are lost too, so that the era forgets every writer, and whatever those blocks decided
 	Damage     Damage
 	Forked     bool          // the survivors or the evidence show a second branch, or the search for one was cut short
 	Proved     ledger.Header // the furthest block that the evidence proves committed, or the base
@@ -50,7 +51,7 @@ type Draft struct {
 	disowned   []uint64
 }
 
-// Draft finds the base. If declareLost is set, that is the last block whose outline survives. Entries that are missing before it keep
+// Draft finds the base. If declareLost is set, that is the last block whose outline survives, even beyond one whose outline does not. Entries that are missing before it keep
 // their positions, and reading them is an error.
 func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error) {
 	if s.archive != nil && s.archive.unknownEnd != nil && !declareLost {
@@ -64,7 +65,7 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 		return nil, fmt.Errorf("%w: %w. Add other nodes' folders or the archive, or mend its lineage as the runbook says; or else declare those blocks lost", ErrNoBase, s.unverified)
 	}
 	s.declare(declareLost)
-	s.lost = nil
+	s.lost, s.forgotten = nil, nil
 	if err := s.gatherEvidence(); err != nil {
 		return nil, err
 	}
@@ -92,7 +93,7 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	damage.Unverified, damage.Unsearched = s.unverified, s.unsearched
 	damage.Bundles = slices.Concat(s.held.damagedBundles(), s.Given.damagedBundles())
 	damage.Records = s.withOtherRecords(p.History(damage))
-	d := &Draft{Plan: *p, Membership: base.membership, Damage: damage, Forked: forked, lineage: s.lineage, eras: s.eras, disowned: s.disowned}
+	d := &Draft{Plan: *p, Membership: base.membership, Damage: damage, Forgotten: s.forgotten, Forked: forked, lineage: s.lineage, eras: s.eras, disowned: s.disowned}
 	if err := s.findLosses(ctx, d); err != nil {
 		return nil, err
 	}
@@ -162,6 +163,10 @@ func (d *Draft) Sign(key ed25519.PrivateKey, choice Choice) (*Plan, error) {
 	}
 	r.Proof = d.proofToCarry(choice.Verdict)
 	changes = append(changes, d.writeOffs()...)
+	if len(d.Forgotten) > 0 {
+		changes = append(changes, state.Forgetting(d.Snapshot))
+		p.Snapshot = d.Snapshot.SignedBy(changes)
+	}
 	r.Changes = state.HashChanges(changes)
 	p.Recovery = chain.Recovery{Signed: *r.Sign(d.lineage.ID(), key), Changes: changes}
 	return &p, p.checkRecovery(d.lineage.Branch(), d.Membership)
@@ -261,6 +266,11 @@ func (p *Plan) check(lineage *ledger.Lineage) (*state.Membership, error) {
 	}
 	for c := range lineage.VerifiedAhead(p.Charters) {
 		if err := lineage.Add(c); err != nil {
+			return nil, err
+		}
+	}
+	if state.Forgets(p.Recovery.Changes) { // the recovery signs the snapshot
+		if err := lineage.AddRecovery(&p.Recovery.Signed); err != nil {
 			return nil, err
 		}
 	}

@@ -22,7 +22,8 @@ const maxCarriedBytes = 4 << 30
 type base struct {
 	ledger.Proposal
 	membership *state.Membership
-	snapshot   *state.Snapshot // of its last checkpoint, or nil
+	snapshot   *state.Snapshot // of its last checkpoint, or nil; beyond a hole, the one that the recovery is to sign
+	state      *state.State    // after it, if it was replayed
 }
 
 func (b *base) checkpoint() ledger.Height {
@@ -60,6 +61,11 @@ func (s *Survivors) salvage(ctx context.Context) (*Plan, *base, error) {
 			}
 			if best.Height == 0 {
 				break
+			}
+			if further, err := s.goPastHoles(ctx, best); err != nil {
+				return nil, nil, err
+			} else if further != nil {
+				best = further
 			}
 			p, err := s.gather(ctx, best)
 			if !errors.As(err, &hole) {
@@ -162,6 +168,10 @@ func (s *Survivors) replay(ctx context.Context, from start, below ledger.Height)
 		if err = cmp.Or(err, tooOld, ctx.Err()); span == nil || err != nil {
 			b := new(base)
 			b.Proposal, b.membership, b.snapshot = replay.At()
+			b.state = replay.State()
+			if snapshot != nil && snapshot.IsSignedFor(&b.Header, s.lineage) { // that era has no block, so no plan could carry its recovery
+				b = new(base)
+			}
 			return b, err
 		}
 		next = span.Certificate.Tip.Height + 1

@@ -30,6 +30,7 @@ type Survivors struct {
 	unsearched ledger.Height     // the highest that there was no time to search for such a segment, or 0
 	withheld   withheldStart     // the highest that has been met
 	lost       blockstore.Ranges // see lose
+	forgotten  blockstore.Ranges // see goPastHoles
 
 	// Ceiling, if it is set before a draft is made, certifies the highest block that may be kept.
 	Ceiling *ledger.Certificate

@@ -60,19 +60,20 @@ type Restoration struct {
 // Restored says what a Restoration came to.
 type Restored struct {
 	Restoration
-	Base, Top ledger.Header  // the last block kept, and the highest known to have been committed
-	Rival     *ledger.Header // the archive's last block, if it is on another branch than the folders
-	Forked    bool           // a proof or the survivors show a second branch, which may part anywhere below the base
-	Startable bool           // see [recovery.Draft]
-	Lost      disk.Ranges    // the blocks that are declared lost
-	Unlinked  uint64         // an earlier era that may have kept another branch than the base's, or 0
-	Forgotten []uint64       // the eras after the base that only the evidence shows, and whose revocations are not known
-	Revoked   []Revoked      // after the base
-	Damage    recovery.Damage
-	Answered  []string       // the nodes of the old log that are still running
-	Plan      *recovery.Plan // nil after a dry run
-	Refusal   error          // after a dry run, the loss at which a real one would stop, or nil
-	File      string
+	Base, Top   ledger.Header  // the last block kept, and the highest known to have been committed
+	Rival       *ledger.Header // the archive's last block, if it is on another branch than the folders
+	Forked      bool           // a proof or the survivors show a second branch, which may part anywhere below the base
+	Startable   bool           // see [recovery.Draft]
+	Lost        disk.Ranges    // the blocks that are declared lost
+	Outlineless disk.Ranges    // those of them that the era goes past by forgetting every writer
+	Unlinked    uint64         // an earlier era that may have kept another branch than the base's, or 0
+	Forgotten   []uint64       // the eras after the base that only the evidence shows, and whose revocations are not known
+	Revoked     []Revoked      // after the base
+	Damage      recovery.Damage
+	Answered    []string       // the nodes of the old log that are still running
+	Plan        *recovery.Plan // nil after a dry run
+	Refusal     error          // after a dry run, the loss at which a real one would stop, or nil
+	File        string
 
 	ScopedFile string // File for scoped nodes, if there are any
 
@@ -160,6 +161,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	}
 	r.Verdict = eras.passOnForks(draft, r.Verdict)
 	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost, Damage: draft.Damage}
+	restored.Outlineless = draft.Forgotten
 	restored.Forgotten = forgotten.inForce(r.Disown).after(draft.Base())
 	restored.weigh(draft)
 	if restored.Revoked, err = c.findRevoked(eras.lineage(genesis, latest), &r, draft.Membership, later); err != nil {

@@ -83,7 +83,13 @@ type mark struct {
 	bytes  uint64
 }
 
-func (r *replayable) from() ledger.Height { return r.marks[0].height }
+// from returns the lowest height from which blocks will do. After a recovery that forgot the state, there is no snapshot to prefer until the next checkpoint.
+func (r *replayable) from() ledger.Height {
+	if len(r.marks) == 0 {
+		return 0
+	}
+	return r.marks[0].height
+}
 
 func (r *replayable) noteCheckpoint(snapshot *state.Snapshot) {
 	var size uint64

@@ -79,6 +79,9 @@ func (ch *Chain) installSnapshot(snapshot *state.Snapshot, blocks []*state.Block
 	if !ch.leadsTo(&blocks[0].Header) {
 		return fmt.Errorf("the snapshot at height %d is of a branch that leaves the committed log", snapshot.Height)
 	}
+	if snapshot.IsSignedFor(&blocks[0].Header, ch.lineage) {
+		return ch.installForgotten(snapshot, commit)
+	}
 	if err := snapshot.Check(blocks[0]); err != nil {
 		return err
 	}
@@ -99,6 +102,13 @@ func (ch *Chain) installSnapshot(snapshot *state.Snapshot, blocks []*state.Block
 			return err
 		}
 	}
+	ch.skipTo(s, commit, snapshot)
+	return nil
+}
+
+// skipTo commits blocks that do not follow the last, given the state after them.
+func (ch *Chain) skipTo(s *state.State, commit Commit, snapshot *state.Snapshot) {
+	blocks := commit.Blocks
 	ch.signer.Rejoin(blocks[0].Tip())
 	for _, b := range blocks {
 		ch.out.Writes = append(ch.out.Writes, Write{Block: b.Block})
@@ -107,7 +117,6 @@ func (ch *Chain) installSnapshot(snapshot *state.Snapshot, blocks []*state.Block
 	ch.state = s
 	ch.replayable.marks = nil // it has no blocks before these
 	ch.advance(commit, snapshot)
-	return nil
 }
 
 // leadsTo reports whether, as far as charters can tell, h descends from the committed block.

@@ -99,6 +99,9 @@ func (ch *Chain) replay(disk *Disk) {
 	for _, charter := range disk.Charters {
 		_ = ch.Keep(charter)
 	}
+	if r := ch.recovery; r != nil && state.Forgets(r.Changes) {
+		_ = ch.lineage.AddRecovery(&r.Signed) // it signs the snapshot, which fails without it
+	}
 	for _, span := range disk.Committed {
 		if ch.Take(disk.Snapshot, openAll(span.Blocks), &span.Certificate) != nil {
 			break

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 
@@ -69,6 +70,28 @@ func (ch *Chain) beginEra() {
 	}
 }
 
+// installForgotten goes on from the state that a recovery has signed for its base, which is the commit's first block.
+// No checkpoint names that snapshot, so the chain offers it to no peer and no store. The era's leader then owes a checkpoint, which they take.
+func (ch *Chain) installForgotten(snapshot *state.Snapshot, commit Commit) error {
+	defer ch.unpin()
+	if !ch.pin(commit.Blocks[len(commit.Blocks)-1].Charter) {
+		return ErrEarly
+	}
+	s, err := snapshot.RestoreAfter(&commit.Blocks[0].Header, ch.lineage)
+	if err != nil {
+		return err
+	}
+	for _, b := range commit.Blocks[1:] {
+		if err := s.Apply(b); err != nil {
+			return err
+		}
+	}
+	ch.skipTo(s, commit, nil)
+	ch.snapshot = nil
+	ch.out.Writes = append(ch.out.Writes, Write{Snapshot: snapshot})
+	return nil
+}
+
 // Founding returns the recovery, if the next round must begin its era, and otherwise nil.
 func (ch *Chain) Founding() *Recovery {
 	if ch.founding == nil {
@@ -109,7 +132,10 @@ func (r *Replay) Take(span *ledger.Span) error {
 	return r.chain.Take(r.from, blocks, &span.Certificate)
 }
 
-// At returns the last block taken, the membership after it, and the snapshot of the last checkpoint, if there was one.
+// At returns the last block taken, the membership after it, and the snapshot from which a start would reach it, unless that is genesis.
 func (r *Replay) At() (ledger.Proposal, *state.Membership, *state.Snapshot) {
-	return r.chain.committed, r.chain.state.Membership, r.chain.snapshot
+	return r.chain.committed, r.chain.state.Membership, cmp.Or(r.chain.snapshot, r.from)
 }
+
+// State returns the state after the last block taken, which the caller must not change.
+func (r *Replay) State() *state.State { return r.chain.state }

@@ -21,6 +21,7 @@ type Change struct {
 	KeepFrom     ledger.Height        // Trim
 	Archive      ledger.Hash          // Trim
 	Finding      Finding              // Attest
+	State        ledger.Hash          // Forget
 	Matchmakers  ledger.Group         // Succeed, Recover
 	Ready        []ledger.Statement   // Succeed: the matchmakers' own word that they are there
 
@@ -50,6 +51,7 @@ const (
 
 	// From protocol version 9 on:
 	Enforce ChangeKind = 16 // put a pending revocation in force
+	Forget  ChangeKind = 17 // in a recovery, go on past lost outlines from the state that has this hash
 )
 
 // witnessed reports whether a change of the kind is a deed.
@@ -114,6 +116,8 @@ func (r *Membership) make(change *Change, at Place) error {
 		return r.succeed(change, at)
 	case Revoke, Recover:
 		return r.recover(change, at)
+	case Forget:
+		return r.allowForget(at)
 	default:
 		return fmt.Errorf("unknown kind of change %d", change.Kind)
 	}
@@ -239,6 +243,8 @@ func (change *Change) Code(c *ledger.Codec) {
 		change.Node.Code(c)
 	case Recover:
 		change.Matchmakers.Code(c)
+	case Forget:
+		change.State.Code(c)
 	default:
 		c.Reject("unknown kind of change")
 	}

@@ -55,6 +55,7 @@ type Session struct {
 type Sessions struct {
 	hospitals []*hospital // in order of first use, so that encoding needs no sort
 	index     map[string]int
+	floor     uint64 // a recovery has forgotten every writer that is dated below this, or is undated; 0 if none has
 }
 
 // A hospital is one hospital's part of the table.
@@ -64,6 +65,7 @@ type hospital struct {
 	numbers map[cohortID]uint64
 	size    int // how many writers it knows
 	rows    rows
+	floor   uint64 // the table's
 }
 
 // A cohort is one system's dated writers, or its undated ones.
@@ -156,7 +158,7 @@ func (s *Sessions) hospitalOrNew(name string) *hospital {
 	if h := s.hospital(name); h != nil {
 		return h
 	}
-	return &hospital{name: name, numbers: map[cohortID]uint64{}}
+	return &hospital{name: name, numbers: map[cohortID]uint64{}, floor: s.floor}
 }
 
 func (h *hospital) hasCohort(p *spot) bool { return p.id.cohort < uint64(len(h.cohorts)) }
@@ -164,6 +166,9 @@ func (h *hospital) hasCohort(p *spot) bool { return p.id.cohort < uint64(len(h.c
 func (h *hospital) session(p *spot) (Session, error) {
 	if p.recent != nil {
 		return *p.recent, nil
+	}
+	if p.id.Date < h.floor {
+		return Session{}, ErrExpired
 	}
 	if !h.hasCohort(p) {
 		return Session{Next: 1}, nil
@@ -287,9 +292,9 @@ func shares(demands, floors []int, total int) []int {
 
 // Clone returns a copy that can be applied to separately. It shares the settled rows.
 func (s *Sessions) Clone() *Sessions {
-	clone := &Sessions{index: maps.Clone(s.index)}
+	clone := &Sessions{index: maps.Clone(s.index), floor: s.floor}
 	for _, h := range s.hospitals {
-		clone.hospitals = append(clone.hospitals, &hospital{h.name, slices.Clone(h.cohorts), maps.Clone(h.numbers), h.size, h.rows.clone()})
+		clone.hospitals = append(clone.hospitals, &hospital{h.name, slices.Clone(h.cohorts), maps.Clone(h.numbers), h.size, h.rows.clone(), h.floor})
 	}
 	return clone
 }
@@ -324,6 +329,14 @@ func (s *Sessions) Code(c *ledger.Codec) {
 		for _, h := range hospitals {
 			s.add(h)
 		}
+	}
+}
+
+// codeFloor follows Code, from protocol version 9.
+func (s *Sessions) codeFloor(c *ledger.Codec) {
+	ledger.Uint64(c, &s.floor)
+	for i := 0; c.Decoding() && i < len(s.hospitals); i++ {
+		s.hospitals[i].floor = s.floor
 	}
 }
 
