@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
@@ -73,16 +74,32 @@ func TestARestoreGoesPastNoHoleUnlessLossesAreDeclared(t *testing.T) {
 	}
 }
 
-func TestARevocationAfterAHoleIsKept(t *testing.T) {
+// revokedAfterLosing revokes a key in block 11, loses the outlines of two blocks, and reports whether the restored log refuses the key.
+func revokedAfterLosing(t *testing.T, low ledger.Height) bool {
 	l, snapshot := sample()
 	revoked := ledger.Key{7}
 	l.Revoke(revoked)
-	a, address := newArchive(t, l, l.Span(1, 6), l.Span(7, 8), l.Span(9, l.Head().Height))
+	for range 3 {
+		l.Append("later")
+	}
+	a, address := newArchive(t, l, l.Span(1, low-1), l.Span(low, low+1), l.Span(low+2, l.Head().Height))
 	check(t, a.PutSnapshot(t.Context(), marker, 0, snapshot))
-	check(t, errors.Join(os.Remove(object(t, address, archive.Outlines, 8)), os.Remove(object(t, address, archive.Bodies, 8))))
-	if ch := startFrom(t, l, signed(t, l, declaring(t, l, address))); !ch.State().Membership.IsRevoked(revoked) {
+	check(t, errors.Join(os.Remove(object(t, address, archive.Outlines, low+1)), os.Remove(object(t, address, archive.Bodies, low+1))))
+	return startFrom(t, l, signed(t, l, declaring(t, l, address))).State().Membership.IsRevoked(revoked)
+}
+
+func TestARevocationAfterAHoleIsKept(t *testing.T) {
+	if !revokedAfterLosing(t, 7) {
 		t.Error("the key is good again")
 	}
+}
+
+func TestLimitARestoreDoesNotKnowWhatALostOutlineDecided(t *testing.T) {
+	var beyond error
+	if !revokedAfterLosing(t, 11) {
+		beyond = errors.New("the key is good again")
+	}
+	knownbug.ExpectLimit(t, beyond, "good again")
 }
 
 func TestOnlyTheStateThatTheRecoveryKeySignedIsTaken(t *testing.T) {

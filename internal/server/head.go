@@ -151,7 +151,9 @@ func (s *headServer) addOldDescent(ctx context.Context, res *api.HeadResponse, c
 	from := commit.Certificate.Tip.Height
 	var heights []ledger.Height
 	for i := range seen {
-		if seen[i].Height == 0 || seen[i].Height > from || seen[i].Round.Generation.Era() >= s.lineage.Latest() {
+		if seen[i].Height == 0 { // the base of the first round, which needs no descent
+			continue
+		} else if seen[i].Height > from || seen[i].Round.Generation.Era() >= s.lineage.Latest() {
 			return false
 		}
 		heights = append(heights, seen[i].Height)

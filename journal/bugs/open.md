@@ -28,7 +28,6 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | One node can leave an entry out of a lookup | fixed, but for a limit | [Naming another hospital's node gives it no trust](client/bug-named-node-was-trusted.md) |
 | Two hospitals can hide an entry from a scoped client | fixed | [It joins most acceptors' answers](scopes/bug-client-took-two-words-against-its-own-node.md#with-no-word-from-its-own-node) |
 | A liar can make a JSON caller's fresh read stale | no fix is possible, as shown | [The caller checks no signature, and gets the same bytes](client/bug-named-nodes-word.md) |
-| A lost segment can cost the entries after it | partly fixed | [A restore passes one lost object, and saves what it gives up](recovery/bug-lost-outline-stops-a-restore.md#what-is-left). The rest was only reasoned about |
 | A lost outline can take sound blocks with it | partly fixed | [Lost bodies cost no other block](recovery/bug-declared-loss-wrote-off-sound-entries.md#what-a-tail-cannot-do) |
 | JSON and HL7 callers keep no evidence | partly fixed | [Fixed for Python's callers](blame/bug-python-kept-no-commits.md). The rest was only reasoned about |
 | Former founders' keys can feign a quorum | no fix is possible, as shown | [The client gets the same bytes as from a true quorum](status/bug-status-was-one-nodes-word.md#why-no-fix-is-possible-for-most-founders-keys) |

@@ -15,6 +15,7 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | Room on the disks | two tagged fields of a heartbeat |
 | Late records of access | version 2 of a batch. See [the records](../bugs/scopes/bug-records-were-dropped-for-room.md) |
 | The lift | a block of a log below 8 may name 8. See [the floor](the-floor.md) |
+| Forgetting | the change `Forget`, and two numbers at the end of the state. See [the journal](../bugs/recovery/bug-lost-outline-stops-a-restore.md#going-on-past-the-hole) |
 
 A disowned era and a revocation's note needed no field: the first is a later era, and the second an admin request that no block can hold.
 
@@ -46,7 +47,6 @@ No field is added before its rule, since an unused field would have to be kept f
 | For | Where |
 |---|---|
 | The last witnessed round of the groups | a field of each `Store`, and a fact |
-| Lost ranges with positions; `Forget`; the last change by an operator | `Custody`; a recovery's changes; `Controls` |
 | The index's roots, and the hash of the sets of patients | `Controls` at a checkpoint; the trim |
 | Links and linkers | bits 60 to 62 of a mark's era; chunks of the snapshot; the membership |
 | Sites, drains, shared limits, `outlines off`, the removal of a hospital | the membership, by asks of two hospitals |

@@ -25,13 +25,29 @@ An independent check found that false evidence could stop it (`TestFalseEvidence
 **Cost.** The archive's format changes, to version 3. The archive, and each whole read of it, grows by the size of the outlines: about 5% with entries of 1 KB that do not compress, and more with others (worked out, not measured).
 In a quiet log, some outlines and up to ten times as many snapshots stay for good; both hold hashes of keys. A recovery needs time and room to save what it gives up.
 
+## Going on past the hole
+
+If both the outlines and the bodies of one segment were lost, and every disk too, the later entries were saved but the log went on from before them.
+
+**Fix.** With `--declare-lost`, at protocol version 9, the recovery replays up to the hole, and takes from the blocks beyond it their links and whichever changes the membership allows. It then empties the sessions, the packers and the window of keys.
+The change `Forget` names the hash of that state, so the recovery key signs it.
+
+| Question | Answer | Not chosen |
+|---|---|---|
+| Where does a node keep that state? | As a snapshot at the base's height, with the recovery's changes as a last chunk. That chunk's hash is the one that the recovery signs, so a start checks it with the lineage alone | To make the era's first block a checkpoint. No disk has that block when its node starts, and a store keeps no snapshot without its block |
+| How do other nodes get it? | They do not. The leader owes a checkpoint at once, and they take that | To send the signed snapshot. A part of it cannot be checked by itself |
+| And a node that has the true state? | The era's first block does not apply there, so it takes that checkpoint too | To let it go on, and differ in silence |
+| Which writers expire? | All that are dated before the base's end, and all that are undated | To rebuild the sessions from the later blocks. A writer that only the hole had would pass for new |
+| The hashes that later blocks must name? | From the headers or the spines of the hole. If one is lost, the log goes back as before | A zero skip link, which would change what clients verify |
+| Was the membership changed in the hole? | The command always says that it may have been | A height in every block's control records, only to spare that sentence |
+
+The test on real processes also found that a node gave no old descent to a client that had named the first round's base. After a second restore, that client could not read.
+
+**Cost.** No undated writer works in that log again. The plan carries every later block that the stores are not recorded to have, within its bound of 4 GiB.
+
+**Tests.** `TestARestoreGoesPastASegmentThatIsWhollyLost` and the others of its file, and on real processes `TestEntriesBeyondALostSegmentKeepTheirPositions`.
+
 ## What is left
 
-If both the outlines and the bodies of one segment are lost, and every disk too, the later entries are saved but the log goes on from before them:
-`TestKnownBugEntriesAfterASegmentThatIsWhollyLostAreSavedButNotRestored`.
-
-No restore can then work out the true state. Take two logs, in one of which the lost block revokes a key or seats a node, and in the other does not.
-What survives of the two differs only in hashes and signatures, so to tell them apart is to invert SHA-256. Nor would a checkpoint on request help, since no node is left to make one. A third copy would move the question to the loss of three.
-
-A restore could instead go on from a state that admits what it does not know, refusing every older writer and condition. It would still trust a key that the lost block revoked.
-No checkpoint names such a state, so it would change how nodes start and what a recovery signs. It was not built.
+No restore can work out the true state. Take two logs, in one of which the lost block revokes a key or seats a node, and in the other does not.
+What survives of the two differs only in hashes and signatures, so to tell them apart is to invert SHA-256: `TestLimitARestoreDoesNotKnowWhatALostOutlineDecided`. To go back before the hole would lose that revocation too.
