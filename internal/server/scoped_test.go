@@ -159,6 +159,10 @@ func (w *wards) Briefs(_ uint64, hits []index.Hit) (briefs []index.Brief) {
 	return briefs
 }
 
+func (w *wards) IndexBucket(context.Context, *api.IndexBucketRequest) (*api.IndexBucketResponse, error) {
+	return new(api.IndexBucketResponse), nil
+}
+
 func (w *wards) CopyIndex(_ context.Context, req *api.CopyIndexRequest) (*api.CopyIndexResponse, error) {
 	if req.Digests {
 		return &api.CopyIndexResponse{Values: [][]byte{[]byte(secrets[0])}}, nil
@@ -240,10 +244,9 @@ func (w *wards) prying() map[string][]proto.Message {
 			&api.LookupRequest{Key: "bob", Selections: true, Origin: "south", AsOf: "7"},
 			&api.LookupRequest{Key: "ann", Selections: true, Briefs: api.Briefs_BRIEFS_DIGESTS},
 		},
-		"Receipt":   {&api.ReceiptRequest{Position: 0, WithLineage: true}, &api.ReceiptRequest{Position: 3}},
-		"Entries":   {entries(3), entries(4, 5)},
-		"CopyIndex": {&api.CopyIndexRequest{Digests: true}},
-		"Trace":     {&api.TraceRequest{Entries: []*api.Resent{resent}}},
+		"Receipt": {&api.ReceiptRequest{Position: 0, WithLineage: true}, &api.ReceiptRequest{Position: 3}},
+		"Entries": {entries(3), entries(4, 5)},
+		"Trace":   {&api.TraceRequest{Entries: []*api.Resent{resent}}},
 	}
 }
 

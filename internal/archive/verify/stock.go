@@ -18,7 +18,7 @@ import (
 const objectsAtOnce = 8
 
 // Stock copies to the store all that the named stores have besides the segments that the log owes: recoveries, charters, snapshots,
-// sealed headers, records of access, the segments that recoveries have given up, and what is left of blocks that are written off.
+// sealed headers, records of access, stretches of the index, the segments that recoveries have given up, and what is left of blocks that are written off.
 // It fails unless each of those stores answers, and has the marker that the log records for it.
 func (s *Store) Stock(ctx context.Context, marker ledger.Hash, sources []string) error {
 	return s.withEach(ctx, marker, sources, func(from *Store) error {
@@ -26,14 +26,18 @@ func (s *Store) Stock(ctx context.Context, marker ledger.Hash, sources []string)
 			_, err := s.archive.CopyObject(ctx, from.archive, o)
 			return err
 		}
-		if err := from.eachObject(ctx, from.whole.linked.Loose, copyObject); err != nil {
+		err := visitEach(ctx, from.whole.linked.Loose, copyObject)
+		err = cmp.Or(err, visitEach(ctx, from.archive.IndexParts, func(ctx context.Context, p archive.IndexPart) error {
+			return s.archive.CopyIndexPart(ctx, from.archive, p)
+		}))
+		if err != nil {
 			return err
 		}
 		return s.eachUnevidenced(ctx, func(gap ranges.Range) error {
 			if err := s.evidenceCopier(marker, gap).fromStore(from)(ctx, gap); err != nil {
 				return err
 			}
-			return from.eachObject(ctx, from.spinesOf(gap), copyObject)
+			return visitEach(ctx, from.spinesOf(gap), copyObject)
 		})
 	})
 }
@@ -48,12 +52,18 @@ func (s *Store) CheckStock(ctx context.Context, marker ledger.Hash, sources []st
 		return err
 	}
 	return s.withEach(ctx, marker, sources, func(from *Store) error {
-		err := from.eachObject(ctx, from.whole.linked.Loose, func(ctx context.Context, o archive.Object) error {
+		err := visitEach(ctx, from.whole.linked.Loose, func(ctx context.Context, o archive.Object) error {
 			if o.IsLaterThan(due) {
 				return nil
 			}
 			return s.archive.CheckCopy(ctx, from.archive, o)
 		})
+		err = cmp.Or(err, visitEach(ctx, from.archive.IndexParts, func(ctx context.Context, p archive.IndexPart) error {
+			if p.End > due.End() {
+				return nil
+			}
+			return s.archive.CheckIndexPart(ctx, from.archive, p)
+		}))
 		if err != nil {
 			return err
 		}
@@ -61,7 +71,7 @@ func (s *Store) CheckStock(ctx context.Context, marker ledger.Hash, sources []st
 			if err := from.requireNoEvidence(ctx, gap); err != nil {
 				return err
 			}
-			return from.eachObject(ctx, from.spinesOf(gap), func(ctx context.Context, o archive.Object) error { return s.archive.CheckCopy(ctx, from.archive, o) })
+			return visitEach(ctx, from.spinesOf(gap), func(ctx context.Context, o archive.Object) error { return s.archive.CheckCopy(ctx, from.archive, o) })
 		})
 	})
 }
@@ -103,16 +113,13 @@ func (s *Store) withEach(ctx context.Context, marker ledger.Hash, sources []stri
 	return s.checkMarker(ctx, marker)
 }
 
-// An objectListing yields some of a store's objects.
-type objectListing = func(context.Context) iter.Seq2[archive.Object, error]
-
 // spinesOf lists the spines of blocks whose evidence is lost. Every other spine is made anew when its segment is copied.
-func (s *Store) spinesOf(gap ranges.Range) objectListing {
+func (s *Store) spinesOf(gap ranges.Range) func(context.Context) iter.Seq2[archive.Object, error] {
 	return func(ctx context.Context) iter.Seq2[archive.Object, error] { return s.archive.SpinesOf(ctx, gap) }
 }
 
-// eachObject visits the objects of a listing, several at once. One that fails keeps none of the others from being visited.
-func (s *Store) eachObject(ctx context.Context, objects objectListing, visit func(context.Context, archive.Object) error) error {
+// visitEach visits some objects, several at once. One that fails keeps none of the others from being visited.
+func visitEach[T any](ctx context.Context, objects func(context.Context) iter.Seq2[T, error], visit func(context.Context, T) error) error {
 	var visits errgroup.Group
 	visits.SetLimit(objectsAtOnce)
 	visiting, stop := context.WithCancelCause(ctx)

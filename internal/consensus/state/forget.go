@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/kestrel/internal/stretch"
 	"example.com/kestrel/ledger"
 )
 
@@ -33,6 +34,7 @@ func (s *State) Overlook(b *Block) {
 func (s *State) Forget(base *ledger.Header, frontier ledger.Frontier) *Snapshot {
 	s.Settle()
 	s.Sessions, s.Packers, s.Keys = &Sessions{floor: uint64(base.End()) + 1}, &Packers{}, &Keys{start: base.End()}
+	s.Index = &stretch.Commitment{} // as at the switch: earlier rows are made from outlines, or a lookup is incomplete
 	s.Frontier, s.forgotAt = frontier, base.Height
 	membership := *s.Membership
 	membership.Generation = max(membership.Generation, base.Round.Generation) // a succession may be among what is lost
