@@ -146,6 +146,7 @@ func (v *verifier) openPage(ctx context.Context, from link, asked pageRequest, r
 	case p.bytes > 0:
 		err = ledger.Unmarshal(response.GetSpan(), span)
 		p.commit = span.Commit(0)
+		span.SplitBare()
 	default:
 		return p, nil
 	}
@@ -163,6 +164,9 @@ func (v *verifier) openPage(ctx context.Context, from link, asked pageRequest, r
 		p.cut = next
 	}
 	asked.stop = min(asked.stop, p.next())
+	if len(span.Beyond) > 0 && asked.stop > span.Beyond[0].First {
+		return nil, fmt.Errorf("it sent no outline of block %d", span.Beyond[0].Height)
+	}
 	for _, selected := range selection.GetPacks() {
 		err = cmp.Or(err, p.addSelected(asked, selected))
 	}

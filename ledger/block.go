@@ -178,6 +178,9 @@ func (c *Certificate) Code(codec *Codec) {
 type Span struct {
 	Blocks      []*Block
 	Certificate Certificate
+	// Beyond is empty, unless an outline is lost between the blocks and their certificate. It then leads from one to the other.
+	// It is not encoded: see [Span.WithBare].
+	Beyond []Proposal
 }
 
 // Commit returns the proof that Blocks[i] and those after it are committed.
@@ -186,6 +189,7 @@ func (s *Span) Commit(i int) Commit {
 	for _, b := range s.Blocks[i:] {
 		commit.Proposals = append(commit.Proposals, b.Proposal)
 	}
+	commit.Proposals = append(commit.Proposals, s.Beyond...)
 	return commit
 }
 

@@ -43,7 +43,7 @@ func TestEntriesBeforeADeclaredLossOutliveTheNodeThatHadThem(t *testing.T) {
 func TestEntriesBetweenTwoDeclaredLossesOfACopiedHistoryAreKept(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	d := declareTwoLossesOfACopiedHistory(t)
+	d := declareTwoLossesOfACopiedHistory(t, "bodies")
 	o := d.options
 	d.run("", "member replace --timeout 2m n2=n3").exits(cli.ExitDone)
 	d.run("", "read --fresh --last 1 --node n3").exits(cli.ExitDone)
@@ -56,8 +56,8 @@ func TestEntriesBetweenTwoDeclaredLossesOfACopiedHistoryAreKept(t *testing.T) {
 	}
 }
 
-// declareTwoLossesOfACopiedHistory returns a running cluster with no archive, whose one acceptor is n2.
-func declareTwoLossesOfACopiedHistory(t *testing.T) disaster {
+// declareTwoLossesOfACopiedHistory returns a running cluster with no archive, whose one acceptor is n2. Either bodies or outlines have rotted.
+func declareTwoLossesOfACopiedHistory(t *testing.T, rots string) disaster {
 	o := dev.Options{Dir: t.TempDir(), Acceptors: 1, Spares: 2, DieWithParent: true}
 	d := disaster{startClusterWith(t, o), o}
 	key := d.appendAroundTwoLosses()
@@ -65,7 +65,11 @@ func declareTwoLossesOfACopiedHistory(t *testing.T) disaster {
 	d.run("", "member replace --timeout 2m n1=n2").exits(cli.ExitDone)
 	check(t, d.Down())
 	check(t, errors.Join(os.RemoveAll(filepath.Dir(d.node("n1").Config)), os.RemoveAll(d.node("n3").DataDir)))
-	d.rotPacks(key)
+	if hash := pack.HashKey(key); rots == "outlines" {
+		zero(t, filepath.Join(d.node("n2").DataDir, "segments", "*"), hash[:])
+	} else {
+		d.rotPacks(key)
+	}
 	kestrel(t, "", "dev", "restore", "--declare-lost", "--dir", o.Dir).exits(cli.ExitDone)
 	check(t, os.RemoveAll(d.node("n3").DataDir))
 	d.up()
@@ -74,17 +78,36 @@ func declareTwoLossesOfACopiedHistory(t *testing.T) disaster {
 
 func TestAnArchiveThatIsAddedAfterADeclaredLossIsGivenEverySoundEntry(t *testing.T) {
 	slowtest.Mark(t)
-	t.Parallel()
-	d := declareTwoLossesOfACopiedHistory(t)
-	address := "file://" + t.TempDir()
-	d.rollSettings(func(f *config.File) {
-		f.History.Archive, f.History.Copies, f.History.DeletableArchive = address, 1, new(true)
-	}, "n3", "n2")
-	d.awaitWholeStores("main")
-	d.options.Archive = address
-	for at, want := range map[int]string{0: "first", 2: "third", 4: "fifth"} {
-		await(t, want+" is archived", d.archived(at, want))
+	for _, rots := range []string{"bodies", "outlines"} {
+		t.Run(rots, func(t *testing.T) {
+			t.Parallel()
+			d := declareTwoLossesOfACopiedHistory(t, rots)
+			d.wantEntriesAroundTwoLosses()
+			address := "file://" + t.TempDir()
+			d.rollSettings(func(f *config.File) {
+				f.History.Archive, f.History.Copies, f.History.DeletableArchive = address, 1, new(true)
+			}, "n3", "n2")
+			d.awaitWholeStores("main")
+			d.options.Archive = address
+			for at, want := range map[int]string{0: "first", 2: "third", 4: "fifth"} {
+				await(t, want+" is archived", d.archived(at, want))
+			}
+			d.run("", "member replace --timeout 2m n2=n3").exits(cli.ExitDone)
+			check(t, d.Stop("n2"))
+			d.wantEntriesAroundTwoLosses()
+		})
 	}
+}
+
+// wantEntriesAroundTwoLosses reads them in each form of page: as spans, as outlines and as a selection.
+func (d disaster) wantEntriesAroundTwoLosses() {
+	d.t.Helper()
+	origin := " --hospital " + d.dial().Hospital()
+	for _, flags := range []string{"", origin} {
+		d.run("", "read --raw --timeout 1m"+flags).exits(cli.ExitFailed, "position 2").prints("first\n")
+		d.run("", "read --raw --timeout 1m --from 2"+flags).exits(cli.ExitFailed, "position 4").prints("third\n")
+	}
+	d.run("", "read --raw --timeout 1m --from 4 --limit 1").exits(cli.ExitDone).prints("fifth\n")
 }
 
 func TestEntriesBeforeADeclaredLossAreArchived(t *testing.T) {

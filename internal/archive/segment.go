@@ -132,6 +132,7 @@ func (p *Segment) encodeOutlines() []byte {
 // The last span may go on past them: its blocks from the first that lacks a body are the tail, which the name leaves out.
 // The charters go first and the evidence last, so that a segment which can be found is whole, and can be verified.
 func (a *Archive) Put(ctx context.Context, marker ledger.Hash, lineage *ledger.Lineage, whole Spans) (Name, error) {
+	whole = whole.withBare()
 	p := &Segment{Spans: whole.outlines()}
 	through, ok := whole.wholeThrough()
 	if !ok {
@@ -319,6 +320,10 @@ func (p *Segment) checkOutlines(lineage *ledger.Lineage) error {
 		}
 		if err := lineage.CheckCertificate(&span.Certificate, &span.Blocks[len(span.Blocks)-1].Header); err != nil {
 			return err
+		}
+		span.SplitBare()
+		if len(span.Beyond) > 0 && span.Beyond[0].Height <= p.Name.High {
+			return errors.New("one of its own blocks is bare")
 		}
 		for _, b := range span.Blocks {
 			if err := b.CheckBody(); err != nil {

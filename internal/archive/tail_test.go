@@ -65,6 +65,25 @@ func TestATailPassesForNoCopyOfItsBlocks(t *testing.T) {
 	}
 }
 
+func TestBlocksAreReadUnderBareHeaders(t *testing.T) {
+	s := newSample(t, "file://"+t.TempDir()).fill(20)
+	span := s.log.Span(21, 25)
+	span.Blocks, span.Beyond = span.Blocks[:2], span.Commit(2).Proposals
+	n, err := s.Put(t.Context(), marker, s.log.Lineage, Spans{*span})
+	if check(t, err); n.High != 22 {
+		t.Errorf("it is stored as %v", n.Range)
+	}
+	whole, err := s.reader().Read(t.Context(), 21, 1)
+	check(t, err)
+	some, err := s.reader().ReadSome(t.Context(), 21, 1, EveryPack)
+	check(t, err)
+	for _, page := range []*ledger.Span{whole, some} {
+		if check(t, s.log.Lineage.JudgeSpan(page)); len(page.Blocks) != 2 || !page.Blocks[1].Whole() || len(page.Beyond) != 3 {
+			t.Errorf("a page has %d blocks, and %d headers beyond", len(page.Blocks), len(page.Beyond))
+		}
+	}
+}
+
 func TestASegmentMustBeginWithAWholeBlock(t *testing.T) {
 	s := newSample(t, "file://"+t.TempDir())
 	if n, err := s.Put(t.Context(), marker, s.log.Lineage, Spans{*s.log.Span(21, 22)}.outlines()); err == nil {

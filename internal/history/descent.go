@@ -288,14 +288,17 @@ func (h *History) descent(heights blockstore.Range) (*blockstore.Evidence, error
 // It leaves out those that this node has not committed yet.
 func (h *History) linked(ctx context.Context, span *ledger.Span) (*ledger.Span, error) {
 	first, top := span.Blocks[0].Height, h.store.Unbroken().High
-	if first <= top && top < span.Certificate.Tip.Height {
+	if first <= top && top < span.Certificate.Tip.Height && len(span.Beyond) == 0 {
 		last, err := h.store.Read(top, 0)
 		if err != nil {
 			return nil, fmt.Errorf("block %d: %w: %w", top, errUnlinked, err)
 		}
 		span = &ledger.Span{Blocks: span.Blocks[:top-first+1], Certificate: last.Certificate}
 	}
-	last := span.Blocks[len(span.Blocks)-1]
+	last := &span.Blocks[len(span.Blocks)-1].Proposal
+	if n := len(span.Beyond); n > 0 {
+		last = &span.Beyond[n-1]
+	}
 	own, err := h.committed(ctx, last.Height)
 	if err != nil {
 		return nil, err

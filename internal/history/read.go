@@ -150,7 +150,7 @@ func (h *History) withBodies(ctx context.Context, span *ledger.Span, needed arch
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errNoPeer, err)
 	}
-	return &ledger.Span{Blocks: blocks, Certificate: span.Certificate}, nil
+	return &ledger.Span{Blocks: blocks, Certificate: span.Certificate, Beyond: span.Beyond}, nil
 }
 
 // readAnywhere returns outlines. Unless needed is nil the bodies count against maxBytes, and those from the archive come at once.
@@ -178,7 +178,7 @@ func (h *History) readAnywhere(ctx context.Context, from ledger.Height, maxBytes
 // Blocks come from three places, by way of readOwn, askSpan and readArchive. Each returns only what is linked.
 
 func (h *History) readOwn(ctx context.Context, m blockstore.Measure, from ledger.Height, maxBytes int) (*ledger.Span, error) {
-	span, err := h.store.ReadBy(m, from, maxBytes)
+	span, err := h.readDisk(m, from, maxBytes)
 	if err != nil || h.store.Unbroken().Has(from) {
 		return span, err
 	}
@@ -190,8 +190,11 @@ func (h *History) askSpan(ctx context.Context, m blockstore.Measure, from ledger
 	var span *ledger.Span
 	var linkErr error
 	_, err := ask(ctx, h, askSpan, r, func(answer *ledger.Span) error {
+		answer.SplitBare()
 		if err := h.checkSpan(answer, from); err != nil {
 			return err
+		} else if len(answer.Beyond) > 0 && !h.declaredLost().Has(answer.Beyond[0].Height) {
+			return errAskOthers // this node may be behind
 		}
 		span, linkErr = h.linked(ctx, answer)
 		if errors.Is(linkErr, errOtherBranch) {

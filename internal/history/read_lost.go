@@ -33,7 +33,7 @@ func (h *History) soundBlocks(span *ledger.Span) int {
 
 // withTail returns a copy of a span whose first few blocks have every body, and whose others have none.
 func (h *History) withTail(ctx context.Context, span *ledger.Span, sound int) (*ledger.Span, error) {
-	filled, err := h.withBodies(ctx, &ledger.Span{Blocks: span.Blocks[:sound], Certificate: span.Certificate}, archive.EveryPack)
+	filled, err := h.withBodies(ctx, &ledger.Span{Blocks: span.Blocks[:sound], Certificate: span.Certificate, Beyond: span.Beyond}, archive.EveryPack)
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ func (s *Survivors) goPastHoles(ctx context.Context, replayed *base) (*base, err
 		return nil, err
 	}
 	s.forgotten = within(holes, blockstore.Ranges{{Low: 1, High: last.Height}})
-	s.lost = s.lost.Union(s.forgotten)
+	s.lost = s.lost.Union(s.forgotten.Without(blockstore.Range{Low: carried.Membership.KeepFrom, High: last.Height})) // gather judges the rest
 	snapshot := carried.Forget(&last.Header, frontier)
 	return &base{Proposal: last, membership: carried.Membership, snapshot: snapshot}, nil
 }

@@ -59,7 +59,7 @@ func (s *Survivors) saveSpans(ctx context.Context, from source, heights blocksto
 	for found, err := range walk(ctx, from, heights) {
 		if err != nil {
 			return err
-		} else if found.span == nil {
+		} else if found.span == nil || len(found.span.Beyond) > 0 {
 			continue
 		} else if err := f.save(s.lineage, found.span); err != nil {
 			return err

@@ -84,6 +84,8 @@ func (k keptInArchive) span(ctx context.Context, from ledger.Height, maxBytes in
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the archive, at block %d: %w", from, err)
+	} else if span != nil && len(span.Beyond) > 0 { // no plan can carry it, and no replay pass it
+		return nil, nil
 	}
 	return span, nil
 }

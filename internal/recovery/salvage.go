@@ -209,13 +209,13 @@ func (s *Survivors) gather(ctx context.Context, b *base) (p *Plan, err error) {
 	}
 	room := maxCarriedBytes
 	for _, hole := range held.Holes(earlier) {
-		spans, err := s.read(ctx, hole, &room)
+		spans, err := s.read(ctx, hole, holder, &room)
 		if err != nil {
 			return nil, err
 		}
 		p.Earlier = append(p.Earlier, spans...)
 	}
-	if p.Spans, err = s.read(ctx, blockstore.Range{Low: b.checkpoint(), High: b.Height}, &room); err != nil {
+	if p.Spans, err = s.read(ctx, blockstore.Range{Low: b.checkpoint(), High: b.Height}, nil, &room); err != nil {
 		return nil, err
 	}
 	if len(p.Spans) == 0 || *p.Base() != b.Header {
@@ -224,8 +224,8 @@ func (s *Survivors) gather(ctx context.Context, b *base) (p *Plan, err error) {
 	return p, s.link(ctx, p)
 }
 
-// read returns whole spans that cover the heights, and takes their size from room.
-func (s *Survivors) read(ctx context.Context, heights blockstore.Range, room *int) (spans []ledger.Span, _ error) {
+// read returns whole spans that cover the heights, and takes their size from room. It leaves to the holder, which may be nil, what only that can give.
+func (s *Survivors) read(ctx context.Context, heights blockstore.Range, holder *folder, room *int) (spans []ledger.Span, _ error) {
 	surviving := query{index: &s.index, ceiling: s.Ceiling, carry: true, check: s.lineage.JudgeSpan}
 	for found, err := range walk(ctx, surviving, heights) {
 		span := found.span
@@ -234,6 +234,8 @@ func (s *Survivors) read(ctx context.Context, heights blockstore.Range, room *in
 			return nil, err
 		case span == nil && !s.declaring:
 			return nil, errHole{found.Low}
+		case span == nil && holder != nil && found.Len() == 1 && holder.provesWhole(found.Low):
+			continue
 		case span == nil:
 			s.lose(found.Low, found.High)
 			continue
@@ -251,4 +253,12 @@ func (s *Survivors) read(ctx context.Context, heights blockstore.Range, room *in
 		spans = append(spans, *span)
 	}
 	return spans, nil
+}
+
+// provesWhole reports whether a folder has a block whole, and every header from there to its last.
+// A node that copies its history can then serve the block, though an outline is lost short of the next certificate.
+func (f *folder) provesWhole(h ledger.Height) bool {
+	b, err := f.ReadBlock(h)
+	run, proven := f.Inventory().Proven.Around(h)
+	return err == nil && withBodies(b, f).Whole() && proven && run.High == f.Inventory().Top.Height
 }

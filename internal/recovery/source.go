@@ -42,7 +42,7 @@ func walk(ctx context.Context, from source, heights blockstore.Range) iter.Seq2[
 			var next ledger.Height
 			span, err := from.span(ctx, rest.Low, readBytes)
 			if span != nil {
-				next = span.Certificate.Tip.Height + 1
+				next = lastBlock(span).Height + 1
 			} else if err == nil {
 				next, err = from.resume(ctx, rest)
 			}

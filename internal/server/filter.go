@@ -60,7 +60,7 @@ func wholeBlocks(span *ledger.Span, needed archive.Choice) int {
 
 // trimmed returns a copy of a span that has no body but those that are needed.
 func (c choice) trimmed(span *ledger.Span) *ledger.Span {
-	trimmed := &ledger.Span{Certificate: span.Certificate}
+	trimmed := &ledger.Span{Certificate: span.Certificate, Beyond: span.Beyond}
 	for _, b := range span.Blocks {
 		outline := b.Outline()
 		first := b.First
@@ -72,5 +72,5 @@ func (c choice) trimmed(span *ledger.Span) *ledger.Span {
 		}
 		trimmed.Blocks = append(trimmed.Blocks, outline)
 	}
-	return trimmed
+	return trimmed.WithBare()
 }

@@ -28,7 +28,6 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | One node can leave an entry out of a lookup | fixed, but for a limit | [Naming another hospital's node gives it no trust](client/bug-named-node-was-trusted.md) |
 | Two hospitals can hide an entry from a scoped client | fixed | [It joins most acceptors' answers](scopes/bug-client-took-two-words-against-its-own-node.md#with-no-word-from-its-own-node) |
 | A liar can make a JSON caller's fresh read stale | fixed, but for a limit | [A read takes a nonce, and the caller's node checks it](client/bug-named-nodes-word.md#a-nonce-in-a-read) |
-| A lost outline can take sound blocks with it | partly fixed | [Lost bodies cost no other block](recovery/bug-declared-loss-wrote-off-sound-entries.md#what-a-tail-cannot-do) |
 | JSON and HL7 callers keep no evidence | fixed | [They wait for a second hospital's disk](../design/covered-answers.md) |
 | Former founders' keys can feign a quorum | no fix is possible, as shown | [The client gets the same bytes as from a true quorum](status/bug-status-was-one-nodes-word.md#why-no-fix-is-possible-for-most-founders-keys) |
 | A machine that is resumed twice is convicted | tried, and failed | [Convicting only with a fork let liars go free](blame/bug-restored-node-named.md#what-cannot-be-closed) |

@@ -22,6 +22,8 @@ func (u *Uploader) upload(ctx context.Context, marker ledger.Hash, heights disk.
 		span, err := u.config.Chain.ReadFromNodes(ctx, next, u.bytesToRead(disk.Range{Low: next, High: heights.High}))
 		if err != nil {
 			return attestation, fmt.Errorf("%w: %w", errUnreadable, err)
+		} else if archive.HasTail(span) { // the blocks around a declared loss are left to whoever fills the store
+			return attestation, errUnreadable
 		}
 		spans = append(spans, *span)
 		if span.Certificate.Tip.Height >= heights.High {

@@ -70,7 +70,7 @@ func (c *copier) ownTop(blocks ranges.Range) (own ranges.Range, entries bool) {
 }
 
 // fromBothEnds begins at the top of some blocks, since the newest are the likeliest to be on nodes.
-// A segment must end on a certificate. Just below a loss of outlines the top may have none, and the blocks can then be had only from the bottom.
+// A segment must end on a certificate. Just below a loss of headers the top may have none, and the blocks can then be had only from the bottom.
 func (c *copier) fromBothEnds(ctx context.Context, blocks ranges.Range) error {
 	if err := c.downFrom(ctx, blocks); err != nil {
 		return err
@@ -152,7 +152,7 @@ func (c *copier) readSpans(ctx context.Context, blocks ranges.Range, maxBytes in
 			maxBytes -= blockstore.WholeBytes(b)
 		}
 		spans, blocks.Low = append(spans, *span), span.Certificate.Tip.Height+1
-		if slices.ContainsFunc(span.Blocks, func(b *ledger.Block) bool { return !b.Whole() }) { // a tail ends the segment
+		if archive.HasTail(span) { // which ends the segment
 			break
 		}
 	}

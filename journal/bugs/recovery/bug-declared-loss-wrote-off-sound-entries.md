@@ -85,8 +85,18 @@ The recovery no longer asks whether the log has an archive.
 **Tests.** `TestWithAnArchiveOnlyTheMissingBlocksAreDeclaredLost`, `TestBlocksAreReadUnderACertificateBeyondALoss`, `TestATailPassesForNoCopyOfItsBlocks`, `TestBlocksWhoseCertificateLiesBeyondADeclaredLossAreStoredAndCopied`,
 and on real processes `TestAnArchiveThatIsAddedAfterADeclaredLossIsGivenEverySoundEntry`.
 
-## What a tail cannot do
+## A lost outline
 
-If the missing block's outline is lost too, the blocks back to the last certificate are still written off: `TestKnownBugALostOutlineTakesTheBlocksUnderItsCertificateWithIt`.
-Where its header is lost as well, nothing shows that those blocks were committed. Where the header survives they could be proved, but a page is outlines up to a certificate, on disks, between peers and to clients of every release.
-A page that may end in bare headers was not built.
+If the missing block's outline was lost too, the blocks back to the last certificate were still written off. On real processes it was worse: the recovery named only the two rotten blocks, and a read of the block before each was unavailable for good.
+Their headers had survived, so the blocks could be proved. But a page was outlines up to a certificate.
+
+| Option | Result |
+|---|---|
+| Blocks with only a proposal, among the others of a span | Tried, and the entries were read. But the digests and the sets of patients would take such a block for an empty one, and so miss the sound blocks after it |
+| To split those off whenever a span is decoded | Not built. Every reader of spans would then accept one with outlines left out |
+| **`Span.Beyond`, which is never encoded** | Chosen. Whoever goes through the blocks never meets a bare one, and a commit has them. Only a peer's answer, a segment's tail and a client's page join and split them, and each checks what it takes |
+
+A reader of whole spans is sent a selection there, which every release takes. A filtered or scoped Go client of an earlier release finds those blocks unavailable.
+If the header is lost too, nothing shows that the blocks before it were committed, and the recovery writes them off and names them.
+
+**Tests.** `TestALostOutlineTakesNoOtherBlockWithIt`, `TestBlocksAreReadUnderBareHeaders`, `TestANodeCannotHideAnEntryBehindABareHeader`, and the test on real processes above.

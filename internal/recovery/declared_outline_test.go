@@ -2,19 +2,18 @@ package recovery
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"example.com/kestrel/internal/consensus/chain"
-	"example.com/kestrel/internal/lab/knownbug"
 	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/internal/store/disk"
 )
 
 // Blocks 4 to 7 share a certificate, and the outline of block 6 has rotted.
-func TestKnownBugALostOutlineTakesTheBlocksUnderItsCertificateWithIt(t *testing.T) {
+func TestALostOutlineTakesNoOtherBlockWithIt(t *testing.T) {
 	l := ledgertest.New(1, 3, 0)
 	for l.Head().Height < 7 {
 		l.Append("order")
@@ -38,8 +37,7 @@ func TestKnownBugALostOutlineTakesTheBlocksUnderItsCertificateWithIt(t *testing.
 	defer survivors.Close()
 	draft, err := survivors.Draft(t.Context(), true)
 	check(t, err)
-	if draft.Lost.Has(5) {
-		err = fmt.Errorf("block 6 is missing, and the recovery writes off %v", draft.Lost)
+	if !slices.Equal(draft.Lost, disk.Ranges{{Low: 6, High: 6}}) {
+		t.Errorf("block 6 is missing, and the recovery writes off %v", draft.Lost)
 	}
-	knownbug.Expect(t, err, "the recovery writes off")
 }
