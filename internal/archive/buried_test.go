@@ -3,8 +3,30 @@ package archive
 import (
 	"testing"
 
+	"example.com/kestrel/internal/consensus/chain"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/lab/ledgertest"
+	"example.com/kestrel/ledger"
 )
+
+// A voter votes only for a block that its chain holds. So its vote shows that it has committed the block that is BuriedDepth below.
+func TestAVoterHoldsNoBlockThatWouldBuryOneItHasNotCommitted(t *testing.T) {
+	l := ledgertest.New(1, 3, 0)
+	for l.Head().Height <= BuriedDepth {
+		l.Add(state.Controls{}) // the lightest that there is
+	}
+	ch, _ := chain.Open(ledger.NewLineage(l.Genesis), l.Member(l.Seat(1).Node).Private, 99, &chain.Disk{Charters: l.Charters})
+	for h := ledger.Height(1); h <= BuriedDepth; h++ {
+		_, err := ch.Add(l.Block(h))
+		check(t, err)
+	}
+	if _, err := ch.Add(l.Block(BuriedDepth + 1)); err == nil {
+		t.Fatal("it holds a block that buries block 1, which it has not committed")
+	}
+	check(t, ch.Commit(new(l.Certificate(1))))
+	_, err := ch.Add(l.Block(BuriedDepth + 1))
+	check(t, err)
+}
 
 func TestNoBlockIsBuriedAcrossARecoveryThatKnewOfAFork(t *testing.T) {
 	for _, forked := range []bool{false, true} {

@@ -50,6 +50,9 @@ That still left every earlier block of the gap's own round, at worst, which bega
 | **A buried block** counts as committed | Chosen, for where the spine is lost too, or was never written |
 
 A seal would say that an honest node has committed a block. A certificate says that already, of the block 256 below it in its round: an honest voter holds no more than that uncommitted, in every release.
+A certificate takes a majority, so a corrupt minority needs an honest vote for it. That voter holds the block, and the whole way to it from its own last commit.
+It refuses a block if that way would weigh over 64 MiB, and every block weighs a 256th of that at least. Only a round's opening block is exempt, so both blocks must be of one round.
+`TestAVoterHoldsNoBlockThatWouldBuryOneItHasNotCommitted` holds the bound. Liars can still have two honest nodes commit two branches, as they could have them witness two seals. That is a fork, which the rules below are for.
 So a buried block has all a seal's strength, and needs no new signature. It has a seal's rules too. It counts only where no descent exists, and never across a recovery that knew of a fork. A rival in any store, or on the node's disk, fails the read.
 It also fails if a store has any block at the height of the missing header. The descent knows that header's hash, so such a block is proved to be of another branch, and the first draft would have served that branch.
 
