@@ -22,7 +22,8 @@ const maxCarriedBytes = 4 << 30
 type base struct {
 	ledger.Proposal
 	membership *state.Membership
-	snapshot   *state.Snapshot // of its last checkpoint, or nil
+	snapshot   *state.Snapshot // of its last checkpoint, or nil; beyond a hole, the one that the recovery is to sign
+	state      *state.State    // after it, if it was replayed
 }
 
 func (b *base) checkpoint() ledger.Height {
@@ -60,6 +61,11 @@ func (s *Survivors) salvage(ctx context.Context) (*Plan, *base, error) {
 			}
 			if best.Height == 0 {
 				break
+			}
+			if further, err := s.goPastHoles(ctx, best); err != nil {
+				return nil, nil, err
+			} else if further != nil {
+				best = further
 			}
 			p, err := s.gather(ctx, best)
 			if !errors.As(err, &hole) {
@@ -162,6 +168,10 @@ func (s *Survivors) replay(ctx context.Context, from start, below ledger.Height)
 		if err = cmp.Or(err, tooOld, ctx.Err()); span == nil || err != nil {
 			b := new(base)
 			b.Proposal, b.membership, b.snapshot = replay.At()
+			b.state = replay.State()
+			if snapshot != nil && snapshot.IsSignedFor(&b.Header, s.lineage) { // that era has no block, so no plan could carry its recovery
+				b = new(base)
+			}
 			return b, err
 		}
 		next = span.Certificate.Tip.Height + 1
@@ -199,13 +209,13 @@ func (s *Survivors) gather(ctx context.Context, b *base) (p *Plan, err error) {
 	}
 	room := maxCarriedBytes
 	for _, hole := range held.Holes(earlier) {
-		spans, err := s.read(ctx, hole, &room)
+		spans, err := s.read(ctx, hole, holder, &room)
 		if err != nil {
 			return nil, err
 		}
 		p.Earlier = append(p.Earlier, spans...)
 	}
-	if p.Spans, err = s.read(ctx, blockstore.Range{Low: b.checkpoint(), High: b.Height}, &room); err != nil {
+	if p.Spans, err = s.read(ctx, blockstore.Range{Low: b.checkpoint(), High: b.Height}, nil, &room); err != nil {
 		return nil, err
 	}
 	if len(p.Spans) == 0 || *p.Base() != b.Header {
@@ -214,8 +224,8 @@ func (s *Survivors) gather(ctx context.Context, b *base) (p *Plan, err error) {
 	return p, s.link(ctx, p)
 }
 
-// read returns whole spans that cover the heights, and takes their size from room.
-func (s *Survivors) read(ctx context.Context, heights blockstore.Range, room *int) (spans []ledger.Span, _ error) {
+// read returns whole spans that cover the heights, and takes their size from room. It leaves to the holder, which may be nil, what only that can give.
+func (s *Survivors) read(ctx context.Context, heights blockstore.Range, holder *folder, room *int) (spans []ledger.Span, _ error) {
 	surviving := query{index: &s.index, ceiling: s.Ceiling, carry: true, check: s.lineage.JudgeSpan}
 	for found, err := range walk(ctx, surviving, heights) {
 		span := found.span
@@ -224,6 +234,8 @@ func (s *Survivors) read(ctx context.Context, heights blockstore.Range, room *in
 			return nil, err
 		case span == nil && !s.declaring:
 			return nil, errHole{found.Low}
+		case span == nil && holder != nil && found.Len() == 1 && holder.provesWhole(found.Low):
+			continue
 		case span == nil:
 			s.lose(found.Low, found.High)
 			continue
@@ -241,4 +253,12 @@ func (s *Survivors) read(ctx context.Context, heights blockstore.Range, room *in
 		spans = append(spans, *span)
 	}
 	return spans, nil
+}
+
+// provesWhole reports whether a folder has a block whole, and every header from there to its last.
+// A node that copies its history can then serve the block, though an outline is lost short of the next certificate.
+func (f *folder) provesWhole(h ledger.Height) bool {
+	b, err := f.ReadBlock(h)
+	run, proven := f.Inventory().Proven.Around(h)
+	return err == nil && withBodies(b, f).Whole() && proven && run.High == f.Inventory().Top.Height
 }
