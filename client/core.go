@@ -17,6 +17,7 @@ type core struct {
 	tls         *tls.Config
 	verifier    *verifier
 	nodes       *directory
+	tempo       *tempo
 	lacked      lacked
 	ctx         context.Context // ends as Close begins, and every call with it
 	running     sync.WaitGroup

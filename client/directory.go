@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/ledger"
 )
@@ -63,11 +64,14 @@ type node struct {
 	roundTrip time.Duration // 0 until it has been reached
 	backoff   pace.Backoff[time.Duration]
 	failedAt  time.Time
+	broke     bool // that failure was worse than lateness
 }
 
 func (n *node) name() string { return cmp.Or(n.info.Enrolment.Name, n.address) }
 
 func (n *node) failedLately() bool { return time.Since(n.failedAt) < failedFor }
+
+func (n *node) brokeLately() bool { return n.broke && n.failedLately() }
 
 func (n *node) inBackoff() bool {
 	return time.Since(n.failedAt) < n.backoff.Wait()
@@ -79,6 +83,8 @@ type directory struct {
 	client    *core
 	cacheFile string
 	seeds     []string                  // addresses at which to look for members, and for nothing else
+	given     []string                  // those that the profile names
+	trouble   await.Signal              // a call finds no node, so the members may have changed
 	seedsFrom atomic.Int64              // where the next survey begins among them
 	busy      atomic.Pointer[busyNode]  // the latest
 	fullAt    atomic.Pointer[time.Time] // when a node last said that the disks are full
@@ -96,7 +102,7 @@ type directory struct {
 
 func newDirectory(c *core, profile *Profile) *directory {
 	d := &directory{
-		client: c, cacheFile: profile.CacheFile, seeds: profile.addresses(),
+		client: c, cacheFile: profile.CacheFile, seeds: profile.addresses(), given: profile.Addresses, trouble: await.NewSignal(),
 		nodes: map[ledger.Key]*node{}, aliases: map[string]*node{}, barred: map[ledger.Key]map[string]bool{},
 	}
 	for _, f := range profile.Genesis.Founders {
@@ -195,6 +201,14 @@ func (d *directory) inTurn(turn int, doubtful bool) *node {
 	return nodes[rand.IntN(len(nodes))] //nolint:gosec // no secret
 }
 
+// nearest returns the node that inTurn would give if it were always to give the same, or nil.
+func (d *directory) nearest() *node {
+	if nodes := d.best(func(n *node) bool { return d.following(n) && !n.failedLately() }); len(nodes) > 0 {
+		return nodes[0]
+	}
+	return nil
+}
+
 // noteDistance takes the time that a connection to a node took. The least counts, since any may have been held up.
 func (d *directory) noteDistance(address string, roundTrip time.Duration) {
 	d.mu.Lock()
@@ -219,6 +233,7 @@ func (d *directory) blame(n *node, err error) error {
 		n.backoff.Reset()
 	}
 	n.failedAt = time.Now()
+	n.broke = !onlyLate(err)
 	return fmt.Errorf("%s: %w", n.name(), err)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -131,7 +132,18 @@ func failureError(f *api.Failure) error {
 	if kind, ok := reasons[f.GetReason()]; ok {
 		return refusal{kind, f.GetMessage()}
 	}
-	return errors.New(f.GetMessage())
+	return declined(f.GetMessage())
+}
+
+// A declined is the word of a node that is alive, and cannot serve a call now.
+type declined string
+
+func (d declined) Error() string { return string(d) }
+
+// onlyLate reports whether a node's failure leaves hope that the node will serve, given time.
+func onlyLate(err error) bool {
+	_, alive := errors.AsType[declined](err)
+	return alive || isAny(err, errSilent, errSlow, ErrBusy, os.ErrDeadlineExceeded)
 }
 
 // callError translates the error of a call. Only what a node itself said can

@@ -19,6 +19,7 @@ type watchdog struct {
 // watch returns a context that ends with the cause ErrUnavailable when the
 // watchdog has not been fed for limit, if that is not 0.
 func (c *core) watch(ctx context.Context, limit time.Duration) (context.Context, *watchdog, context.CancelFunc) {
+	c.tempo.note(time.Now())
 	ctx, release := c.within(ctx)
 	ctx, cancel := context.WithCancelCause(ctx)
 	dog := &watchdog{limit: cmp.Or(limit, math.MaxInt64)}

@@ -1,0 +1,166 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/pace"
+)
+
+const (
+	// refreshEvery is how old a busy client lets its knowledge of the cluster grow: the members, a replacement's progress, and the head that dates new writers.
+	refreshEvery = time.Second
+	refreshPause = 20 * time.Millisecond // between refreshes, however fast rounds change
+	// slowestBusySurvey bounds the pause between a busy client's surveys, while they are of no use.
+	slowestBusySurvey = 4 * time.Second
+	// standingEvery is how often a quiet client asks an acceptor, at least, before its spread. Only an acceptor would say that the hospital's node is revoked.
+	standingEvery = 2 * time.Minute
+)
+
+// A memberFollower keeps the directory up to date. Only run uses its fields.
+type memberFollower struct {
+	*discovery
+	evidence *evidenceKeeper
+
+	askedAt    time.Time
+	standingAt time.Time                   // when an acceptor was last asked
+	failing    bool                        // the last answer did not come, or was not up to date
+	troubled   bool                        // a call has asked for news since then
+	retry      pace.Backoff[time.Duration] // a quiet client's pause, while it is troubled or in doubt
+	surveyAt   time.Time                   // the earliest for the next
+	surveys    pace.Backoff[time.Duration]
+}
+
+func newMemberFollower(d *discovery, evidence *evidenceKeeper) *memberFollower {
+	return &memberFollower{
+		discovery: d, evidence: evidence, askedAt: time.Now(), standingAt: time.Now(),
+		retry: pace.NewBackoff(refreshEvery, slowestRoutine), surveys: pace.NewBackoff(refreshEvery, slowestRoutine),
+	}
+}
+
+// run follows the members until the client is closed.
+func (f *memberFollower) run() {
+	for turn := 1; await.Sleep(f.ctx, refreshPause) && f.awaitTurn(); turn++ {
+		f.askedAt = time.Now()
+		if doubted := f.doubted(); len(doubted) > 0 {
+			f.running.Go(func() { f.refresh(doubted[turn%len(doubted)]) })
+		}
+		if f.tempo.busy() {
+			f.failing = !f.refresh(f.nodes.inTurn(turn, f.ownNodeInDoubt()))
+			f.standingAt = f.askedAt
+		} else {
+			f.refreshQuietly(turn)
+		}
+		if f.failing {
+			f.surveyIfDue()
+		} else {
+			f.surveys.Reset()
+			f.surveyAt = time.Time{}
+		}
+		if f.troubled || f.unsettled() {
+			f.retry.Grow()
+		} else {
+			f.retry.Reset()
+		}
+		f.troubled = false
+		f.nodes.save()
+	}
+}
+
+// awaitTurn returns when it is time to ask, or false if the client is closed. A new round prompts it, since that is how the members change.
+func (f *memberFollower) awaitTurn() bool {
+	for {
+		select {
+		case <-f.ctx.Done():
+			return false
+		case <-time.After(f.pause() - time.Since(f.askedAt)):
+			return true
+		case <-f.tempo.quickened:
+		case <-f.nodes.trouble:
+			f.troubled = true
+		case <-f.verifier.newRound:
+			f.changed.Raise()
+			return true
+		case <-f.accusation:
+			for _, n := range f.nodes.best(func(n *node) bool { return n.view.Load().GetVoting() }) {
+				f.running.Go(func() { f.refresh(n) }) // for a second opinion
+			}
+			return true
+		}
+	}
+}
+
+func (f *memberFollower) pause() time.Duration {
+	routine := f.tempo.routine(f.askedAt)
+	if f.troubled || f.unsettled() {
+		return min(routine, f.tempo.spread(f.retry.Wait()))
+	}
+	return routine
+}
+
+// unsettled reports whether the client has yet to learn if some node of its hospital is one to use.
+func (f *memberFollower) unsettled() bool {
+	return f.ownNodeInDoubt() || len(f.nodes.best(f.unheard)) > 0
+}
+
+// doubted lists the nodes that would rank higher if they answered.
+func (f *memberFollower) doubted() []*node {
+	return f.nodes.best(func(n *node) bool { return (f.unheard(n) || n.overtaken.Load()) && !n.failedLately() })
+}
+
+// refreshQuietly asks the best node. On some turns it asks an acceptor, for its head as well, and then hangs up.
+func (f *memberFollower) refreshQuietly(turn int) {
+	if turn%acceptorTurns != 0 && !f.ownNodeInDoubt() && time.Since(f.standingAt) < f.tempo.spread(standingEvery) {
+		f.failing = !f.refresh(f.nodes.nearest())
+		return
+	}
+	f.standingAt = f.askedAt
+	n := f.nodes.inTurn(turn, true)
+	f.failing = !f.refresh(n)
+	if !f.failing {
+		f.evidence.compareAt(n)
+		n.link().transport.CloseIdleConnections()
+	}
+}
+
+// surveyIfDue looks for the members at every address. In an outage no survey is of use, so the pause between them grows.
+// A quiet client first gives other nodes a turn, unless a call waits.
+func (f *memberFollower) surveyIfDue() {
+	if f.surveyAt.IsZero() && !f.troubled && f.tempo.patience() > 0 {
+		f.surveyAt = time.Now().Add(slowPatiences * f.tempo.patience())
+	}
+	if f.options.Node != "" || time.Now().Before(f.surveyAt) {
+		return
+	}
+	_ = f.survey(f.ctx, surveyTimeout) // calls report the cluster's absence; here it is only waited out
+	pause := f.tempo.spread(f.surveys.Next())
+	if f.tempo.busy() || f.troubled {
+		pause = min(pause, max(slowestBusySurvey, slowPatiences*f.tempo.patience()))
+	}
+	f.surveyAt = time.Now().Add(pause)
+}
+
+// ownNodeInDoubt reports whether a node of the client's hospital answers, and is not yet known to be a member.
+func (c *core) ownNodeInDoubt() bool {
+	return len(c.nodes.best(func(n *node) bool {
+		return n.info.Enrolment.Hospital == c.credentials.Hospital && n.heard.Load() && !c.hasWord(n)
+	})) > 0
+}
+
+// refresh asks one node, if it is not nil, and reports whether the answer was up to date.
+func (c *discovery) refresh(n *node) bool {
+	if n == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, refreshEvery+charterTimeout+c.tempo.patience())
+	defer cancel()
+	current, err := c.askMembers(ctx, n.link())
+	if err != nil && c.ctx.Err() == nil {
+		n.heard.Store(false)
+		_ = c.nodes.blame(n, err)
+	} else if current {
+		n.overtaken.Store(false)
+	}
+	return current
+}
