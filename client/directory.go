@@ -83,7 +83,6 @@ type directory struct {
 	client    *core
 	cacheFile string
 	seeds     []string                  // addresses at which to look for members, and for nothing else
-	given     []string                  // those that the profile names
 	trouble   await.Signal              // a call finds no node, so the members may have changed
 	seedsFrom atomic.Int64              // where the next survey begins among them
 	busy      atomic.Pointer[busyNode]  // the latest
@@ -102,7 +101,7 @@ type directory struct {
 
 func newDirectory(c *core, profile *Profile) *directory {
 	d := &directory{
-		client: c, cacheFile: profile.CacheFile, seeds: profile.addresses(), given: profile.Addresses, trouble: await.NewSignal(),
+		client: c, cacheFile: profile.CacheFile, seeds: profile.addresses(), trouble: await.NewSignal(),
 		nodes: map[ledger.Key]*node{}, aliases: map[string]*node{}, barred: map[ledger.Key]map[string]bool{},
 	}
 	for _, f := range profile.Genesis.Founders {

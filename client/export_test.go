@@ -40,3 +40,6 @@ func (c *Client) HangLineageFolder() (undo func()) {
 func (c *Client) ReadWithNoTimeout(ctx context.Context, query Query) iter.Seq2[Entry, error] {
 	return c.reading.read(ctx, query, func(Landmark) {}, 0)
 }
+
+// IsQuiet reports whether the client is neither busy nor new.
+func (c *Client) IsQuiet() bool { return c.tempo.patience() > 0 }

@@ -24,7 +24,7 @@ func TestAReleasedFounderIsUsedOnceItIsSeatedAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			log := ledgertest.New(1, 3, 1)
-			c := &core{verifier: newVerifier(log.Genesis), credentials: &enrol.Credentials{}}
+			c := &core{tempo: newTempo(0), verifier: newVerifier(log.Genesis), credentials: &enrol.Credentials{}}
 			d := newDirectory(c, &Profile{Genesis: log.Genesis})
 			// Two hospitals list the founders, and say what they are told to of n1.
 			tell := func(standing api.Standing, barred bool, address string) {

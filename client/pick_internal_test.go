@@ -16,7 +16,7 @@ import (
 func TestACallSucceedsThoughEveryNodeOutlastsTheFirstTry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := ledgertest.New(1, 3, 0)
-		c := &core{verifier: newVerifier(log.Genesis), credentials: &enrol.Credentials{}, log: slog.New(slog.DiscardHandler)}
+		c := &core{tempo: newTempo(0), verifier: newVerifier(log.Genesis), credentials: &enrol.Credentials{}, log: slog.New(slog.DiscardHandler)}
 		c.nodes = newDirectory(c, &Profile{Genesis: log.Genesis})
 		ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
 		defer cancel()

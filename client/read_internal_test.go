@@ -20,7 +20,7 @@ func TestEmptyBlocksThatComeAgainAreProgressOnce(t *testing.T) {
 	v := newVerifier(l.Genesis)
 	v.lineage, v.head = l.Lineage, l.Head().Header
 	dog := &watchdog{timer: idleLimit(t), limit: time.Hour}
-	r := &reader{client: &reading{core: &core{verifier: v, credentials: new(enrol.Credentials)}}, dog: dog, stop: noStop, sources: newSources(), passed: func(Landmark) {}}
+	r := &reader{client: &reading{core: &core{tempo: newTempo(0), verifier: v, credentials: new(enrol.Credentials)}}, dog: dog, stop: noStop, sources: newSources(), passed: func(Landmark) {}}
 
 	for turn, want := range []int{3, 2, 0} {
 		f, got := &feed{stop: noStop}, 0

@@ -11,7 +11,7 @@ import (
 
 func TestFeedsThatOnlyDivideAThinLinkAreClosed(t *testing.T) {
 	for othersGot, want := range map[int64]int{100_000: 1, 2 * heavyBytes: 3} {
-		c := &core{verifier: newVerifier(ledgertest.New(1, 3, 0).Genesis), credentials: new(enrol.Credentials)}
+		c := &core{tempo: newTempo(0), verifier: newVerifier(ledgertest.New(1, 3, 0).Genesis), credentials: new(enrol.Credentials)}
 		r := &reader{client: &reading{core: c}, stop: noStop, sources: newSources()}
 		r.probing = make(chan answer[ledger.Position])
 		for range 3 {

@@ -1,0 +1,203 @@
+package whole
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/enrol/enroltest"
+)
+
+// quietAfter is how long a new client must have been idle to count as quiet, with all its commits confirmed.
+const quietAfter = 10 * time.Second
+
+// A ward is a client that seldom orders, and counts what its connections cost the nodes.
+type ward struct {
+	cluster *cluster
+	client  *client.Client
+	writer  *client.Writer
+
+	handshakes, open, writes atomic.Int64
+}
+
+// A countedConn counts as a handshake once it has sent something.
+type countedConn struct {
+	net.Conn
+	ward         *ward
+	used, closed atomic.Bool
+}
+
+func (c *countedConn) Write(p []byte) (int, error) {
+	if !c.used.Swap(true) {
+		c.ward.handshakes.Add(1)
+	}
+	c.ward.writes.Add(1)
+	return c.Conn.Write(p)
+}
+
+func (c *countedConn) Close() error {
+	if !c.closed.Swap(true) {
+		c.ward.open.Add(-1)
+	}
+	return c.Conn.Close()
+}
+
+// withWards tells a story of one hospital that has so many nodes, and four wards that have each made an order and gone quiet.
+func withWards(t *testing.T, nodes int, tell func(*cluster, []*ward)) {
+	defer takeTurn(t)()
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(context.Background())
+		c := &cluster{story: story{layout: layout{link: linkRate, noArchive: true, shares: make([]int, nodes)}}, t: t, ctx: ctx, rng: rand.New(rand.NewPCG(1, 0))}
+		c.adjust = func(c *cluster) {
+			for _, h := range c.hospitals {
+				h.config.Credentials = enroltest.Credentials(t, c.authority, enrol.Identity{Name: h.Name, Hospital: "at-h1", Node: true})
+			}
+		}
+		defer time.Sleep(idleConnectionsEnd)
+		defer c.tasks.Wait()
+		defer stop()
+		c.start()
+		var wards []*ward
+		for i := range 4 {
+			wards = append(wards, c.newWard(fmt.Sprint("ward-", i)))
+		}
+		orderAll(wards)
+		time.Sleep(quietAfter)
+		tell(c, wards)
+	})
+}
+
+func (c *cluster) newWard(name string) *ward {
+	w, on := &ward{cluster: c}, c.network.Add(name)
+	credentials := enroltest.Credentials(c.t, c.authority, enrol.Identity{Name: name, Hospital: "at-h1", Writer: true})
+	profile := &client.Profile{Genesis: c.genesis, Root: credentials.Root, Certificate: credentials.Certificate, Key: credentials.PrivateKey}
+	var err error
+	w.client, err = client.Dial(c.ctx, profile, client.Options{Logger: c.logger(name), DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+		conn, err := on.Dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		w.open.Add(1)
+		return &countedConn{Conn: conn, ward: w}, nil
+	}})
+	c.must(err)
+	c.tasks.Go(func() {
+		<-c.ctx.Done()
+		_ = w.client.Close() // the nodes are stopping too
+	})
+	w.writer, err = w.client.NewWriter(c.ctx)
+	c.must(err)
+	return w
+}
+
+// orderAll has each ward make one order. It returns the longest wait, and the most handshakes that one ward made meanwhile.
+func orderAll(wards []*ward) (longest time.Duration, handshakes int64) {
+	var orders sync.WaitGroup
+	began, before := time.Now(), map[*ward]int64{}
+	for _, w := range wards {
+		before[w] = w.handshakes.Load()
+		orders.Go(func() {
+			ctx, cancel := context.WithTimeout(w.cluster.ctx, 45*time.Second)
+			defer cancel()
+			if _, err := w.writer.Append(ctx, "", []byte("order")); err != nil {
+				w.cluster.t.Error(err)
+			}
+		})
+	}
+	orders.Wait()
+	for _, w := range wards {
+		handshakes = max(handshakes, w.handshakes.Load()-before[w])
+	}
+	return time.Since(began), handshakes
+}
+
+func pause(d time.Duration, members ...*member) {
+	for _, m := range members {
+		m.In.Stall(d)
+		m.Out.Stall(d)
+	}
+}
+
+func TestQuietClients(t *testing.T) {
+	want := func(c *cluster, wards []*ward, within time.Duration, most int64) {
+		c.t.Helper()
+		longest, handshakes := orderAll(wards)
+		c.t.Logf("the longest wait was %v, and a client made %d handshakes", longest, handshakes)
+		if longest > within || handshakes > most {
+			c.t.Errorf("want at most %v, and %d handshakes", within, most)
+		}
+	}
+	stories := []struct {
+		name  string
+		nodes int
+		tell  func(*cluster, []*ward)
+	}{
+		{"start with few handshakes", 1, func(c *cluster, wards []*ward) {
+			for _, w := range wards {
+				if got := w.handshakes.Load(); got > 5 {
+					c.t.Errorf("a client has made %d handshakes, where it needs two at acceptors and two at its node", got)
+				}
+			}
+		}},
+		{"wait out a short pause of their node", 1, func(c *cluster, wards []*ward) {
+			pause(2*time.Second, c.hospitals[0].member)
+			want(c, wards, 3*time.Second, 0)
+		}},
+		{"wait out a loss of the quorum", 1, func(c *cluster, wards []*ward) {
+			_, followers := c.roles()
+			pause(7*time.Second, followers[:majority]...)
+			want(c, wards, 12*time.Second, 1)
+		}},
+		{"sign for themselves when their node is dead", 1, func(c *cluster, wards []*ward) {
+			c.hospitals[0].Crash()
+			time.Sleep(time.Second)
+			want(c, wards, time.Second, 4)
+		}},
+		{"sign for themselves when their node stays silent", 1, func(c *cluster, wards []*ward) {
+			pause(time.Minute, c.hospitals[0].member)
+			want(c, wards, 8*time.Second, 5)
+		}},
+		{"sign for themselves when their node reaches no acceptor", 1, func(c *cluster, wards []*ward) {
+			for _, m := range c.seats {
+				c.network.Path(c.hospitals[0].Machine, m.Machine).Stall(time.Minute)
+			}
+			want(c, wards, 20*time.Second, 6)
+		}},
+		{"lose one of two nodes", 2, func(c *cluster, wards []*ward) {
+			c.nodeOf(wards[0]).Crash()
+			want(c, wards, time.Second, 2)
+		}},
+		{"leave one of two nodes that is silent", 2, func(c *cluster, wards []*ward) {
+			pause(time.Minute, c.nodeOf(wards[0]))
+			want(c, wards, time.Second, 2)
+		}},
+		{"leave one of two nodes that limps", 2, func(c *cluster, wards []*ward) {
+			for _, m := range c.seats {
+				c.network.Path(c.nodeOf(wards[0]).Machine, m.Machine).Stall(3 * time.Second)
+			}
+			want(c, wards, time.Second, 2)
+		}},
+	}
+	for _, s := range stories {
+		t.Run(s.name, func(t *testing.T) { withWards(t, s.nodes, s.tell) })
+	}
+}
+
+// nodeOf returns the node that last signed for a ward.
+func (c *cluster) nodeOf(w *ward) *member {
+	for _, h := range c.hospitals {
+		if h.Name == w.client.Route().Node {
+			return h.member
+		}
+	}
+	c.t.Fatalf("a client signs for itself, though its hospital's nodes are up: %+v", w.client.Route())
+	return nil
+}
