@@ -6212,6 +6212,87 @@ func (x *ShutOutResponse) GetAnyHospital() bool {
 	return false
 }
 
+type AcceptSetsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the node that has the sets.
+	Holder        string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptSetsRequest) Reset() {
+	*x = AcceptSetsRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptSetsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptSetsRequest) ProtoMessage() {}
+
+func (x *AcceptSetsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptSetsRequest.ProtoReflect.Descriptor instead.
+func (*AcceptSetsRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
+}
+
+func (x *AcceptSetsRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+type AcceptSetsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptSetsResponse) Reset() {
+	*x = AcceptSetsResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptSetsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptSetsResponse) ProtoMessage() {}
+
+func (x *AcceptSetsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptSetsResponse.ProtoReflect.Descriptor instead.
+func (*AcceptSetsResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
+}
+
 type LinkersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -6220,7 +6301,7 @@ type LinkersRequest struct {
 
 func (x *LinkersRequest) Reset() {
 	*x = LinkersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6232,7 +6313,7 @@ func (x *LinkersRequest) String() string {
 func (*LinkersRequest) ProtoMessage() {}
 
 func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6245,7 +6326,7 @@ func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersRequest.ProtoReflect.Descriptor instead.
 func (*LinkersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
 }
 
 type LinkersResponse struct {
@@ -6264,7 +6345,7 @@ type LinkersResponse struct {
 
 func (x *LinkersResponse) Reset() {
 	*x = LinkersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6276,7 +6357,7 @@ func (x *LinkersResponse) String() string {
 func (*LinkersResponse) ProtoMessage() {}
 
 func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6289,7 +6370,7 @@ func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersResponse.ProtoReflect.Descriptor instead.
 func (*LinkersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *LinkersResponse) GetAllowed() []*Linker {
@@ -6334,7 +6415,7 @@ type Linker struct {
 
 func (x *Linker) Reset() {
 	*x = Linker{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6346,7 +6427,7 @@ func (x *Linker) String() string {
 func (*Linker) ProtoMessage() {}
 
 func (x *Linker) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6359,7 +6440,7 @@ func (x *Linker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Linker.ProtoReflect.Descriptor instead.
 func (*Linker) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Linker) GetName() string {
@@ -6395,7 +6476,7 @@ type PlainLookup struct {
 
 func (x *PlainLookup) Reset() {
 	*x = PlainLookup{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6407,7 +6488,7 @@ func (x *PlainLookup) String() string {
 func (*PlainLookup) ProtoMessage() {}
 
 func (x *PlainLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6420,7 +6501,7 @@ func (x *PlainLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlainLookup.ProtoReflect.Descriptor instead.
 func (*PlainLookup) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *PlainLookup) GetName() string {
@@ -6448,7 +6529,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6460,7 +6541,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6473,7 +6554,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -6501,7 +6582,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6513,7 +6594,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6526,7 +6607,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -6575,7 +6656,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6587,7 +6668,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6600,7 +6681,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -7112,7 +7193,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\"4\n" +
 	"\x0fShutOutResponse\x12!\n" +
-	"\fany_hospital\x18\x01 \x01(\bR\vanyHospital\"\x10\n" +
+	"\fany_hospital\x18\x01 \x01(\bR\vanyHospital\"+\n" +
+	"\x11AcceptSetsRequest\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\"\x14\n" +
+	"\x12AcceptSetsResponse\"\x10\n" +
 	"\x0eLinkersRequest\"\xbf\x01\n" +
 	"\x0fLinkersResponse\x12,\n" +
 	"\aallowed\x18\x01 \x03(\v2\x12.kestrel.v1.LinkerR\aallowed\x12(\n" +
@@ -7204,13 +7288,15 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\x12G\n" +
 	"\bEvidence\x12\x1b.kestrel.v1.EvidenceRequest\x1a\x1c.kestrel.v1.EvidenceResponse0\x01\x12B\n" +
 	"\aMembers\x12\x1a.kestrel.v1.MembersRequest\x1a\x1b.kestrel.v1.MembersResponse\x12?\n" +
-	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xd4\x02\n" +
+	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xa1\x03\n" +
 	"\x05Admin\x12A\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse0\x01\x12<\n" +
 	"\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x19.kestrel.v1.VouchResponse\x12B\n" +
 	"\aShutOut\x12\x1a.kestrel.v1.ShutOutRequest\x1a\x1b.kestrel.v1.ShutOutResponse\x12B\n" +
 	"\aActions\x12\x1a.kestrel.v1.ActionsRequest\x1a\x1b.kestrel.v1.ActionsResponse\x12B\n" +
-	"\aLinkers\x12\x1a.kestrel.v1.LinkersRequest\x1a\x1b.kestrel.v1.LinkersResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
+	"\aLinkers\x12\x1a.kestrel.v1.LinkersRequest\x1a\x1b.kestrel.v1.LinkersResponse\x12K\n" +
+	"\n" +
+	"AcceptSets\x12\x1d.kestrel.v1.AcceptSetsRequest\x1a\x1e.kestrel.v1.AcceptSetsResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
 
 var (
 	file_kestrel_v1_kestrel_proto_rawDescOnce sync.Once
@@ -7225,7 +7311,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -7307,14 +7393,16 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*VouchResponse)(nil),        // 77: kestrel.v1.VouchResponse
 	(*ShutOutRequest)(nil),       // 78: kestrel.v1.ShutOutRequest
 	(*ShutOutResponse)(nil),      // 79: kestrel.v1.ShutOutResponse
-	(*LinkersRequest)(nil),       // 80: kestrel.v1.LinkersRequest
-	(*LinkersResponse)(nil),      // 81: kestrel.v1.LinkersResponse
-	(*Linker)(nil),               // 82: kestrel.v1.Linker
-	(*PlainLookup)(nil),          // 83: kestrel.v1.PlainLookup
-	(*ActionsRequest)(nil),       // 84: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 85: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 86: kestrel.v1.Action
-	nil,                          // 87: kestrel.v1.TraceResponse.OthersEntry
+	(*AcceptSetsRequest)(nil),    // 80: kestrel.v1.AcceptSetsRequest
+	(*AcceptSetsResponse)(nil),   // 81: kestrel.v1.AcceptSetsResponse
+	(*LinkersRequest)(nil),       // 82: kestrel.v1.LinkersRequest
+	(*LinkersResponse)(nil),      // 83: kestrel.v1.LinkersResponse
+	(*Linker)(nil),               // 84: kestrel.v1.Linker
+	(*PlainLookup)(nil),          // 85: kestrel.v1.PlainLookup
+	(*ActionsRequest)(nil),       // 86: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 87: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 88: kestrel.v1.Action
+	nil,                          // 89: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -7331,7 +7419,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 11: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 12: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 13: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	87, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	89, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 15: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	34, // 16: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 17: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -7361,10 +7449,10 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	70, // 41: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
 	73, // 42: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
 	4,  // 43: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	82, // 44: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
-	82, // 45: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
-	83, // 46: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
-	86, // 47: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	84, // 44: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	84, // 45: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	85, // 46: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	88, // 47: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
 	7,  // 48: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
 	9,  // 49: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
 	12, // 50: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
@@ -7388,35 +7476,37 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	74, // 68: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
 	76, // 69: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
 	78, // 70: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	84, // 71: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	80, // 72: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	8,  // 73: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 74: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 75: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 76: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 77: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 78: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 79: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	39, // 80: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 81: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	41, // 82: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	43, // 83: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	45, // 84: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	47, // 85: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	54, // 86: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	50, // 87: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	52, // 88: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	57, // 89: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	61, // 90: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	63, // 91: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	66, // 92: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	75, // 93: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	77, // 94: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	79, // 95: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	85, // 96: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	81, // 97: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	73, // [73:98] is the sub-list for method output_type
-	48, // [48:73] is the sub-list for method input_type
+	86, // 71: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	82, // 72: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	80, // 73: kestrel.v1.Admin.AcceptSets:input_type -> kestrel.v1.AcceptSetsRequest
+	8,  // 74: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 75: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 76: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 77: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 78: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 79: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 80: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	39, // 81: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 82: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	41, // 83: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	43, // 84: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	45, // 85: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	47, // 86: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	54, // 87: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	50, // 88: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	52, // 89: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	57, // 90: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	61, // 91: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	63, // 92: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	66, // 93: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	75, // 94: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	77, // 95: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	79, // 96: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	87, // 97: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	83, // 98: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	81, // 99: kestrel.v1.Admin.AcceptSets:output_type -> kestrel.v1.AcceptSetsResponse
+	74, // [74:100] is the sub-list for method output_type
+	48, // [48:74] is the sub-list for method input_type
 	48, // [48:48] is the sub-list for extension type_name
 	48, // [48:48] is the sub-list for extension extendee
 	0,  // [0:48] is the sub-list for field type_name
@@ -7439,7 +7529,7 @@ func file_kestrel_v1_kestrel_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   83,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

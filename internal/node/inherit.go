@@ -32,10 +32,34 @@ func (n *node) uninherited() uint64 {
 	records := n.disclosures.Shortfall()
 	setsComing, setsSilent := n.setsShortfall()
 	left := records.Coming
-	if setsComing || len(records.Silent)+len(setsSilent) > 0 && !allWaived(n.Status().Membership) {
+	if setsComing || n.holdsBackAHolder() || len(records.Silent)+len(setsSilent) > 0 && !allWaived(n.Status().Membership) {
 		left++
 	}
 	return left
+}
+
+// holdsBackAHolder reports whether a leaver that is not waived has sets of patients which no second hospital has.
+func (n *node) holdsBackAHolder() bool {
+	membership := n.Status().Membership
+	return slices.ContainsFunc(n.setsOffer().Holders, func(name string) bool {
+		holder := membership.Named(name)
+		return holder != nil && holder.IsLeaver() && !membership.Waived(holder)
+	})
+}
+
+// offerProblems asks for an operator, once a scoped hospital or a release waits for sets of patients that only one hospital has.
+func (n *node) offerProblems() []string {
+	offer := n.setsOffer()
+	if len(offer.Holders) == 0 || !n.patients.Missed() && !n.holdsBackAHolder() {
+		return nil
+	}
+	if _, silent := n.setsShortfall(); len(silent) > 0 {
+		return []string{fmt.Sprintf("%s: only %s has given the sets of patients up to block %d: start %s, which may have them too",
+			n.config.Name, strings.Join(offer.Holders, " or "), offer.Through, strings.Join(silent, " or "))}
+	}
+	return []string{fmt.Sprintf("%s: no second hospital bears out the sets of patients that %s has up to block %d: "+
+		"scoped reads and that node's release wait until an operator of another hospital runs kestrel scope accept %[2]s",
+		n.config.Name, strings.Join(offer.Holders, " or "), offer.Through)}
 }
 
 func allWaived(membership *state.Membership) bool {

@@ -64,6 +64,7 @@ type Patients struct {
 	verdicts [recentBlocks]atomic.Pointer[verdict]
 
 	asked   atomic.Bool
+	refused atomic.Bool  // a question has met a hole whose outlines are gone
 	waiting atomic.Int64 // questions
 	hurry   await.Signal // wakes the follower for one
 	problem atomic.Pointer[error]
@@ -87,6 +88,7 @@ type view struct {
 
 	gone     map[ledger.Height]bool // the tops of the holes that are declared gaps
 	uncopied noCopyError            // why the highest hole could not be copied, when that was last tried
+	consent  *consent               // an operator's latest, or nil
 }
 
 // A verdict is all that this node's own hospital is owed of a block. The node's walk and each of its readers ask for it.
@@ -198,6 +200,9 @@ func (p *Patients) ask(ctx context.Context, height ledger.Height, question func(
 			err = fmt.Errorf("%w: %w", ErrIncomplete, err)
 		} else if !errors.Is(err, ErrIncomplete) {
 			return err
+		}
+		if len(v.gone) > 0 && v.high >= height {
+			p.refused.Store(true)
 		}
 		if late == nil {
 			late = time.After(wholeWithin)

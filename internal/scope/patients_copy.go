@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/ask"
@@ -21,7 +24,7 @@ import (
 
 // A new node copies the sets as of some block. That is far less to read than the outlines, and those may have been discarded.
 // Nothing proves a copy, so each page takes the word of the node's own hospital, or of two others.
-// The last copy is the exception: see patients_last.go.
+// A copy that only one other hospital has takes the word of an operator too: see patients_offer.go.
 
 const (
 	copyPageRows       = 1 << 14
@@ -31,12 +34,31 @@ const (
 	maxNarrowings      = 3
 )
 
-var errCopyUnsettled = errors.New("the sets of patients changed while they were being copied")
+var (
+	errCopyUnsettled = errors.New("the sets of patients changed while they were being copied")
+	errLacks         = errors.New("it has no sets of patients for that block")
+	errNotYet        = errors.New("it is still reading its sets of patients")
+)
+
+// A refusal is a source's last word on the sets through some block. It stands while the source is silent.
+type refusal struct {
+	through ledger.Height
+	err     error
+}
+
+// refusesForGood reports whether a source's error is one that no release should wait out. A node that is busy or starting may yet give a page.
+// One of release 0a5b7b2 says only that its sets are incomplete.
+func refusesForGood(err error) bool {
+	code := connect.CodeOf(err)
+	passing := code == connect.CodeUnavailable || code == connect.CodeResourceExhausted || code == connect.CodeDeadlineExceeded
+	return errors.Is(err, errLacks) || connect.IsWireError(err) && (!passing || strings.Contains(err.Error(), ErrIncomplete.Error()))
+}
 
 // A noCopyError says that the nodes which answer cannot give a copy.
 type noCopyError struct {
 	through ledger.Height
 	silent  []string // seated nodes whose answer may allow a copy
+	holders []string // as in [Offer]
 }
 
 func (noCopyError) Error() string {
@@ -101,6 +123,15 @@ func (p *Patients) CopyPatients(ctx context.Context, req *api.CopyPatientsReques
 	return &api.CopyPatientsResponse{Page: ledger.Marshal(&page)}, nil
 }
 
+// keepsNone reports whether this node has no sets, and no reason to begin them.
+func (p *Patients) keepsNone() bool {
+	if p.needed() {
+		return false
+	}
+	files, err := p.config.Folder.List(runsDir)
+	return err == nil && len(files) == 0
+}
+
 // fill adds a hospital's rows on the keys after the given one, if any is given. A visit that goes on beyond the last block is cut at its time.
 func (p *copyPage) fill(runs []run, hospital string, after []byte) error {
 	var from pack.KeyHash
@@ -155,8 +186,9 @@ type copier struct {
 	low        ledger.Height   // if not 0, where the copy begins, since only one source reaches further back
 	narrowings int             // how often low has been raised
 	recovered  bool            // the log has been
-	holeLow    ledger.Height   // where a last copy is cut, or 0 if that header is gone
-	lastHolder string          // the node whose word alone was taken, if any
+	hole       hole            // which the copy is to fill
+	holeLow    ledger.Height   // where an accepted copy is cut, or 0 if that header is gone
+	accepted   string          // the node whose copy an operator has accepted for this hole, if any
 }
 
 // copyThrough replaces the runs up to the top of a hole, as far down as other nodes' sets are unbroken.
@@ -169,7 +201,10 @@ func (p *Patients) copyThrough(ctx context.Context, h hole) error {
 		return err
 	}
 	c := newCopier(&p.config)
-	c.lacking = &p.lacking
+	c.lacking, c.hole = &p.lacking, h
+	if given := p.view.Load().consent; given != nil && given.through == height {
+		c.accepted = given.holder
+	}
 	if h.low > 1 {
 		if _, err := p.header(ctx, h.low); !isGone(err) {
 			c.holeLow = h.low
@@ -203,9 +238,6 @@ func (p *Patients) copyThrough(ctx context.Context, h hole) error {
 	})
 	if err != nil {
 		return err
-	}
-	if c.lastHolder != "" {
-		p.config.Logger.Warn("took the last copy of the sets of patients on one node's word", "from", c.lastHolder, "low", covered.Low, "high", height)
 	}
 	return p.install(file)
 }
@@ -241,9 +273,9 @@ func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*c
 		req.After = before.rows[n-1].key[:]
 	}
 	tally := ask.NewTally(c.agree)
-	var silent []string
+	var silent, holders []string
 	var lows []ledger.Height // of each page that is given
-	var last lastCopy
+	var accepted *copyPage
 	for _, m := range slices.Clone(c.sources) {
 		page, err := c.askOne(ctx, m, req)
 		remembered, _ := c.lacking.Load(m.Key())
@@ -258,11 +290,15 @@ func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*c
 			silent = append(silent, m.Name())
 		}
 		if err != nil || !page.follows(before) {
-			last.noteFailure(m, err)
 			c.sources = append(slices.DeleteFunc(c.sources, func(other *state.Member) bool { return other == m }), m)
 			continue
 		}
-		last.notePage(m, page)
+		if !m.Scoped && c.hole.isWorthOffering(page.covered) {
+			holders = append(holders, m.Name())
+		}
+		if m.Name() == c.accepted {
+			accepted = page
+		}
 		lows = append(lows, page.covered.Low)
 		if agreed, ok := tally.Add(c.speaker(m), page); ok {
 			return agreed, nil
@@ -275,21 +311,17 @@ func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*c
 		return c.page(ctx, tip, before)
 	}
 	switch {
-	case last.rivalled:
-		silent = nil
-	case last.page == nil || last.doubted:
-	case len(last.silent) > 0:
-		silent = last.silent
-	case last.page.covered.Low < c.holeLow && c.low < c.holeLow && len(before.rows) == 0:
+	case accepted == nil:
+	case accepted.covered.Low >= c.holeLow: // so it replaces nothing that this node has
+		page, _ := c.agree(accepted, accepted) // which cuts the visits at the first block
+		return page, nil
+	case c.low < c.holeLow && len(before.rows) == 0:
 		c.low = c.holeLow
 		return c.page(ctx, tip, before)
-	case last.page.covered.Low >= c.holeLow:
-		c.lastHolder = last.holder.Name()
-		page, _ := c.agree(last.page, last.page) // which cuts the visits at the first block
-		return page, nil
 	}
 	slices.Sort(silent)
-	return nil, noCopyError{tip.Height, silent}
+	slices.Sort(holders)
+	return nil, noCopyError{tip.Height, silent, holders}
 }
 
 func (c *copier) speaker(m *state.Member) ask.Speaker {

@@ -32,6 +32,7 @@ type filler struct {
 	step       ledger.Height
 	unreadable bool      // the last step failed
 	copyAt     time.Time // not before
+	heeded     *consent  // the last that has brought copyAt forward
 }
 
 func (p *Patients) fill(ctx context.Context) error {
@@ -79,7 +80,7 @@ func (f *filler) drop(damaged run) error {
 func (f *filler) nextHole(v *view) (h hole, top ledger.Height, awaited, ok bool) {
 	if membership := f.config.Membership(); !oldestGo(membership) {
 		h, lost, ok := v.holeOver(membership.Custody.Lost)
-		if coming, silent := v.shortfall(h, ok); coming || len(silent) > 0 && time.Now().After(f.copyAt) {
+		if coming, silent := v.shortfall(h, ok); coming || len(silent)+len(f.Offer().Holders) > 0 && ok && time.Now().After(f.copyAt) {
 			return h, min(lost+1, h.high), true, true
 		}
 	}
@@ -89,6 +90,9 @@ func (f *filler) nextHole(v *view) (h hole, top ledger.Height, awaited, ok bool)
 
 // fillHole fills some of the next hole that it can, and reports whether it got anywhere.
 func (f *filler) fillHole(ctx context.Context, v *view) bool {
+	if v.consent != f.heeded {
+		f.heeded, f.copyAt = v.consent, time.Time{}
+	}
 	h, top, awaited, ok := f.nextHole(v)
 	if top < h.high { // a run just above the gap parts the hole in two
 		if f.note(ctx, f.read(ctx, top, top)) {

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/internal/await"
-	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/ledger"
@@ -69,7 +68,7 @@ func (p *Patients) needed() bool {
 	self := membership.Member(p.config.Self.Key)
 	serves := self != nil && (self.Acceptor || self.Replica)
 	return p.config.Scoped || p.asked.Load() || self != nil && self.Acceptor && p.config.OutlinesMayGo() ||
-		serves && slices.ContainsFunc(membership.Members, func(m state.Member) bool { return m.Scoped })
+		serves && hasScoped(membership)
 }
 
 // rest ends early for a question.
@@ -95,7 +94,7 @@ func (p *Patients) keep(ctx context.Context) error {
 	if err := p.open(ctx); err != nil {
 		return err
 	}
-	defer p.change(func(v *view) { v.runs, v.high, v.gone, v.uncopied = nil, 0, nil, noCopyError{} })
+	defer p.change(func(v *view) { v.runs, v.high, v.gone, v.uncopied, v.consent = nil, 0, nil, noCopyError{}, nil })
 	tasks, running := errgroup.WithContext(ctx)
 	full := make(chan *memoryRun, 1)
 	tasks.Go(func() error {

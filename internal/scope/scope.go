@@ -12,6 +12,7 @@
 //	  _open      reads the sets from the disk, less what a recovery has given up
 //	  _follow    adds each new block to the sets; _fill adds the old ones, and _copy takes those from other nodes
 //	  _custody   says what a discard and a release must wait for; _origins learns for whom a hole does not count
+//	  _offer     holds back a copy that only one hospital has, until an operator of another accepts it
 //	visited.go   which stretches of the index a key may be in
 //	keys.go      the keys of a block's entries
 //	charts.go    the keys that were linked to those

@@ -117,6 +117,8 @@ func (w *wards) CopyPatients(context.Context, *api.CopyPatientsRequest) (*api.Co
 	return new(api.CopyPatientsResponse), nil
 }
 
+func (w *wards) Accept(string) error { return nil }
+
 func (w *wards) Read(_ context.Context, _ []*ledger.Block, positions []ledger.Position) (proved []pack.Proved, _ error) {
 	for _, position := range positions {
 		if !slices.Contains(owedToNorth, position) {
