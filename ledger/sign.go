@@ -36,6 +36,7 @@ const (
 	kindAnchor       Kind = 22
 	kindNodeInfo     Kind = 21
 	kindAccess       Kind = 24
+	kindSets         Kind = 25
 
 	kindGenesis Kind = 32
 	kindGroup   Kind = 33

@@ -3557,9 +3557,13 @@ type CopyPatientsRequest struct {
 	// If not 0, leave out the blocks below this height.
 	Low uint64 `protobuf:"varint,5,opt,name=low,proto3" json:"low,omitempty"`
 	// If not 0, give no page, but the hospitals that may have written up to this height. No other field is then set.
-	WritersBy     uint64 `protobuf:"varint,6,opt,name=writers_by,json=writersBy,proto3" json:"writers_by,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WritersBy uint64 `protobuf:"varint,6,opt,name=writers_by,json=writersBy,proto3" json:"writers_by,omitempty"`
+	// Give no page, but sign the hash of the sets as of that block. Only a seated node may ask.
+	Sign bool `protobuf:"varint,7,opt,name=sign,proto3" json:"sign,omitempty"`
+	// Give no page, but the countersignatures that the node keeps.
+	Countersignatures bool `protobuf:"varint,8,opt,name=countersignatures,proto3" json:"countersignatures,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CopyPatientsRequest) Reset() {
@@ -3634,6 +3638,20 @@ func (x *CopyPatientsRequest) GetWritersBy() uint64 {
 	return 0
 }
 
+func (x *CopyPatientsRequest) GetSign() bool {
+	if x != nil {
+		return x.Sign
+	}
+	return false
+}
+
+func (x *CopyPatientsRequest) GetCountersignatures() bool {
+	if x != nil {
+		return x.Countersignatures
+	}
+	return false
+}
+
 type CopyPatientsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the encoding of the package internal/scope.
@@ -3643,9 +3661,13 @@ type CopyPatientsResponse struct {
 	// In place of a page: the node has no sets for that block, and cannot make them from outlines.
 	Lacks bool `protobuf:"varint,3,opt,name=lacks,proto3" json:"lacks,omitempty"`
 	// In place of a page: the node is still reading its sets or the outlines.
-	NotYet        bool `protobuf:"varint,4,opt,name=not_yet,json=notYet,proto3" json:"not_yet,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NotYet bool `protobuf:"varint,4,opt,name=not_yet,json=notYet,proto3" json:"not_yet,omitempty"`
+	// The answer to sign or countersignatures, each in the encoding of the package internal/scope.
+	Countersignatures [][]byte `protobuf:"bytes,5,rep,name=countersignatures,proto3" json:"countersignatures,omitempty"`
+	// With a page: the sets below this position may be a copy that an operator accepted unchecked.
+	UnprovedBefore uint64 `protobuf:"varint,6,opt,name=unproved_before,json=unprovedBefore,proto3" json:"unproved_before,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CopyPatientsResponse) Reset() {
@@ -3704,6 +3726,20 @@ func (x *CopyPatientsResponse) GetNotYet() bool {
 		return x.NotYet
 	}
 	return false
+}
+
+func (x *CopyPatientsResponse) GetCountersignatures() [][]byte {
+	if x != nil {
+		return x.Countersignatures
+	}
+	return nil
+}
+
+func (x *CopyPatientsResponse) GetUnprovedBefore() uint64 {
+	if x != nil {
+		return x.UnprovedBefore
+	}
+	return 0
 }
 
 type ReceiptRequest struct {
@@ -6983,7 +7019,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\"=\n" +
 	"\x13IndexBucketResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xa2\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xe4\x01\n" +
 	"\x13CopyPatientsRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x10\n" +
 	"\x03tip\x18\x02 \x01(\fR\x03tip\x12\x1a\n" +
@@ -6991,12 +7027,16 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x01(\fR\x05after\x12\x10\n" +
 	"\x03low\x18\x05 \x01(\x04R\x03low\x12\x1d\n" +
 	"\n" +
-	"writers_by\x18\x06 \x01(\x04R\twritersBy\"s\n" +
+	"writers_by\x18\x06 \x01(\x04R\twritersBy\x12\x12\n" +
+	"\x04sign\x18\a \x01(\bR\x04sign\x12,\n" +
+	"\x11countersignatures\x18\b \x01(\bR\x11countersignatures\"\xca\x01\n" +
 	"\x14CopyPatientsResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x18\n" +
 	"\awriters\x18\x02 \x03(\tR\awriters\x12\x14\n" +
 	"\x05lacks\x18\x03 \x01(\bR\x05lacks\x12\x17\n" +
-	"\anot_yet\x18\x04 \x01(\bR\x06notYet\"O\n" +
+	"\anot_yet\x18\x04 \x01(\bR\x06notYet\x12,\n" +
+	"\x11countersignatures\x18\x05 \x03(\fR\x11countersignatures\x12'\n" +
+	"\x0funproved_before\x18\x06 \x01(\x04R\x0eunprovedBefore\"O\n" +
 	"\x0eReceiptRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fwith_lineage\x18\x02 \x01(\bR\vwithLineage\"+\n" +

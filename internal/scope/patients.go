@@ -3,6 +3,7 @@ package scope
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -38,7 +39,9 @@ type Log interface {
 type Config struct {
 	Folder disk.Folder // this package's own
 	Self   *ledger.Enrolment
-	Scoped bool // this node is
+	// PrivateKey is that of Self.
+	PrivateKey ed25519.PrivateKey
+	Scoped     bool // this node is
 	// OutlinesMayGo reports whether the log may come to lack old outlines. An acceptor then keeps the sets, though nobody needs them yet.
 	OutlinesMayGo func() bool
 	Log           Log
@@ -84,7 +87,10 @@ type view struct {
 	high    ledger.Height // the last block that has been added
 	origins *origins
 	known   *knownVisits // of this era
+	signed  *signedSets  // of this era
 	moved   chan struct{}
+
+	unprovedBefore ledger.Position // the sets below may be a copy that an operator accepted
 
 	gone     map[ledger.Height]bool // the tops of the holes that are declared gaps
 	uncopied noCopyError            // why the highest hole could not be copied, when that was last tried
@@ -107,6 +113,8 @@ func NewPatients(config Config) *Patients {
 
 // era changes as soon as a recovery is applied, which is before the era has a block.
 func (p *Patients) era() uint64 { return p.config.Membership().Generation.Era() }
+
+func (p *Patients) parting() parting { return partingOf(p.config.Membership()) }
 
 // change publishes a changed copy of the view.
 func (p *Patients) change(edit func(*view)) {

@@ -23,8 +23,8 @@ import (
 )
 
 // A new node copies the sets as of some block. That is far less to read than the outlines, and those may have been discarded.
-// Nothing proves a copy, so each page takes the word of the node's own hospital, or of two others.
-// A copy that only one other hospital has takes the word of an operator too: see patients_offer.go.
+// Each page takes the word of the node's own hospital, or of two others. A copy that only one other hospital has
+// must match a second hospital's signature (patients_proved.go), or be accepted by an operator (patients_offer.go).
 
 const (
 	copyPageRows       = 1 << 14
@@ -57,8 +57,9 @@ func refusesForGood(err error) bool {
 // A noCopyError says that the nodes which answer cannot give a copy.
 type noCopyError struct {
 	through ledger.Height
-	silent  []string // seated nodes whose answer may allow a copy
-	holders []string // as in [Offer]
+	silent  []string        // seated nodes whose answer may allow a copy
+	holders []string        // as in [Offer]
+	sources []*state.Member // that gave a page
 }
 
 func (noCopyError) Error() string {
@@ -70,6 +71,8 @@ type copyPage struct {
 	covered  extent // by all the pages together
 	hospital string
 	rows     []row
+
+	unprovedBefore ledger.Position // as in the source's view; it is not coded
 }
 
 func (p *copyPage) Code(c *ledger.Codec) {
@@ -78,12 +81,17 @@ func (p *copyPage) Code(c *ledger.Codec) {
 	ledger.List(c, &p.rows)
 }
 
-// CopyPatients answers another node. The sets show nothing that the outlines do not. It never waits for them, and begins none.
+// CopyPatients answers another node. The sets show nothing that the outlines do not. A page never waits for them, and begins none.
 func (p *Patients) CopyPatients(ctx context.Context, req *api.CopyPatientsRequest) (*api.CopyPatientsResponse, error) {
-	if req.GetWritersBy() > 0 {
-		return p.writersBy(ctx, ledger.Height(req.GetWritersBy()))
-	}
 	v := p.view.Load()
+	switch {
+	case req.GetWritersBy() > 0:
+		return p.writersBy(ctx, ledger.Height(req.GetWritersBy()))
+	case req.GetSign():
+		return p.sign(ctx, req)
+	case req.GetCountersignatures():
+		return v.signed.give(), nil
+	}
 	height := ledger.Height(req.GetHeight())
 	below, _ := v.holeBelow(height)
 	runs := slices.DeleteFunc(slices.Clone(v.runs), func(r run) bool { return r.extent().Low <= below.high || r.extent().Low > height })
@@ -112,15 +120,15 @@ func (p *Patients) CopyPatients(ctx context.Context, req *api.CopyPatientsReques
 		switch {
 		case len(page.rows) > 0 || hospital < req.GetHospital():
 		case hospital == req.GetHospital():
-			err = page.fill(runs, hospital, req.GetAfter())
+			err = page.fill(runs, p.parting(), hospital, req.GetAfter())
 		default:
-			err = page.fill(runs, hospital, nil)
+			err = page.fill(runs, p.parting(), hospital, nil)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	return &api.CopyPatientsResponse{Page: ledger.Marshal(&page)}, nil
+	return &api.CopyPatientsResponse{Page: ledger.Marshal(&page), UnprovedBefore: uint64(v.unprovedBefore)}, nil
 }
 
 // keepsNone reports whether this node has no sets, and no reason to begin them.
@@ -133,10 +141,10 @@ func (p *Patients) keepsNone() bool {
 }
 
 // fill adds a hospital's rows on the keys after the given one, if any is given. A visit that goes on beyond the last block is cut at its time.
-func (p *copyPage) fill(runs []run, hospital string, after []byte) error {
+func (p *copyPage) fill(runs []run, parted parting, hospital string, after []byte) error {
 	var from pack.KeyHash
 	copy(from[:], after)
-	for r, err := range mergedRows(runs, hospital, from) {
+	for r, err := range mergedRows(runs, parted, hospital, from) {
 		switch n := len(p.rows); {
 		case err != nil || n >= copyPageRows && r.key != p.rows[n-1].key:
 			return err
@@ -156,7 +164,7 @@ func (c *copier) agree(a, b *copyPage) (*copyPage, bool) {
 	if a.covered != b.covered || a.hospital != b.hospital || len(a.rows) != len(b.rows) {
 		return nil, false
 	}
-	both := &copyPage{a.covered, a.hospital, make([]row, len(a.rows))}
+	both := &copyPage{a.covered, a.hospital, make([]row, len(a.rows)), max(a.unprovedBefore, b.unprovedBefore)}
 	for i, earlier := range a.rows {
 		later := b.rows[i]
 		if min(earlier.first, later.first) <= a.covered.From && max(earlier.began, later.began) <= a.covered.Since+visitGapMillis && a.covered.From > 0 {
@@ -177,6 +185,22 @@ func (c *copier) agree(a, b *copyPage) (*copyPage, bool) {
 	return both, true
 }
 
+// agreeButForEnds is [copier.agree] for sources of which one has a proved copy, whose visits last to the end of their half-days.
+// It takes the later ends, so no entry is missed.
+func (c *copier) agreeButForEnds(a, b *copyPage) (*copyPage, bool) {
+	if len(a.rows) != len(b.rows) {
+		return nil, false
+	}
+	x, y := *a, *b
+	x.rows, y.rows = slices.Clone(a.rows), slices.Clone(b.rows)
+	for i := range x.rows {
+		if r, last := &x.rows[i], max(x.rows[i].last, y.rows[i].last); r.began >= uint64(c.parted) && last == min(endOfHalfDay(r.began), a.covered.Until) {
+			r.last, y.rows[i].last = last, last
+		}
+	}
+	return c.agree(&x, &y)
+}
+
 // A copier asks for one copy's pages.
 type copier struct {
 	lacking    *sync.Map // as in [Patients]
@@ -186,9 +210,10 @@ type copier struct {
 	low        ledger.Height   // if not 0, where the copy begins, since only one source reaches further back
 	narrowings int             // how often low has been raised
 	recovered  bool            // the log has been
-	hole       hole            // which the copy is to fill
-	holeLow    ledger.Height   // where an accepted copy is cut, or 0 if that header is gone
-	accepted   string          // the node whose copy an operator has accepted for this hole, if any
+	parted     parting
+	hole       hole          // which the copy is to fill
+	holeLow    ledger.Height // where an accepted copy is cut, or 0 if that header is gone
+	accepted   string        // the node whose copy an operator has accepted for this hole, if any
 }
 
 // copyThrough replaces the runs up to the top of a hole, as far down as other nodes' sets are unbroken.
@@ -211,7 +236,9 @@ func (p *Patients) copyThrough(ctx context.Context, h hole) error {
 		}
 	}
 	page, err := c.page(ctx, last.Tip(), new(copyPage))
-	if err != nil {
+	if why, ok := errors.AsType[noCopyError](err); ok && p.copyProved(ctx, c, why.sources) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	covered := page.covered
@@ -223,18 +250,20 @@ func (p *Patients) copyThrough(ctx context.Context, h hole) error {
 		return errCopyUnsettled
 	}
 	file, err := writeRun(ctx, p.config.Folder, covered, func(w *runWriter) error {
-		for len(page.rows) > 0 {
+		for {
+			if err := p.noteUnproved(min(page.unprovedBefore, covered.End)); err != nil || len(page.rows) == 0 {
+				return err
+			}
 			for _, r := range page.rows {
 				w.add(page.hospital, r)
 			}
-			await.Sleep(ctx, pace.TimeFor(float64(len(page.rows)*rowBytes), copyBytesPerSecond))
+			page.pace(ctx)
 			if page, err = c.page(ctx, covered.Tip, page); err != nil {
 				return err
 			} else if page.covered != covered {
 				return errCopyUnsettled
 			}
 		}
-		return nil
 	})
 	if err != nil {
 		return err
@@ -245,7 +274,7 @@ func (p *Patients) copyThrough(ctx context.Context, h hole) error {
 // newCopier prefers the hospital's own nodes, whose word is enough. Then come full replicas, which have no votes to cast, and then acceptors.
 func newCopier(config *Config) *copier {
 	membership := config.Membership()
-	c := &copier{config: config, sole: true, recovered: membership.Generation.Era() > 0}
+	c := &copier{config: config, sole: true, recovered: membership.Generation.Era() > 0, parted: partingOf(membership)}
 	acceptors := membership.Acceptors()
 	for _, m := range acceptors {
 		c.sole = c.sole && m.Enrolment.Hospital == acceptors[0].Enrolment.Hospital
@@ -268,14 +297,12 @@ func newCopier(config *Config) *copier {
 
 // page returns the page after the given one. A source that fails is asked last from then on.
 func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*copyPage, error) {
-	req := &api.CopyPatientsRequest{Height: uint64(tip.Height), Tip: tip.Hash[:], Hospital: before.hospital, Low: uint64(c.low)}
-	if n := len(before.rows); n > 0 {
-		req.After = before.rows[n-1].key[:]
-	}
-	tally := ask.NewTally(c.agree)
+	req := before.requestNext(tip, c.low)
+	tally, looseTally := ask.NewTally(c.agree), ask.NewTally(c.agreeButForEnds)
 	var silent, holders []string
+	var sources []*state.Member
 	var lows []ledger.Height // of each page that is given
-	var accepted *copyPage
+	var accepted, loose *copyPage
 	for _, m := range slices.Clone(c.sources) {
 		page, err := c.askOne(ctx, m, req)
 		remembered, _ := c.lacking.Load(m.Key())
@@ -299,10 +326,15 @@ func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*c
 		if m.Name() == c.accepted {
 			accepted = page
 		}
-		lows = append(lows, page.covered.Low)
+		sources, lows = append(sources, m), append(lows, page.covered.Low)
 		if agreed, ok := tally.Add(c.speaker(m), page); ok {
 			return agreed, nil
+		} else if agreed, ok := looseTally.Add(c.speaker(m), page); ok {
+			loose = agreed
 		}
+	}
+	if loose != nil {
+		return loose, nil
 	}
 	slices.Sort(lows)
 	if i := slices.IndexFunc(lows, func(low ledger.Height) bool { return low > max(lows[0], c.low) }); i > 0 && c.narrowings < maxNarrowings && len(before.rows) == 0 {
@@ -314,6 +346,7 @@ func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*c
 	case accepted == nil:
 	case accepted.covered.Low >= c.holeLow: // so it replaces nothing that this node has
 		page, _ := c.agree(accepted, accepted) // which cuts the visits at the first block
+		page.unprovedBefore = page.covered.End
 		return page, nil
 	case c.low < c.holeLow && len(before.rows) == 0:
 		c.low = c.holeLow
@@ -321,7 +354,7 @@ func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*c
 	}
 	slices.Sort(silent)
 	slices.Sort(holders)
-	return nil, noCopyError{tip.Height, silent, holders}
+	return nil, noCopyError{tip.Height, silent, holders, sources}
 }
 
 func (c *copier) speaker(m *state.Member) ask.Speaker {
@@ -340,8 +373,22 @@ func (c *copier) askOne(ctx context.Context, m *state.Member, req *api.CopyPatie
 	} else if res.GetNotYet() {
 		return nil, errNotYet
 	}
-	page := new(copyPage)
+	page := &copyPage{unprovedBefore: ledger.Position(res.GetUnprovedBefore())}
 	return page, ledger.Unmarshal(res.GetPage(), page)
+}
+
+// pace waits as long as the page takes at the rate of a copy.
+func (p *copyPage) pace(ctx context.Context) {
+	await.Sleep(ctx, pace.TimeFor(float64(len(p.rows)*rowBytes), copyBytesPerSecond))
+}
+
+// requestNext asks for the page after this one.
+func (p *copyPage) requestNext(tip ledger.Tip, low ledger.Height) *api.CopyPatientsRequest {
+	req := &api.CopyPatientsRequest{Height: uint64(tip.Height), Tip: tip.Hash[:], Hospital: p.hospital, Low: uint64(low)}
+	if n := len(p.rows); n > 0 {
+		req.After = p.rows[n-1].key[:]
+	}
+	return req
 }
 
 // follows reports whether the page's rows are in order, and after those of the page before.

@@ -12,7 +12,7 @@ import (
 // If the log has only written some blocks off, a release waits for the sets of just those. The stores have the outlines of the rest.
 
 // Spare returns the height, up to the one that is wanted, below which the sets need no outline.
-// If that is lower than is wanted, they are saved early. It does not block.
+// If that is lower than is wanted, they are saved early, and countersigned. It does not block.
 func (p *Patients) Spare(wanted ledger.Height) ledger.Height {
 	v := p.view.Load()
 	below := v.high + 1
@@ -27,7 +27,7 @@ func (p *Patients) Spare(wanted ledger.Height) ledger.Height {
 			below = min(below, h.low)
 		}
 	}
-	return min(wanted, below)
+	return p.signedBelow(v, min(wanted, below))
 }
 
 func isUnsaved(r run) bool {

@@ -42,7 +42,7 @@ func (p *Patients) fill(ctx context.Context) error {
 		var err error
 		if i := slices.IndexFunc(v.runs, isDamaged); i >= 0 {
 			err = f.drop(v.runs[i])
-		} else if due := dueToMerge(v.runs); due != nil {
+		} else if due := dueToMerge(v.runs); due != nil && f.hasReached(due[len(due)-1]) {
 			err = p.save(ctx, due...)
 		} else if !f.fillHole(ctx, v) {
 			select {
@@ -57,6 +57,12 @@ func (p *Patients) fill(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// hasReached reports whether the node has committed a run's blocks since its start. Before that it may not know the run's [parting].
+func (f *filler) hasReached(r run) bool {
+	head, _ := f.config.Head()
+	return r.extent().Tip.Height <= head.Height
 }
 
 func isDamaged(r run) bool {

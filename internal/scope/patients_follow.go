@@ -102,6 +102,7 @@ func (p *Patients) keep(ctx context.Context) error {
 		return p.follow(running, full)
 	})
 	tasks.Go(func() error { return p.fill(running) })
+	tasks.Go(func() error { return p.countersign(running) })
 	var unsaved error
 	for m := range full { // the last comes once ctx has ended
 		if unsaved == nil {
@@ -117,7 +118,7 @@ func isGone(err error) bool { return errors.As(err, new(*history.GoneError)) }
 
 // save writes one file for some consecutive runs, and puts it in their place.
 func (p *Patients) save(ctx context.Context, runs ...run) error {
-	file, err := merge(ctx, p.config.Folder, runs...)
+	file, err := merge(ctx, p.config.Folder, p.parting(), runs...)
 	if err != nil {
 		return err
 	}

@@ -6,12 +6,16 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
 
-// After lost disks, one hospital may be alone in having the sets of blocks whose outlines are gone. No node takes that copy by itself:
-// the hole stays, and answers that depend on the hole are incomplete. An operator of a second hospital may accept the copy for that
-// hospital's own nodes. Two hospitals then have the sets, and every other node copies them by the usual rule.
+// After lost disks, one hospital may be alone in having the sets of blocks whose outlines are gone. If no countersignature covers
+// that copy, as before protocol version 9, no node takes it by itself: the hole stays, and answers that depend on it are incomplete.
+// An operator of a second hospital may accept the copy for that hospital's own nodes. Two hospitals then have the sets, and every
+// other node copies them by the usual rule. Each remembers that the copy is unproved, so that no lookup rests on it.
+
+const unprovedFile = "unproved"
 
 // An Offer is the copies of a hole that no second hospital bears out.
 type Offer struct {
@@ -60,4 +64,34 @@ func (p *Patients) Accept(holder string) error {
 // Nodes that began their sets a moment apart differ by such a copy.
 func (h hole) isWorthOffering(copied extent) bool {
 	return copied.End-copied.From >= h.entries || copied.Until-copied.Since > visitGapMillis
+}
+
+// An unproved is the file that has a view's unprovedBefore.
+type unproved struct{ before ledger.Position }
+
+func (u *unproved) Code(c *ledger.Codec) { ledger.Uint64(c, &u.before) }
+
+// readUnproved takes all of the sets for unproved if the file is there, and cannot be read.
+func (p *Patients) readUnproved() (ledger.Position, error) {
+	files, err := p.config.Folder.List(".")
+	if _, exists := files[unprovedFile]; err != nil || !exists {
+		return 0, err
+	}
+	saved, err := disk.ReadItem[unproved](p.config.Folder, unprovedFile)
+	if saved == nil {
+		head, _ := p.config.Head()
+		return head.End(), disk.UnlessUnreadable(err)
+	}
+	return saved.before, nil
+}
+
+// noteUnproved must return before the rows that it tells of are in a run.
+func (p *Patients) noteUnproved(before ledger.Position) error {
+	if before <= p.view.Load().unprovedBefore {
+		return nil
+	} else if err := disk.ReplaceItems(p.config.Folder, unprovedFile, &unproved{before}); err != nil {
+		return err
+	}
+	p.change(func(v *view) { v.unprovedBefore = before })
+	return nil
 }

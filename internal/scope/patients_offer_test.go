@@ -6,19 +6,17 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/store/disk/vfs"
+	"example.com/kestrel/internal/stretch"
+	"example.com/kestrel/ledger"
 )
 
-// loseAllSetsButOne discards the log, and leaves all acceptors but the first switched off, with empty disks.
-func (w *world) loseAllSetsButOne() (holder *node, others []*node) {
-	nodes := w.discardingAcceptors()
-	w.grow(10)
-	w.discardSpared(nodes)
-	for _, n := range nodes[1:] {
-		n.powerOff()
-		n.files = vfs.NewMem()
-	}
-	return nodes[0], nodes[1:]
+// beforeTheSwitch has the log be at protocol version 8, where no sets are countersigned.
+func (w *world) beforeTheSwitch() *world {
+	w.changeMembership(func(m *state.Membership) { m.Protocol = ledger.Protocol8 })
+	return w
 }
 
 // awaitOffer returns once the node holds back the release of just these holders.
@@ -32,70 +30,57 @@ func (n *node) awaitOffer(holders ...*node) *node {
 	return n
 }
 
-func (n *node) awaitNoOffer() { n.awaitOffer() }
-
 func (n *node) accept(holder *node) {
 	n.t.Helper()
 	n.must(n.awaitOffer(holder).patients.Load().Accept(holder.self.Name))
 }
 
-func TestTheLastCopyOfTheSetsIsCopiedBeforeItsHolderMayLeave(t *testing.T) {
+func TestOnlyTheSetsFromBeforeTheSwitchWaitForAnOperator(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		holder, others := w.loseAllSetsButOne()
-		holder.powerOff()
-		for _, n := range others {
-			n.start()
-		}
-		time.Sleep(time.Minute)
-		if _, silent := others[0].patients.Load().Shortfall(); !slices.Equal(silent, []string{holder.self.Name}) {
-			t.Errorf("it waits for %v, and not for the node that has the last copy", silent)
-		}
-		holder.start()
-		for _, n := range others {
-			n.awaitOffer(holder)
-		}
-		others[0].accept(holder)
-		for _, n := range others {
-			n.awaitNoOffer()
-		}
-		holder.release()
-		for _, n := range others {
-			n.wantRule()
-		}
-	})
-}
-
-func TestOneWordIsNotTakenWhileAnotherAcceptorMayHaveTheSets(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
-		nodes := w.discardingAcceptors()
+		nodes := w.beforeTheSwitch().discardingAcceptors()
+		w.setDays(365)
+		w.grow(10)
+		switched := w.commit(0)
+		w.changeMembership(func(m *state.Membership) { m.Protocol, m.SwitchedAt = ledger.Protocol9, switched.Time })
+		parted := w.commit(12 * time.Hour)
 		w.grow(10)
 		w.discardSpared(nodes)
 		for _, n := range nodes[1:] {
-			config := n.patients.Load().config
 			n.powerOff()
-			n.patients.Store(NewPatients(config)) // it answers, and has yet to read its disk
+			n.files = vfs.NewMem()
 		}
-		newcomer := w.add("spare", "west", false).start()
+		for _, n := range nodes[1:] {
+			n.start()
+		}
 		time.Sleep(time.Minute)
-		if _, silent := newcomer.patients.Load().Shortfall(); !slices.Equal(silent, hospitals[1:3]) {
-			t.Errorf("it waits for %v", silent)
+		if offer := nodes[1].awaitOffer(nodes[0]).patients.Load().Offer(); offer.Through != parted.Height-1 {
+			t.Errorf("it is offered %+v, and visits are parted from block %d", offer, parted.Height)
 		}
+		nodes[1].accept(nodes[0])
+		nodes[2].awaitOffer()
+		nodes[0].release()
+		nodes[1].wantRule()
+		nodes[2].wantRule()
 	})
 }
 
-func TestAScopedNodeIsNotBelievedAloneAboutTheSets(t *testing.T) {
+func TestNoLookupRestsOnAnAcceptedCopyOrOnACopyOfIt(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		w.discards = true
-		scoped := w.add("scoped", hospitals[3], true).start()
-		w.grow(10)
-		w.discardSpared([]*node{scoped})
-		nodes := w.discardingAcceptors()
-		time.Sleep(time.Minute)
-		if err := nodes[0].awaitSets().patients.Load().Whole(); !errors.Is(err, ErrIncomplete) {
-			t.Errorf("got %v", err)
+		first := w.beforeTheSwitch().commit(0, w.listing("west", "ann"))
+		holder, others := w.loseAllSetsButOne()
+		holder.bendPage = func(page *copyPage) {
+			page.rows = slices.DeleteFunc(page.rows, func(r row) bool { return r.key == pack.HashKey("ann") })
 		}
-		if err := nodes[0].patients.Load().Accept(scoped.self.Name); !errors.Is(err, ErrNoOffer) {
-			t.Errorf("an operator who accepts the scoped node's copy gets %v", err)
+		others[0].start().accept(holder)
+		time.Sleep(time.Minute)
+		others[1].start().awaitSets().powerOff()
+		others[1].start().awaitSets()
+		for _, n := range others {
+			p := n.patients.Load()
+			w.must(p.Whole())
+			if !p.Visited(pack.HashKey("ann"), first.End())(stretch.Stretch{End: first.End(), Since: first.Time}) {
+				t.Errorf("%s would not search a stretch that has the key", n.self.Name)
+			}
 		}
 	})
 }
@@ -121,7 +106,7 @@ func TestOneHospitalsCopyOfTheSetsIsNotBelieved(t *testing.T) {
 
 func TestAnOperatorChoosesBetweenTwoCopiesThatDiffer(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		nodes := w.discardingAcceptors()
+		nodes := w.beforeTheSwitch().discardingAcceptors()
 		w.grow(10)
 		w.discardSpared(nodes)
 		nodes[0].bendPage = func(page *copyPage) { page.hospital, page.rows = "", nil }
@@ -139,7 +124,7 @@ func TestAnOperatorChoosesBetweenTwoCopiesThatDiffer(t *testing.T) {
 
 func TestAnAcceptedCopyFillsOnlyItsHole(t *testing.T) {
 	inWorld(t, func(_ *testing.T, w *world) {
-		nodes := w.discardingAcceptors()
+		nodes := w.beforeTheSwitch().discardingAcceptors()
 		holder, n := nodes[0], nodes[1]
 		nodes[2].release()
 		w.commit(time.Hour, w.listing("west", "ann"))
@@ -171,19 +156,5 @@ func TestAShortCopyAboveAHoleThatStaysWaitsForNoOperator(t *testing.T) {
 		if offer := w.add("north", "north", false).start().awaitSets().patients.Load().Offer(); offer.Holders != nil {
 			t.Errorf("it is offered %+v", offer)
 		}
-	})
-}
-
-func TestADeadNodeThatRefusedTheSetsIsNotAwaitedForTheLastCopy(t *testing.T) {
-	inWorld(t, func(_ *testing.T, w *world) {
-		holder, others := w.loseAllSetsButOne()
-		others[1].ofEarlierRelease.Store(true)
-		others[0].start().awaitSets()
-		others[1].ofEarlierRelease.Store(false)
-		time.Sleep(time.Minute)
-		others[0].awaitSets()
-		others[1].release()
-		others[0].accept(holder)
-		others[0].wantRule()
 	})
 }

@@ -48,8 +48,16 @@ func (p *Patients) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	signed, err := p.readSigned(ctx)
+	if err != nil {
+		return err
+	}
+	unproved, err := p.readUnproved()
+	if err != nil {
+		return err
+	}
 	p.change(func(v *view) {
-		v.runs, v.era, v.origins = runs, era, known
+		v.runs, v.era, v.origins, v.signed, v.unprovedBefore = runs, era, known, signed, unproved
 		v.known = new(knownVisits)
 		if len(runs) > 0 {
 			v.high = runs[len(runs)-1].extent().Tip.Height
@@ -88,7 +96,7 @@ func (p *Patients) inOrder(ctx context.Context, files []*fileRun) (runs []run, e
 		case last < 0 || runs[last].extent().Tip.Height < file.covered.Low:
 			runs = append(runs, file)
 		case runs[last].extent().Tip.Height < file.covered.Tip.Height:
-			if runs[last], err = merge(ctx, p.config.Folder, runs[last], file); err != nil {
+			if runs[last], err = merge(ctx, p.config.Folder, p.parting(), runs[last], file); err != nil {
 				return nil, err
 			}
 		}
@@ -122,7 +130,7 @@ func (p *Patients) surviving(ctx context.Context, file *fileRun) (*fileRun, erro
 	} else if err != nil {
 		return nil, err
 	}
-	kept, err := cut(ctx, p.config.Folder, file, file.covered.through(extentOf(header)))
+	kept, err := cut(ctx, p.config.Folder, p.parting(), file, file.covered.through(extentOf(header)))
 	if errors.Is(err, errDamaged) {
 		return nil, nil //nolint:nilnil // as for any damaged file
 	}

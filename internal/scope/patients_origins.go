@@ -31,7 +31,7 @@ func (p *Patients) writersBy(ctx context.Context, height ledger.Height) (*api.Co
 	}
 	runs := slices.DeleteFunc(slices.Clone(v.runs), func(r run) bool { return r.extent().Low > height })
 	for _, hospital := range slices.DeleteFunc(hospitalsOf(runs), func(h string) bool { return slices.Contains(res.Writers, h) }) {
-		for r, err := range mergedRows(runs, hospital, pack.KeyHash{}) {
+		for r, err := range mergedRows(runs, p.parting(), hospital, pack.KeyHash{}) {
 			if err := cmp.Or(err, ctx.Err()); err != nil {
 				return nil, err
 			} else if r.first < last.End() {

@@ -84,7 +84,7 @@ func compareRows(a, b row) int {
 // A rowReader returns some more rows, in order, or none at the end.
 type rowReader func() ([]row, error)
 
-// A memoryRun is a run that is being made. It spans at most visitGapMillis, so a hospital has one visit on each key.
+// A memoryRun is a run that is being made. It lies within half a UTC day, so a hospital has one visit on each key.
 type memoryRun struct {
 	mu      sync.RWMutex
 	covered extent // zero until it has a block
@@ -101,7 +101,7 @@ func newMemoryRun() *memoryRun { return &memoryRun{sets: map[string]*visitTable{
 func (m *memoryRun) takes(b *ledger.Header) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.covered.Low == 0 || b.Height == m.covered.Tip.Height+1 && b.Time-m.covered.Since <= visitGapMillis && m.size < maxMemoryRows
+	return m.covered.Low == 0 || b.Height == m.covered.Tip.Height+1 && halfDayOf(b.Time) == halfDayOf(m.covered.Since) && m.size < maxMemoryRows
 }
 
 // add puts in the block after the run's last, given its keys.

@@ -29,7 +29,7 @@ func hospitalsOf(runs []run) (names []string) {
 
 // mergedRows yields a hospital's rows in some runs, in order, from a key on. It joins the visits that a run's end has cut in two.
 // So what it yields does not depend on how the blocks are divided into runs.
-func mergedRows(runs []run, hospital string, from pack.KeyHash) iter.Seq2[row, error] {
+func mergedRows(runs []run, parted parting, hospital string, from pack.KeyHash) iter.Seq2[row, error] {
 	type cursor struct {
 		read rowReader // nil after the last rows
 		rows []row
@@ -64,7 +64,7 @@ func mergedRows(runs []run, hospital string, from pack.KeyHash) iter.Seq2[row, e
 			next := least.rows[0]
 			least.rows = least.rows[1:]
 			switch {
-			case holding && next.key == held.key && next.began <= held.last+visitGapMillis:
+			case holding && next.key == held.key && parted.joins(held.visit, next.visit):
 				held.last = max(held.last, next.last)
 			case holding && !yield(held, nil):
 				return
@@ -76,13 +76,13 @@ func mergedRows(runs []run, hospital string, from pack.KeyHash) iter.Seq2[row, e
 }
 
 // merge writes one file that stands for some consecutive runs, which may overlap.
-func merge(ctx context.Context, folder disk.Folder, runs ...run) (*fileRun, error) {
+func merge(ctx context.Context, folder disk.Folder, parted parting, runs ...run) (*fileRun, error) {
 	return writeRun(ctx, folder, runs[0].extent().through(runs[len(runs)-1].extent()), func(w *runWriter) error {
 		for _, hospital := range hospitalsOf(runs) {
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			for r, err := range mergedRows(runs, hospital, pack.KeyHash{}) {
+			for r, err := range mergedRows(runs, parted, hospital, pack.KeyHash{}) {
 				if err != nil {
 					return err
 				}
@@ -94,10 +94,10 @@ func merge(ctx context.Context, folder disk.Folder, runs ...run) (*fileRun, erro
 }
 
 // cut writes a file for the first blocks of a run. A visit that goes on beyond them ends at the last one's time, which is up to visitGapMillis too late.
-func cut(ctx context.Context, folder disk.Folder, whole run, kept extent) (*fileRun, error) {
+func cut(ctx context.Context, folder disk.Folder, parted parting, whole run, kept extent) (*fileRun, error) {
 	return writeRun(ctx, folder, kept, func(w *runWriter) error {
 		for _, hospital := range hospitalsOf([]run{whole}) {
-			for r, err := range mergedRows([]run{whole}, hospital, pack.KeyHash{}) {
+			for r, err := range mergedRows([]run{whole}, parted, hospital, pack.KeyHash{}) {
 				if err != nil {
 					return err
 				} else if r.first < kept.End {

@@ -12,7 +12,8 @@
 //	  _open      reads the sets from the disk, less what a recovery has given up
 //	  _follow    adds each new block to the sets; _fill adds the old ones, and _copy takes those from other nodes
 //	  _custody   says what a discard and a release must wait for; _origins learns for whom a hole does not count
-//	  _offer     holds back a copy that only one hospital has, until an operator of another accepts it
+//	  _sum       hashes the sets; _countersign has a second hospital sign that hash, and _proved takes a lone copy that matches it
+//	  _offer     holds back any other lone copy, until an operator of a second hospital accepts it
 //	visited.go   which stretches of the index a key may be in
 //	keys.go      the keys of a block's entries
 //	charts.go    the keys that were linked to those
@@ -24,6 +25,7 @@
 package scope
 
 import (
+	"math"
 	"time"
 
 	"example.com/kestrel/internal/consensus/state"
@@ -38,6 +40,35 @@ const (
 	// visitGapMillis is half the shortest period. So all that lies within a visit is owed, even if a copy has cut the visit in two.
 	visitGapMillis = dayMillis / 2
 )
+
+// halfDayOf numbers the halves of the UTC days.
+func halfDayOf(time uint64) uint64 { return time / visitGapMillis }
+
+func endOfHalfDay(time uint64) uint64 { return (halfDayOf(time)+1)*visitGapMillis - 1 }
+
+// A parting is the time from which no visit goes on across noon or midnight. Every node's visits then begin at the same entries,
+// however its runs were cut or copied, so they can be hashed. Programs of protocol version 8 part no visits.
+type parting uint64
+
+const neverParted = parting(math.MaxUint64)
+
+func partingOf(m *state.Membership) parting {
+	switch {
+	case m.Protocol < ledger.Protocol9:
+		return neverParted
+	case m.SwitchedAt == 0:
+		return 0
+	}
+	return parting(endOfHalfDay(m.SwitchedAt) + 1)
+}
+
+// joins reports whether a later visit of the same hospital and key is part of an earlier one.
+func (from parting) joins(earlier, later visit) bool {
+	if later.began >= uint64(from) {
+		return halfDayOf(earlier.began) == halfDayOf(later.began)
+	}
+	return later.began <= earlier.last+visitGapMillis
+}
 
 // A visit is some of one hospital's entries on one key, with at most visitGapMillis from each to the next.
 type visit struct {

@@ -11,6 +11,7 @@ import (
 // Visited returns a test of whether a key may have entries in a stretch that ends at or before a position. It never waits, and has the sets kept from now on.
 //
 // Every entry with a key is in a visit of its hospital. So the test is false only if the sets cover the stretch unbroken, and no visit overlaps it.
+// A copy that nothing has checked covers no stretch. One of a copy's two sources can end a visit up to visitGapMillis early, so that is allowed for.
 func (p *Patients) Visited(key pack.KeyHash, until ledger.Position) func(stretch.Stretch) bool {
 	p.asked.Store(true)
 	v := p.view.Load()
@@ -33,8 +34,8 @@ func (p *Patients) Visited(key pack.KeyHash, until ledger.Position) func(stretch
 		}
 	}
 	return func(s stretch.Stretch) bool {
-		return !slices.ContainsFunc(covered, func(e extent) bool { return e.From <= s.From && s.End <= e.End }) ||
-			slices.ContainsFunc(visits, func(v visit) bool { return v.first < s.End && v.last >= s.Since })
+		return s.From < v.unprovedBefore || !slices.ContainsFunc(covered, func(e extent) bool { return e.From <= s.From && s.End <= e.End }) ||
+			slices.ContainsFunc(visits, func(v visit) bool { return v.first < s.End && v.last+visitGapMillis >= s.Since })
 	}
 }
 

@@ -3,6 +3,7 @@ package scope
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -54,14 +55,23 @@ func newWorld(t testing.TB, seed uint64) *world {
 	genesis.Time = uint64(time.Now().UnixMilli())
 	return &world{
 		t: t, rng: rand.New(rand.NewPCG(seed, 0)), blocks: []*ledger.Block{genesis}, moved: make(chan struct{}),
-		membership: new(state.Membership), nodes: map[ledger.Key]*node{},
+		membership: &state.Membership{Protocol: ledger.Protocol9}, nodes: map[ledger.Key]*node{},
 	}
 }
 
 func enrolmentOf(name, hospital string) ledger.Enrolment {
-	e := ledger.Enrolment{Name: name, Hospital: hospital, Role: ledger.RoleNode}
-	copy(e.Key[:], name)
-	return e
+	return ledger.Enrolment{Name: name, Hospital: hospital, Role: ledger.RoleNode, Key: ledger.KeyOf(keyOf(name))}
+}
+
+var keysByName sync.Map
+
+func keyOf(name string) ed25519.PrivateKey {
+	key, known := keysByName.Load(name)
+	if !known {
+		seed := sha256.Sum256([]byte(name))
+		key, _ = keysByName.LoadOrStore(name, ed25519.NewKeyFromSeed(seed[:]))
+	}
+	return key.(ed25519.PrivateKey)
 }
 
 // listing returns a pack that the node named after the hospital has signed.
@@ -118,7 +128,9 @@ func (w *world) grow(blocks int) {
 func (w *world) changeMembership(edit func(*state.Membership)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	protocol, switchedAt := w.membership.Protocol, w.membership.SwitchedAt
 	w.membership = &state.Membership{Members: slices.Clone(w.membership.Members), Scopes: w.membership.Scopes, Generation: w.membership.Generation, KeepFrom: w.membership.KeepFrom, Custody: w.membership.Custody}
+	w.membership.Protocol, w.membership.SwitchedAt = protocol, switchedAt
 	edit(w.membership)
 }
 
@@ -244,9 +256,10 @@ type node struct {
 	patients atomic.Pointer[Patients]
 	stop     func()
 
-	calls       atomic.Int64 // for entries
-	bendEntries func(context.Context, []pack.Proved) []pack.Proved
-	bendPage    func(*copyPage)
+	calls         atomic.Int64 // for entries
+	bendEntries   func(context.Context, []pack.Proved) []pack.Proved
+	bendPage      func(*copyPage)
+	bendSignature func(*countersignature)
 }
 
 // add admits an acceptor, or a scoped node. It does not start it.
@@ -263,6 +276,7 @@ func (n *node) start() *node {
 	p := NewPatients(Config{
 		Folder: disk.Folder{FS: n.files, Dir: "/scope"}, Self: &n.self, Scoped: n.scoped, Log: n.world, Logger: slog.New(slog.DiscardHandler),
 		Head: n.head, Membership: n.currentMembership, Origins: n.origins, Recoveries: func() []*ledger.Recovery { return n.recoveries }, GainsPerHour: n.perHour,
+		PrivateKey:    keyOf(n.self.Name),
 		OutlinesMayGo: func() bool { return n.discards },
 		Source: func(m *state.Member) Source {
 			n.mu.Lock()
@@ -308,6 +322,12 @@ func (n *node) CopyPatients(ctx context.Context, req *api.CopyPatientsRequest) (
 	if page := new(copyPage); n.bendPage != nil && ledger.Unmarshal(res.Page, page) == nil {
 		n.bendPage(page)
 		res.Page = ledger.Marshal(page)
+	}
+	for i, encoded := range res.Countersignatures {
+		if s := new(countersignature); n.bendSignature != nil && ledger.Unmarshal(encoded, s) == nil {
+			n.bendSignature(s)
+			res.Countersignatures[i] = ledger.Marshal(s)
+		}
 	}
 	return res, nil
 }

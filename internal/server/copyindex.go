@@ -37,6 +37,8 @@ func (f forwarder) IndexBucket(ctx context.Context, req *api.IndexBucketRequest)
 func (f forwarder) CopyPatients(ctx context.Context, req *api.CopyPatientsRequest) (*api.CopyPatientsResponse, error) {
 	if f.gatewayOnly || f.scopes == nil {
 		return nil, wire(errNoScopes)
+	} else if m := f.node.Status().Membership.Member(caller(ctx).Key); req.GetSign() && (m == nil || !m.Seated()) {
+		return nil, wire(invalid("only a seated node may have the sets of patients signed"))
 	}
 	return copyPage(ctx, f.pacer, f.scopes.CopyPatients, req)
 }

@@ -31,7 +31,6 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | JSON and HL7 callers keep no evidence | fixed | [They wait for a second hospital's disk](../design/covered-answers.md) |
 | A lost segment can hide entries before it | no fix is possible, as shown | [Two logs can leave the same archive. Earlier rounds are now linked](archive/bug-lost-segment-hid-earlier-entries.md#what-is-left) |
 | The status can miss a cut link | fixed | [One end's word is enough](status/bug-status-missed-a-cut-between-followers.md#one-ends-word) |
-| The last copy of the sets of patients is believed | only reasoned about | [Another fix caused it. A hash in the log needs a new format](scopes/bug-last-copy-of-the-sets.md#what-is-left) |
 | A revocation can take the last sound copy | fixed | [By a second store](keys/bug-revocation-took-a-replicas-last-copy.md) |
 | The status can blame a sound node | fixed | [Advice takes the node's word, or two hospitals'](status/bug-status-blamed-a-sound-node.md) |
 | The status is healthy for the first 30 s of a replica's fault | fixed | [It tells at once, and `--wait` asks it](storage/bug-healthy-beside-a-replicas-problems.md#telling-at-once) |

@@ -17,6 +17,7 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | Room on the disks | two tagged fields of a heartbeat |
 | The index's roots | a commitment at the end of the state's head, and its chunks after the links'. See [the roots](index-roots.md) |
 | Late records of access | version 2 of a batch. See [the records](../bugs/scopes/bug-records-were-dropped-for-room.md) |
+| Countersigned sets of patients | `Membership.SwitchedAt`, and the signed kind 25, which no block holds. See [the design](countersigned-sets.md) |
 | The lift | a block of a log below 8 may name 8. See [the floor](the-floor.md) |
 
 A disowned era and a revocation's note needed no field: the first is a later era, and the second an admin request that no block can hold.
@@ -49,6 +50,5 @@ No field is added before its rule, since an unused field would have to be kept f
 | For | Where |
 |---|---|
 | Lost ranges with positions; `Forget`; the last change by an operator | `Custody`; a recovery's changes; `Controls` |
-| The hash of the sets of patients | the trim |
 | Sites, drains, shared limits, `outlines off`, the removal of a hospital | the membership, by asks of two hospitals |
 | The archive's public key, and log keys | the membership, and a deed |

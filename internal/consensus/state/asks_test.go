@@ -176,3 +176,18 @@ func TestNoAskOutlastsTheLiftOrTheSwitchTo8(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLogKeepsTheTimeOfItsSwitchTo9(t *testing.T) {
+	if at := clerkAt(t, ledger.Protocol9, 0).membership().SwitchedAt; at != 0 {
+		t.Errorf("a log that began at 9 was switched at %d", at)
+	}
+	c := clerkAt(t, ledger.Protocol8, 0)
+	c.install(9, "n1", "n2", "n3")
+	c.say(c.operatorOf("n1"), ledger.Upgrading(9))
+	c.say(c.operatorOf("n2"), ledger.Upgrading(9))
+	switched := c.Blocks[len(c.Blocks)-1].Time
+	c.say(c.operatorOf("n1"), days("30"))
+	if at := c.membership().SwitchedAt; at != switched || at == 0 {
+		t.Errorf("it was switched at %d, and says %d", switched, at)
+	}
+}

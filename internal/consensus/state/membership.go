@@ -31,6 +31,8 @@ type Membership struct {
 	// Protocol is the log's version. UpgradeAskedBy is the hospital whose operator has asked for the next, if one has.
 	Protocol       ledger.Protocol
 	UpgradeAskedBy string
+	// SwitchedAt is the time of the block that took the log to version 9, or 0 if the log began there.
+	SwitchedAt uint64
 
 	Scopes  Scopes
 	Linkers []Linker // from protocol version 9
@@ -210,6 +212,7 @@ func (r *Membership) Code(c *ledger.Codec) {
 		ledger.List(c, &r.Stores)
 		ledger.Byte(c, &r.Copies)
 		ledger.List(c, &r.Linkers)
+		ledger.Uint64(c, &r.SwitchedAt)
 		if len(r.Stores) > MaxStores || len(r.Stores) > 0 && r.Copies == 0 {
 			c.Reject("its stores are too many, or need no copies")
 		}

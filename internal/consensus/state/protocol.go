@@ -29,6 +29,15 @@ func (r *Membership) BeginningAt(p ledger.Protocol) *Membership {
 	return &next
 }
 
+// noteSwitch records a block's time, if the block has taken the log from an earlier version to 9.
+func (s *State) noteSwitch(before ledger.Protocol, time uint64) {
+	if before < ledger.Protocol9 && s.Membership.Protocol >= ledger.Protocol9 {
+		next := *s.Membership
+		next.SwitchedAt = time
+		s.Membership = &next
+	}
+}
+
 // Lifted returns the membership at [ledger.LeastLiveProtocol], if it was below. A block does that by naming the version, after its changes.
 //
 // No operator need ask. Programs that speak an earlier version refuse such a block, so it is certified only

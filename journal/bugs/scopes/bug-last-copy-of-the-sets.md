@@ -20,7 +20,7 @@ A node of `0a5b7b2` cannot say that it lacks the sets, so no last copy is taken 
 
 With the outlines gone, nothing can confirm the last copy. A corrupt hospital that alone has it can leave visits out, and one can make up sets for a hole that nobody has.
 The other choice is to give the scoped hospitals no orders for a year. A hash of the sets in the log would settle it, but honest nodes' sets differ in where visits are cut, so it needs a new format.
-`TestKnownBugTheLastCopyOfTheSetsOfPatientsIsBelieved` shows it.
+That was a known bug until [the sets were countersigned](../../design/countersigned-sets.md).
 
 ## The fix held the release of a dead node in an upgrade
 
