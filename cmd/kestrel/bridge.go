@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -14,6 +13,8 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/consumer"
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/dial"
 	"example.com/kestrel/internal/hl7"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
@@ -162,10 +163,6 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 		group.Go(func() error { return f.in.Serve(ctx, listener) })
 	}
 	if f.deliver != "" {
-		dial := new(net.Dialer).DialContext
-		if secure != nil {
-			dial = (&tls.Dialer{Config: secure}).DialContext
-		}
 		f.out.Client = c
 		f.out.Logger = logger
 		f.out.Metrics = metrics
@@ -173,7 +170,12 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 		f.out.AllowTraining = f.in.AllowTraining
 		f.out.Authority, f.out.IdentifierType = f.in.Authority, f.in.IdentifierType
 		f.out.ByPatient = f.order == "patient" || f.out.Connections > 1
-		f.out.Dial = func(ctx context.Context) (net.Conn, error) { return dial(ctx, "tcp", f.deliver) }
+		f.out.Dial = func(ctx context.Context) (net.Conn, error) {
+			if secure == nil {
+				return dial.Service(ctx, f.deliver)
+			}
+			return dial.TLS(ctx, dial.Service, f.deliver, secure, api.HandshakeTimeout)
+		}
 		group.Go(func() error { return f.runDelivery(ctx, c) })
 	}
 	return group.Wait()

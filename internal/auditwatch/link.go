@@ -3,17 +3,16 @@ package auditwatch
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/dial"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/ranges"
 )
@@ -24,21 +23,24 @@ const silenceTimeout = 10 * time.Second
 // apiLink is a [Link] over the client API. The Go client will not do: it shuns convicted nodes, and ends at a fork.
 type apiLink struct {
 	api.LogClient
-	transport *http.Transport
-	peer      atomic.Pointer[enrol.Identity]
+	transport  *http.Transport
+	pin        dial.Pin
+	endLookups context.CancelFunc
 }
 
 // NewLink returns a link that connects when it is used. It asks for the credentials at each connection, so renewed ones need no restart.
 func NewLink(address string, credentials func() (*enrol.Credentials, error)) Link {
-	l := new(apiLink)
-	l.peer.Store(new(enrol.Identity))
+	life, end := context.WithCancel(context.Background())
+	l := &apiLink{endLookups: end}
 	l.transport = &http.Transport{
-		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			ours, err := credentials()
 			if err != nil {
 				return nil, err
 			}
-			return l.connect(ctx, network, address, ours.ClientTLS())
+			config := l.pin.TLS(ours.ClientTLS())
+			config.NextProtos = []string{"h2"}
+			return dial.TLS(ctx, dial.Dialer{Life: life, Timeout: silenceTimeout}.Dial, address, config, silenceTimeout)
 		},
 		IdleConnTimeout: api.IdleTimeout,
 		Protocols:       new(http.Protocols),
@@ -50,21 +52,12 @@ func NewLink(address string, credentials func() (*enrol.Credentials, error)) Lin
 	return l
 }
 
-func (l *apiLink) connect(ctx context.Context, network, address string, config *tls.Config) (net.Conn, error) {
-	config.NextProtos = []string{"h2"}
-	dialer := &tls.Dialer{NetDialer: &net.Dialer{Timeout: silenceTimeout}, Config: config}
-	conn, err := dialer.DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	id, _ := enrol.IdentityOf(conn.(*tls.Conn).ConnectionState().PeerCertificates[0]) // the handshake has read it once
-	l.peer.Store(&id)
-	return conn, nil
+func (l *apiLink) Peer() enrol.Identity { return *cmp.Or(l.pin.Peer(), new(enrol.Identity)) }
+
+func (l *apiLink) Close() {
+	l.endLookups()
+	l.transport.CloseIdleConnections()
 }
-
-func (l *apiLink) Peer() enrol.Identity { return *l.peer.Load() }
-
-func (l *apiLink) Close() { l.transport.CloseIdleConnections() }
 
 func (l *apiLink) Evidence(ctx context.Context, heights ranges.Range, each func(audit.Record) error) error {
 	part := &api.EvidencePart{Heights: []*api.HeightRun{{Low: uint64(heights.Low), High: uint64(heights.High)}}}

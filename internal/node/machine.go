@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/dial"
 	"example.com/kestrel/internal/index"
-	"example.com/kestrel/internal/peer"
 	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
@@ -34,5 +34,5 @@ type Machine struct {
 
 // RealMachine returns the one that this process is on.
 func RealMachine() Machine {
-	return Machine{FS: vfs.OS{}, Dial: peer.Dial, Listen: net.Listen, Now: time.Now, RecentPositions: index.RecentPositions}
+	return Machine{FS: vfs.OS{}, Dial: dial.TCP, Listen: net.Listen, Now: time.Now, RecentPositions: index.RecentPositions}
 }

@@ -20,11 +20,6 @@ const (
 	unclaimedFor = 2 * quickDialTimeout
 )
 
-// Dial makes a TCP connection. Only ctx limits the time that it takes.
-func Dial(ctx context.Context, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
-}
-
 // A Dialer makes connections that soon notice a lost machine, across short round trips and long ones. It is safe for concurrent use.
 //
 // TCP repeats a lost SYN ever more seldom, so after a cut a new dial connects sooner than an old one.

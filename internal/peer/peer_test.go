@@ -19,6 +19,7 @@ import (
 	"go.uber.org/goleak"
 
 	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/dial"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
 	"example.com/kestrel/ledger"
@@ -367,7 +368,7 @@ func TestAConnectionThatTakesNothingIsGivenUp(t *testing.T) {
 
 // dial opens a connection that no link uses.
 func (s *station) dial(t *testing.T, address string, lane Lane) (*conn, error) {
-	raw, err := Dial(t.Context(), address)
+	raw, err := dial.TCP(t.Context(), address)
 	if err != nil {
 		return nil, err
 	}

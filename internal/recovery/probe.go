@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +14,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/dial"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/ledger"
 )
@@ -137,7 +137,7 @@ func knock(ctx context.Context, profile *client.Profile) (listens bool, running 
 	var dials sync.WaitGroup
 	for _, address := range profile.Addresses {
 		dials.Go(func() {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			conn, err := dial.Dialer{Life: ctx}.Dial(ctx, address)
 			if err != nil {
 				return
 			}

@@ -2,16 +2,15 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"slices"
-	"sync/atomic"
 
 	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/ask"
+	"example.com/kestrel/internal/dial"
 	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/packer"
@@ -67,18 +66,12 @@ func (s *appendServer) acceptors() (contacts []packer.Contact) {
 // It notes the hospital whose node answers first, and lets no other's answer after that.
 func (s *commitKeeper) dialAcceptor(ctx context.Context, config *Config, to packer.Contact) remoteAcceptor {
 	address := to.Address
-	hospital := new(atomic.Pointer[string])
-	transport := newTransport(config, to.Key)
-	verify := transport.TLSClientConfig.VerifyConnection
-	transport.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error {
-		if err := verify(state); err != nil {
-			return err
-		}
-		return pinHospital(hospital, &state)
-	}
-	dial := transport.DialContext
+	pin := config.pin(to.Key)
+	pin.OneHospital = true
+	transport := pinnedTransport(config, pin)
+	guarded := transport.DialContext
 	transport.DialContext = func(_ context.Context, network, _ string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
+		conn, err := guarded(ctx, network, address)
 		if err == nil {
 			context.AfterFunc(ctx, func() { _ = conn.Close() })
 		}
@@ -86,7 +79,7 @@ func (s *commitKeeper) dialAcceptor(ctx context.Context, config *Config, to pack
 	}
 	client := api.NewLogClient(&http.Client{Transport: ask.Transport{RoundTripper: transport}}, "https://"+address,
 		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(api.MaxResponseBytes), api.WithWeighedAnswers())
-	return remoteAcceptor{s, client, hospital, transport, address}
+	return remoteAcceptor{s, client, pin, transport, address}
 }
 
 // An ownAcceptor is the node's own holder, whose commits are true but may not be synced yet.
@@ -102,12 +95,12 @@ func (a ownAcceptor) Check(_ context.Context, commit *ledger.Commit) error {
 type remoteAcceptor struct {
 	server *commitKeeper
 	api.LogClient
-	hospital  *atomic.Pointer[string]
+	pin       *dial.Pin
 	transport *http.Transport
 	address   string
 }
 
-func (h remoteAcceptor) Hospital() string { return *h.hospital.Load() }
+func (h remoteAcceptor) Hospital() string { return h.pin.Peer().Hospital }
 
 func (h remoteAcceptor) Open(ctx context.Context) (packer.PackStream, error) {
 	return packstream.Open(ctx, h.transport, h.address, nil)

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/dial"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/ledger"
@@ -225,7 +226,8 @@ func (j *Joiner) call(ctx context.Context, method string, body []byte) (joinRepl
 		return joinReply{}, inputError{err}
 	}
 	request.SetBasicAuth(j.Invitation.Name, j.Invitation.Secret)
-	caller := &http.Client{Timeout: joinCallTimeout, Transport: &http.Transport{TLSClientConfig: j.tlsConfig(), DisableKeepAlives: true}}
+	transport := &http.Transport{DialContext: dial.Func(dial.Service).WithNetwork, TLSClientConfig: j.tlsConfig(), DisableKeepAlives: true}
+	caller := &http.Client{Timeout: joinCallTimeout, Transport: transport}
 	response, err := caller.Do(request)
 	if errors.Is(err, errWrongRegistrar) {
 		return joinReply{}, errWrongRegistrar

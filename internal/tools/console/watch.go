@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dial"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/ledger"
 )
@@ -62,7 +63,10 @@ func newWatcher(ctx context.Context, p *client.Profile, options client.Options) 
 	}
 	credentials, _ := enrol.NewCredentials(p.Key, enrol.Grant{Root: p.Root, Certificate: p.Certificate}) // Dial has checked them
 	credentials.RenewFrom(p.CertificateFile)
-	transport := &http.Transport{TLSClientConfig: credentials.ClientTLS(), IdleConnTimeout: time.Minute, MaxConnsPerHost: 2}
+	transport := &http.Transport{
+		DialContext: dial.Func(dial.Dialer{Timeout: pollTimeout}.Dial).WithNetwork, TLSClientConfig: credentials.ClientTLS(),
+		IdleConnTimeout: time.Minute, MaxConnsPerHost: 2,
+	}
 	w := &watcher{client: c, http: &http.Client{Transport: transport, Timeout: pollTimeout}, genesis: p.Genesis}
 	w.view.Store(&view{Log: p.Root.Subject.CommonName, MayRead: credentials.Reader})
 	return w, nil

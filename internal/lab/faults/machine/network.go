@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/kestrel/internal/dial"
 	"example.com/kestrel/internal/node/config"
-	"example.com/kestrel/internal/peer"
 	"example.com/kestrel/internal/setup"
 )
 
@@ -39,7 +39,7 @@ func (n *network) dial(ctx context.Context, address string) (net.Conn, error) {
 			return nil, fmt.Errorf("dial %s: the link is cut", address)
 		}
 	}
-	raw, err := peer.Dial(ctx, address)
+	raw, err := dial.TCP(ctx, address)
 	if err != nil {
 		return nil, err
 	}
