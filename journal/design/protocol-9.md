@@ -12,12 +12,15 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | Messages that can grow | any peer message may end in tagged fields, which a reader skips if it does not know them |
 | The stores | `Membership.Stores` and `Copies`, five new facts, and four commands of two hospitals |
 | The stores' word on the groups | `Store.GroupsAt` and `WaivedAt`, the fact `Chartered`, a command to waive a store, the messages `Withheld` and `Vouched`, and `groups/`. See [the design](stores-witness-the-groups.md) |
+| The deal of the pairs | `Membership.DealtAt` and `LastDeal`, which each block derives. See [two liars across a deal](../bugs/archive/bug-two-liars-across-a-deal.md) |
+| A store's leaving | the fact `Inherited`. See [a store left too soon](../bugs/archive/bug-a-store-left-too-soon.md) |
 | A pending revocation | an ask, and the deed `Enforce` |
 | [Links](links.md) | bits 60 to 62 of a mark's era; the detail of a `bad mark`; pages of 48-byte records among a snapshot's chunks; `Membership.Linkers`, and a command of two hospitals |
 | Room on the disks | two tagged fields of a heartbeat |
 | The index's roots | a commitment at the end of the state's head, and its chunks after the links'. See [the roots](index-roots.md) |
 | Late records of access | version 2 of a batch. See [the records](../bugs/scopes/bug-records-were-dropped-for-room.md) |
 | The lift | a block of a log below 8 may name 8. See [the floor](the-floor.md) |
+| Forgetting | the change `Forget`, and two numbers at the end of the state. See [the journal](../bugs/recovery/bug-lost-outline-stops-a-restore.md#going-on-past-the-hole) |
 
 A disowned era and a revocation's note needed no field: the first is a later era, and the second an admin request that no block can hold.
 
@@ -48,7 +51,6 @@ No field is added before its rule, since an unused field would have to be kept f
 
 | For | Where |
 |---|---|
-| Lost ranges with positions; `Forget`; the last change by an operator | `Custody`; a recovery's changes; `Controls` |
 | The hash of the sets of patients | the trim |
 | Sites, drains, shared limits, `outlines off`, the removal of a hospital | the membership, by asks of two hospitals |
 | The archive's public key, and log keys | the membership, and a deed |

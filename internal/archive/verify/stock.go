@@ -22,17 +22,23 @@ const objectsAtOnce = 8
 // It fails unless each of those stores answers, and has the marker that the log records for it.
 func (s *Store) Stock(ctx context.Context, marker ledger.Hash, sources []string) error {
 	return s.withEach(ctx, marker, sources, func(from *Store) error {
-		err := visitEach(ctx, from.whole.linked.Loose, func(ctx context.Context, o archive.Object) error {
+		copyObject := func(ctx context.Context, o archive.Object) error {
 			_, err := s.archive.CopyObject(ctx, from.archive, o)
 			return err
-		})
+		}
+		err := visitEach(ctx, from.whole.linked.Loose, copyObject)
 		err = cmp.Or(err, visitEach(ctx, from.archive.IndexParts, func(ctx context.Context, p archive.IndexPart) error {
 			return s.archive.CopyIndexPart(ctx, from.archive, p)
 		}))
 		if err != nil {
 			return err
 		}
-		return s.eachUnevidenced(ctx, func(gap ranges.Range) error { return s.evidenceCopier(marker, gap).fromStore(from)(ctx, gap) })
+		return s.eachUnevidenced(ctx, func(gap ranges.Range) error {
+			if err := s.evidenceCopier(marker, gap).fromStore(from)(ctx, gap); err != nil {
+				return err
+			}
+			return visitEach(ctx, from.spinesOf(gap), copyObject)
+		})
 	})
 }
 
@@ -61,7 +67,12 @@ func (s *Store) CheckStock(ctx context.Context, marker ledger.Hash, sources []st
 		if err != nil {
 			return err
 		}
-		return s.eachUnevidenced(ctx, func(gap ranges.Range) error { return from.requireNoEvidence(ctx, gap) })
+		return s.eachUnevidenced(ctx, func(gap ranges.Range) error {
+			if err := from.requireNoEvidence(ctx, gap); err != nil {
+				return err
+			}
+			return visitEach(ctx, from.spinesOf(gap), func(ctx context.Context, o archive.Object) error { return s.archive.CheckCopy(ctx, from.archive, o) })
+		})
 	})
 }
 
@@ -100,6 +111,11 @@ func (s *Store) withEach(ctx context.Context, marker ledger.Hash, sources []stri
 		}
 	}
 	return s.checkMarker(ctx, marker)
+}
+
+// spinesOf lists the spines of blocks whose evidence is lost. Every other spine is made anew when its segment is copied.
+func (s *Store) spinesOf(gap ranges.Range) func(context.Context) iter.Seq2[archive.Object, error] {
+	return func(ctx context.Context) iter.Seq2[archive.Object, error] { return s.archive.SpinesOf(ctx, gap) }
 }
 
 // visitEach visits some objects, several at once. One that fails keeps none of the others from being visited.

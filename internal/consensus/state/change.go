@@ -21,6 +21,7 @@ type Change struct {
 	KeepFrom     ledger.Height        // Trim
 	Archive      ledger.Hash          // Trim
 	Finding      Finding              // Attest
+	State        ledger.Hash          // Forget
 	Matchmakers  ledger.Group         // Succeed, Recover
 	Ready        []ledger.Statement   // Succeed: the matchmakers' own word that they are there
 
@@ -50,6 +51,7 @@ const (
 
 	// From protocol version 9 on:
 	Enforce ChangeKind = 16 // put a pending revocation in force
+	Forget  ChangeKind = 17 // in a recovery, go on past lost outlines from the state that has this hash
 )
 
 // witnessed reports whether a change of the kind is a deed.
@@ -87,7 +89,8 @@ func (r *Membership) withAll(changes []Change, at Place) (*Membership, error) {
 		return nil, ledger.ErrUnknownCharter
 	}
 	next := *r
-	if slices.ContainsFunc(changes, func(change Change) bool { return change.Kind != Trim && change.Kind != Attest }) {
+	ofMembers := slices.ContainsFunc(changes, func(change Change) bool { return change.Kind != Trim && change.Kind != Attest })
+	if ofMembers {
 		next.Members = append(make([]Member, 0, len(r.Members)+len(changes)), r.Members...)
 	}
 	for i := range changes {
@@ -99,6 +102,7 @@ func (r *Membership) withAll(changes []Change, at Place) (*Membership, error) {
 			next.showAsks()
 		}
 	}
+	next.noteDeal(r, ofMembers, at)
 	return &next, nil
 }
 
@@ -114,6 +118,8 @@ func (r *Membership) make(change *Change, at Place) error {
 		return r.succeed(change, at)
 	case Revoke, Recover:
 		return r.recover(change, at)
+	case Forget:
+		return r.allowForget(at)
 	default:
 		return fmt.Errorf("unknown kind of change %d", change.Kind)
 	}
@@ -239,6 +245,8 @@ func (change *Change) Code(c *ledger.Codec) {
 		change.Node.Code(c)
 	case Recover:
 		change.Matchmakers.Code(c)
+	case Forget:
+		change.State.Code(c)
 	default:
 		c.Reject("unknown kind of change")
 	}

@@ -1,6 +1,8 @@
 package state_test
 
 import (
+	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -59,8 +61,16 @@ func (c clerk) wantBlocks(what string, got ranges.Ranges, want ...ledger.Height)
 	}
 }
 
+// wantStores first has the log take off the list each store that it will let go.
 func (c clerk) wantStores(want ...string) {
 	c.t.Helper()
+	for _, s := range c.membership().Stores {
+		if f := c.finding(state.Inherited, s.Name, 0, 0); c.membership().IsNews(f) {
+			f.At = s.LeavingSince - 1
+			c.wantRefused(c.find(f), "adds nothing")
+			check(c.t, c.find(c.finding(state.Inherited, s.Name, 0, 0)))
+		}
+	}
 	var names []string
 	for _, s := range c.membership().Stores {
 		names = append(names, s.Name)
@@ -195,6 +205,40 @@ func TestAStoreThatIsGoneIsWrittenOffUnlessItHadAnOnlyCopy(t *testing.T) {
 	c.agree(ledger.WritingOffStore("main"))
 	c.wantStores("second", "third")
 	c.wantBlocks("short", c.membership().ShortOfCopies(), 1, 9)
+}
+
+func TestADealLastsUntilTheStoresOrTheHospitalsChange(t *testing.T) {
+	c := twoStores(t)
+	deals := func(what string, want bool, change func()) {
+		t.Helper()
+		before, deal := c.Head().Height, c.membership().Deal()
+		change()
+		if c.restart(); (c.membership().DealtAt > before) != want {
+			t.Errorf("%s after block %d: the deal is from block %d", what, before, c.membership().DealtAt)
+		} else if want && !reflect.DeepEqual(c.membership().LastDeal, deal) {
+			t.Errorf("after %s the last deal is %+v, want %+v", what, c.membership().LastDeal, deal)
+		}
+	}
+	admit := func(name, hospital string, replica bool) {
+		m := c.Enrol(ledger.RoleNode, name)
+		m.Enrolment.Hospital = hospital
+		info := state.NodeInfo{Enrolment: m.Enrolment.Sign(c.Root), Replica: replica, HasArchive: true, Protocol: ledger.LatestProtocol}
+		check(t, c.try(c.Admission(info, m.Private)))
+	}
+	if c.membership().DealtAt == 0 {
+		t.Error("the first list of stores begins no deal")
+	}
+	deals("a finding", false, func() { c.store("main", 10, 11) })
+	deals("a replacement within a hospital", false, func() {
+		admit("heir", c.membership().Named("n1").Enrolment.Hospital, false)
+		check(t, c.do(string(ledger.Replacing("n1=heir"))))
+	})
+	deals("another hospital's replica", true, func() { admit("replica", "elsewhere", true) })
+	for i := range 8 {
+		deals("one more, up to twelve", true, func() { admit(fmt.Sprint("replica", i), fmt.Sprint("hospital", i), true) })
+	}
+	deals("a thirteenth", false, func() { admit("last", "thirteenth", true) })
+	deals("a new store", true, func() { c.agree(ledger.AddingStore("third")) })
 }
 
 func TestAHospitalsLastWordOnTheStoresCounts(t *testing.T) {
