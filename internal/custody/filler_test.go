@@ -142,7 +142,10 @@ func TestWhatNodesWaitToDropIsFilledFirstAndThenTheNewest(t *testing.T) {
 	r := newRig(t, 0, "main", "second")
 	r.give(Heard{key(5), Report{Kind: Waiting, Blocks: blocks(1, 1500)}})
 	r.setHas("second", blocks(trimmed, trimmed))
-	r.want("asked for", r.asked(), blocks(1, 2*lotBlocks, 6*lotBlocks+1, trimmed-1))
+	r.want("asked for at first", r.asked(), blocks(1, lotBlocks, 19*lotBlocks+1, trimmed-1))
+	r.store("second").filler.window.resize(16, 16)
+	r.wait(askEvery + time.Second/10)
+	r.want("with a wide window", r.asked(), blocks(1, 2*lotBlocks, 6*lotBlocks+1, trimmed-1))
 
 	waiter := newRig(t, 5, "main", "second")
 	waiter.give(Holding{Due: blocks(1, 1500)})
@@ -265,6 +268,28 @@ func TestSignaturesThatOnlyTheLeaderHasOfTrimmedBlocksHoldUpNoTrim(t *testing.T)
 	}
 }
 
+func TestAStoreLeavesOnlyWhileItsHeirIsPresentAndProtected(t *testing.T) {
+	for name, c := range map[string]struct {
+		happen func(*rig)
+		want   bool
+	}{
+		"protected":                     {func(*rig) {}, true},
+		"loosened since it was stocked": {func(r *rig) { r.look(Looked{Store: "second", Marker: markers["second"], Flaw: errDeletable}) }, false},
+		"away":                          {func(r *rig) { r.look(Looked{Store: "second", Err: errAway}) }, false},
+		"found to lack a block":         {func(r *rig) { r.find("second", blocks(7, 7)) }, false},
+	} {
+		r := newRig(t, 1, "main", "second")
+		r.change(func(m *state.Membership) {
+			m.Copies, m.Store("main").LeavingSince, m.Store("second").StockedAt, m.Store("second").GroupsAt = 1, 40, 40, 40
+		})
+		c.happen(r)
+		leaves := state.Finding{Fact: state.Inherited, At: 40, Store: "main", Marker: markers["main"]}
+		if witnessed := r.verdict().Findings.Cover(leaves); witnessed != c.want || !r.membership.IsNews(leaves) {
+			t.Errorf("with an heir that is %s, the node lets the store go: %v", name, witnessed)
+		}
+	}
+}
+
 // The log knows nothing of probes, so only the witnesses can keep a store from leaving all that it has to a backup.
 func TestAStoreThatAllowsDeletesIsNotFoundStockedWhileAnotherLeaves(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -286,4 +311,25 @@ func TestAStoreThatAllowsDeletesIsNotFoundStockedWhileAnotherLeaves(t *testing.T
 			t.Errorf("%s: it is found stocked: %v", name, found)
 		}
 	}
+}
+
+func TestTheLotsUnderWayGrowOnlyWhileTheStoresKeepUp(t *testing.T) {
+	var w window
+	var now time.Duration
+	after := func(d time.Duration, full, behind bool, want int) {
+		t.Helper()
+		for end := now + d; now < end; {
+			now += time.Second / 10
+			w.review(now, full, behind, largestWindow)
+		}
+		if w.size() != want {
+			t.Errorf("at %v the window is %d, want %d", now, w.size(), want)
+		}
+	}
+	after(time.Minute, false, false, firstWindow)
+	after(time.Minute, true, true, firstWindow)
+	after(resizeEvery, true, false, firstWindow+1)
+	after(time.Minute, true, false, largestWindow)
+	after(time.Second, true, true, largestWindow/2)
+	after(time.Minute, true, true, firstWindow)
 }

@@ -60,12 +60,12 @@ type sight struct {
 	flaw      error
 	evidenced ranges.Ranges
 	last      ledger.Hash // the last marker that was not zero
-	volume    uint64      // where that marker was
-	unmounted bool        // the address now leads to another file system
+	volume    uint64      // where a marker last was, even before this process started
+	unmounted bool        // the address leads to another file system, or to one where this node has never found a marker
 }
 
 func newStore(n *node, name string) *store {
-	s := &store{node: n, name: name}
+	s := &store{node: n, name: name, sight: sight{volume: n.config.Volumes[name]}}
 	s.reset()
 	return s
 }
@@ -123,7 +123,7 @@ func (s *store) noteLook(look Looked) {
 		v.last, v.flaw, v.evidenced, v.volume = look.Marker, look.Flaw, look.Evidenced, look.Volume
 	}
 	if look.Err == nil {
-		v.unmounted = v.last != ledger.Hash{} && look.Volume != v.volume
+		v.unmounted = look.Volume != v.volume && (v.volume != 0 || !s.trusted())
 	}
 	v.at, v.err = s.now, look.Err
 	if s.archivers == nil {
@@ -188,6 +188,9 @@ func (s *store) run(task Task, finish func(Done)) TaskID {
 
 func (s *store) addressed() bool { return slices.Contains(s.config.Stores, s.name) }
 
+// trusted reports whether the store is a trial's folder.
+func (s *store) trusted() bool { return s.config.Trusted != nil && s.config.Trusted(s.name) }
+
 // answers reports whether the last look is recent, and was answered.
 func (s *store) answers() bool {
 	return s.sight.answered && s.sight.err == nil && s.now <= s.sight.at+lookLasts
@@ -207,7 +210,7 @@ func (s *store) replaced() bool { return s.sight.answered && s.sight.marker != s
 // exposed reports whether any one node could destroy the store, and the operator has not accepted that. Such a store is only a backup.
 func (s *store) exposed() bool { return s.sight.flaw != nil && !s.config.Deletable }
 
-// unfitHeir reports whether another store is leaving, and this one is only a backup. The log must not then find it stocked, or the other might go.
+// unfitHeir reports whether another store is leaving, and this one is only a backup. A stocking would then show nothing, since any node could undo it.
 func (s *store) unfitHeir() bool {
 	return s.exposed() && slices.ContainsFunc(s.log.Membership.Stores, func(other state.Store) bool { return other.Leaving() })
 }

@@ -21,15 +21,11 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | A resend that is older than the whole index is stored again | partly fixed | [Fixed as far as the index goes, and beyond it for a resend that keeps its time](hl7/bug-old-resend-landed-twice.md#what-is-left) |
 | On a restored log, an HL7 message can land after its `AE` | only reasoned about | [Bridges judge by their own start](../checks/check-bridges-and-consumers.md#what-is-left) |
 | A replica can drop the last sound copy | partly fixed | [Fixed but for readings of the last 10 s](archive/bug-a-busy-replica-dropped-the-last-copy.md). The rest was only reasoned about |
-| The scrub reads little of a busy log's archive | tried, and failed | [A higher rate broke a fault test's limit, and read 22 blocks of 246](archive/bug-scrub-reads-little.md) |
 | A new node uses a copied index before it has checked it | partly fixed | [The copy is checked afterwards](storage/bug-copied-index-is-unchecked.md). The rest was only reasoned about |
 | One node can leave an entry out of a lookup | fixed, but for a limit | [Naming another hospital's node gives it no trust](client/bug-named-node-was-trusted.md) |
 | Two hospitals can hide an entry from a scoped client | fixed | [It joins most acceptors' answers](scopes/bug-client-took-two-words-against-its-own-node.md#with-no-word-from-its-own-node) |
 | A liar can make a JSON caller's fresh read stale | fixed, but for a limit | [A read takes a nonce, and the caller's node checks it](client/bug-named-nodes-word.md#a-nonce-in-a-read) |
-| A lost segment can cost the entries after it | partly fixed | [A restore passes one lost object, and saves what it gives up](recovery/bug-lost-outline-stops-a-restore.md#what-is-left). The rest was only reasoned about |
-| A lost outline can take sound blocks with it | partly fixed | [Lost bodies cost no other block](recovery/bug-declared-loss-wrote-off-sound-entries.md#what-a-tail-cannot-do) |
 | JSON and HL7 callers keep no evidence | fixed | [They wait for a second hospital's disk](../design/covered-answers.md) |
-| A lost segment can hide entries before it | no fix is possible, as shown | [Two logs can leave the same archive. Earlier rounds are now linked](archive/bug-lost-segment-hid-earlier-entries.md#what-is-left) |
 | The status can miss a cut link | fixed | [One end's word is enough](status/bug-status-missed-a-cut-between-followers.md#one-ends-word) |
 | A revocation can take the last sound copy | fixed | [By a second store](keys/bug-revocation-took-a-replicas-last-copy.md) |
 | The status can blame a sound node | fixed | [Advice takes the node's word, or two hospitals'](status/bug-status-blamed-a-sound-node.md) |

@@ -27,6 +27,8 @@ const (
 
 	// behindAfter is the lag at which a store's spare work is held back. A segment is open for half of that.
 	behindAfter = 5 * time.Second
+	// caughtUpWithin is the lag just after a segment is recorded, if the next has waited for no more than one of the filling.
+	caughtUpWithin = 4 * time.Second
 	// behindLasts is longer than a segment is open, since the lag falls by that much each time that one is stored.
 	behindLasts = 2500 * time.Millisecond
 )
@@ -79,6 +81,7 @@ func (s *store) stand(status *paxos.Status, verdict *custody.Verdict, v *custody
 		s.behindAt = now
 	}
 	s.place.SetBehind(present && now.Sub(s.behindAt) < behindLasts)
+	s.place.SetCaughtUp(progress.Lag < caughtUpWithin)
 	if failure := s.markFailure.Load(); failure != nil && !present {
 		standing.failure = *failure
 	}
@@ -109,6 +112,9 @@ func (a *Archiver) view(name string) upload.View {
 	status, standing := a.config.Status(), a.outcome.Load().stores[name]
 	membership := status.Membership
 	view := upload.View{Archivers: standing.archivers, Committed: status.Committed, KeepFrom: membership.KeepFrom, Marker: standing.Marker}
+	if view.Archivers != nil && view.Archivers.DealtAt() != membership.DealtAt { // no old pair may count for a block of the new deal
+		view.Archivers = custody.NewArchivers(membership, status.Committed.Round.Leader.Node, name)
+	}
 	if record := membership.Store(name); record != nil {
 		view.Settled = record.Has.Union(record.Damaged).Union(membership.Custody.Lost)
 		if record.Marker != view.Marker && record.Marker != (ledger.Hash{}) {
@@ -151,6 +157,7 @@ func (s *store) look(ctx context.Context, recorded ledger.Hash) {
 	seen := s.work.Look(ctx, recorded)
 	if seen.Marker != (ledger.Hash{}) {
 		s.markFailure.Store(nil)
+		s.archiver.volumes.note(s.name, seen.Volume)
 	}
 	s.archiver.custody.step(custody.Looked{Store: s.name, Marker: seen.Marker, Err: seen.Err, Flaw: seen.Flaw, Volume: seen.Volume, Evidenced: s.work.Evidenced()})
 	if seen.Marker != s.archiver.outcome.Load().stores[s.name].Marker {
