@@ -62,7 +62,9 @@ func (p *Patients) copySigned(ctx context.Context, c *copier, holder *state.Memb
 			before := page
 			if page, err = c.askOne(ctx, holder, before.requestNext(s.tip, low)); err != nil {
 				return err
-			} else if rows += ledger.Position(len(page.rows)); rows > last.End() || !page.follows(before) {
+			}
+			rows += ledger.Position(len(page.rows))
+			if rows > last.End() || !page.follows(before) {
 				return errNotAsSigned
 			} else if len(page.rows) == 0 {
 				break
@@ -72,7 +74,8 @@ func (p *Patients) copySigned(ctx context.Context, c *copier, holder *state.Memb
 					return errNotAsSigned
 				}
 				sum.add(page.hospital, r)
-				if r.last = endOfHalfDay(r.began); r.first < covered.End && r.last >= covered.Since {
+				r.last = endOfHalfDay(r.began)
+				if r.first < covered.End && r.last >= covered.Since {
 					w.add(page.hospital, r)
 				}
 			}
