@@ -235,10 +235,19 @@ func (p *Patients) copyThrough(ctx context.Context, h hole) error {
 			c.holeLow = h.low
 		}
 	}
-	page, err := c.page(ctx, last.Tip(), new(copyPage))
-	if why, ok := errors.AsType[noCopyError](err); ok && p.copyProved(ctx, c, why.sources) {
+	err = p.copyAgreed(ctx, c, last)
+	// A silent node may yet bear out a copy, which would have the visits' exact ends.
+	if why, ok := errors.AsType[noCopyError](err); ok && len(why.silent) == 0 && p.copyProved(ctx, c, why.sources) {
 		return nil
-	} else if err != nil {
+	}
+	return err
+}
+
+// copyAgreed copies the sets as of a block, with each page as [copier.page] gives it.
+func (p *Patients) copyAgreed(ctx context.Context, c *copier, last *ledger.Header) error {
+	height := last.Height
+	page, err := c.page(ctx, last.Tip(), new(copyPage))
+	if err != nil {
 		return err
 	}
 	covered := page.covered

@@ -104,7 +104,7 @@ func TestTheSetsGiveTheRuleThroughDiscardsSwapsAndLostDisks(t *testing.T) {
 
 func TestANewcomerWaitsForSilentNodesButNotForSetsThatNobodyHas(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		nodes := w.beforeTheSwitch().discardingAcceptors()
+		nodes := w.discardingAcceptors()
 		w.grow(10)
 		w.discardSpared(nodes)
 		for _, n := range nodes[1:] {

@@ -48,7 +48,7 @@ func TestTheLastCopyOfTheSetsIsCopiedBeforeItsHolderMayLeave(t *testing.T) {
 
 func TestOneWordIsNotTakenWhileAnotherAcceptorMayHaveTheSets(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		nodes := w.beforeTheSwitch().discardingAcceptors()
+		nodes := w.discardingAcceptors()
 		w.grow(10)
 		w.discardSpared(nodes)
 		for _, n := range nodes[1:] {

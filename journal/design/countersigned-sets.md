@@ -26,6 +26,7 @@ The rule of who is owed what does not change, and nor do the files. The log gain
 - It asks one acceptor of another hospital to sign that acceptor's own sum, and keeps the signature if the sums are equal.
 - A discard waits until that has been tried for its blocks. The height is half way to the log's end, so there are two sums in each period of retention. A failure lets the discard go: a full disk is worse than a call for an operator.
 - A copier that finds no two sources asks a holder for its signatures, reads all that one covers, and keeps what is in its hole. It ignores the holder's last times, and takes each half-day's end.
+  It first waits for silent seated nodes, since two sources would give the exact ends. The first version fell back only on the first page, and one run in 24 of a seeded test found two sources that differed on a later one.
 
 ## What it costs after a year of the peak
 
