@@ -37,7 +37,11 @@ func planCommand(dir *string) *cobra.Command {
 	flags.DurationVar(&p.Surge.For, "surge-for", 0, "overload the log for this long")
 	flags.DurationVar(&p.Surge.At, "surge-at", 10*time.Second, "when the surge begins")
 	flags.Float64Var(&p.Surge.Times, "surge-times", 4, "how many times the rate is offered in the surge")
-	flags.DurationVar(&p.ReplaceEvery, "replace-every", time.Minute, "replace the leader and one more acceptor this often; 0 is never")
+	flags.DurationVar(&p.ReplaceEvery, "replace-every", time.Minute, "the length of a slot; in one of each two, the leader and one more acceptor are replaced. 0 is never")
+	flags.DurationVar(&p.WarmUp, "warm-up", 0, "how long after the start the first slot begins (default: half of a slot)")
+	flags.Uint64Var(&p.Seed, "seed", 0, "draws which slots are shams (default: a new one, which the plan keeps)")
+	// Off, since it only chooses a scenario: turn it on for a soak. journal/design/real-and-sham-replacements.md says what shams are for.
+	flags.BoolVar(&p.NoShams, "no-shams", false, "replace in every slot")
 	flags.DurationVar(&p.RestartEvery, "restart-every", 2*time.Minute, "kill and restart one hospital's node this often, the busiest first; 0 is never")
 	flags.Var(&p.Retain, "retain", "how much of the log each node keeps")
 	flags.Var(&p.Preallocate, "preallocate", "how much each acceptor and spare fills with blank files at its start")
@@ -84,8 +88,7 @@ func reportCommand(dir *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			cli.Progress(cmd, "%v", &report.Result)
-			cli.Progress(cmd, "  archive lag    %.1f s at most", report.LagMaxS)
+			cli.Progress(cmd, "%v", report)
 			return conclude(cmd, report, report.Err())
 		},
 	}

@@ -32,7 +32,7 @@ for ((i = 0; i <= seats + H; i++)); do
 done
 list() { local IFS=,; echo "${hosts[*]:$1:$2}"; }
 "${rehearse[@]}" plan --seats "$(list 0 $seats)" --hospitals "$(list $seats "$H")" --desk "$(list $((seats + H)) 1)" \
-	--rate "$RATE" --duration "${SECS:-24}s" --replace-every "${EVERY:-8s}" --restart-every 0 --expire 15s \
+	--rate "$RATE" --duration "${SECS:-24}s" --replace-every "${EVERY:-8s}" --no-shams --restart-every 0 --expire 15s \
 	--retain "${RETAIN:-256MiB}" --preallocate 0 --link "${LINK:-1GiB}"
 
 rest=${REST:+taskset -c $REST}

@@ -45,7 +45,7 @@ func (m *Machine) timeArchive(ctx context.Context, machine int) error {
 			seen.LagSeries[second] = max(seen.LagSeries[second], metrics[lagMetric])
 		}
 	}
-	return m.save(fmt.Sprintf("%sseat-%d.json", archivePrefix, machine+1), &seen)
+	return m.save(fmt.Sprintf("%sseat-%d", archivePrefix, machine+1), &seen)
 }
 
 // bucketPorts returns those of the stores that this machine runs.
@@ -68,7 +68,7 @@ func (m *Machine) countArchive(ctx context.Context) error {
 	if err := errors.Join(beforeErr, err); err != nil {
 		return err
 	}
-	return m.save(archivePrefix+"bucket.json", &Archive{Traffic: after.Since(before, time.Since(began))})
+	return m.save(archivePrefix+"bucket", &Archive{Traffic: after.Since(before, time.Since(began))})
 }
 
 func joinArchives(parts []*Archive) (whole Archive) {

@@ -1,11 +1,9 @@
 package rehearsal
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,78 +11,126 @@ import (
 	"example.com/kestrel/internal/tools/bench"
 )
 
-// settleSeconds is how long after its release a replacement is still blamed for what writers feel.
-const settleSeconds = 3
-
 // A Report is the figures of a whole rehearsal.
 type Report struct {
 	*bench.Sum
-	Replacements []Replacement `json:"replacements"`
-	Healthy      bool          `json:"healthy"` // at the end
-	Problems     []string      `json:"problems"`
-	Silent       []string      `json:"silent_replicas"`
+	MedianSecondP99MS float64 `json:"median_second_p99_ms"`
 
-	Usage map[string]*Usage `json:"usage"` // by role
+	Seed       uint64     `json:"seed"`
+	Slots      []Outcome  `json:"slots"`
+	CleanSlots Comparison `json:"clean_slots"`
+	AllSlots   Comparison `json:"all_slots"` // a replacement's own work may be what made its slot noisy
+
+	Healthy  bool     `json:"healthy"` // at the end
+	Problems []string `json:"problems"`
+	Silent   []string `json:"silent_replicas"`
+
+	Usage  map[string]*Usage `json:"usage"` // by role
+	Stolen []*Theft          `json:"stolen"`
 	Archive
 
 	missing error
 }
 
+// results is what the machines have left.
+type results struct {
+	desk     Desk
+	shares   []*bench.Result
+	usages   []*Usage
+	thefts   []*Theft
+	archives []*Archive
+}
+
+func another[T any](list *[]*T) *T {
+	*list = append(*list, new(T))
+	return (*list)[len(*list)-1]
+}
+
+// read takes a file, if it is a result.
+func (r *results) read(path string, _ fs.DirEntry, err error) error {
+	switch name, isResult := strings.CutSuffix(filepath.Base(path), resultSuffix); {
+	case err != nil || !isResult:
+		return err
+	case name == deskResult:
+		return readResult(path, &r.desk)
+	case strings.HasPrefix(name, "hospital-"):
+		return readResult(path, another(&r.shares))
+	case strings.HasPrefix(name, usagePrefix):
+		return readResult(path, another(&r.usages))
+	case strings.HasPrefix(name, theftPrefix):
+		return readResult(path, another(&r.thefts))
+	case strings.HasPrefix(name, archivePrefix):
+		return readResult(path, another(&r.archives))
+	}
+	return nil
+}
+
 // Gather adds up the results that the machines have left, anywhere below a folder.
 func (p *Plan) Gather(dir string) (*Report, error) {
-	var desk Desk
-	var shares []*bench.Result
-	var usages []*Usage
-	var archives []*Archive
-	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
-		var into any
-		switch name := filepath.Base(path); {
-		case name == deskFile:
-			into = &desk
-		case strings.HasPrefix(name, "hospital-") && filepath.Ext(name) == ".json":
-			shares = append(shares, new(bench.Result))
-			into = shares[len(shares)-1]
-		case strings.HasPrefix(name, usagePrefix):
-			usages = append(usages, new(Usage))
-			into = usages[len(usages)-1]
-		case strings.HasPrefix(name, archivePrefix):
-			archives = append(archives, new(Archive))
-			into = archives[len(archives)-1]
-		default:
-			return err
-		}
-		data, err := os.ReadFile(path)
-		return errors.Join(err, json.Unmarshal(data, into))
-	})
-	if err != nil || len(shares) == 0 {
-		return nil, errors.Join(err, fmt.Errorf("no hospital's results could be read below %s", dir))
+	var found results
+	if err := filepath.WalkDir(dir, found.read); err != nil {
+		return nil, err
+	} else if len(found.shares) == 0 {
+		return nil, fmt.Errorf("there is no hospital's result below %s", dir)
 	}
-	r := &Report{Sum: bench.Add(shares, len(p.Hospitals)), Replacements: desk.Replacements, Usage: byRole(usages), Archive: joinArchives(archives)}
-	if len(shares) != len(p.Hospitals) || desk.Last == nil {
-		r.missing = fmt.Errorf("there are results from %d of %d hospitals, and from the desk: %v", len(shares), len(p.Hospitals), desk.Last != nil)
+	r := &Report{
+		Sum: bench.Add(found.shares, len(p.Hospitals)), Seed: p.Seed,
+		Usage: byRole(found.usages), Stolen: found.thefts, Archive: joinArchives(found.archives),
+	}
+	if last := found.desk.Last; len(found.shares) != len(p.Hospitals) || last == nil {
+		r.missing = fmt.Errorf("there are results from %d of %d hospitals, and from the desk: %v", len(found.shares), len(p.Hospitals), last != nil)
 	} else {
-		r.Healthy, r.Problems, r.Silent = desk.Last.Healthy, desk.Last.Problems, desk.Last.SilentReplicas
+		r.Healthy, r.Problems, r.Silent = last.Healthy, last.Problems, last.SilentReplicas
 	}
-	for i := range r.Replacements {
-		swap := &r.Replacements[i]
-		from, to := max(0, int(swap.AtS)-1), int(swap.AtS+swap.ReleasedMS/1000)+settleSeconds
-		if windows := r.Windows[min(from, len(r.Windows)):min(to, len(r.Windows))]; len(windows) > 0 {
-			swap.WorstWindowRatio = slices.Min(windows)
-		}
-		for _, s := range r.Series[min(from, len(r.Series)):min(to+1, len(r.Series))] {
-			swap.WorstSecondP99MS = max(swap.WorstSecondP99MS, s.P99MS)
-		}
+	var seconds []float64
+	for _, s := range r.Series {
+		seconds = append(seconds, s.P99MS)
 	}
+	if len(seconds) > 0 {
+		r.MedianSecondP99MS = thousandths(median(seconds))
+	}
+	replacements := found.desk.Replacements
+	for _, slot := range p.Slots {
+		o := outcomeOf(slot, r.Sum)
+		o.Noise = noiseIn(slot, p.watched(), found.thefts)
+		if slot.Real && len(replacements) > 0 {
+			o.Replacement, replacements = &replacements[0], replacements[1:]
+		}
+		r.Slots = append(r.Slots, o)
+	}
+	r.AllSlots = compare(r.Slots)
+	r.CleanSlots = compare(slices.DeleteFunc(slices.Clone(r.Slots), func(o Outcome) bool { return o.Noisy }))
 	return r, nil
 }
 
 // Err is nil only if every machine reported, every append was right, and every replacement finished.
 func (r *Report) Err() error {
 	err := errors.Join(r.missing, r.Sum.Err())
-	for _, swap := range r.Replacements {
-		if swap.Failure != "" {
-			err = errors.Join(err, fmt.Errorf("the replacement at %.0f s: %s", swap.AtS, swap.Failure))
+	for _, o := range r.Slots {
+		switch {
+		case o.Real && o.Replacement == nil:
+			err = errors.Join(err, fmt.Errorf("the desk has no record of the replacement in the slot at %d s", o.FromS))
+		case o.failed():
+			err = errors.Join(err, fmt.Errorf("the replacement at %.0f s: %s", o.Replacement.AtS, o.Replacement.Failure))
 		}
 	}
 	return err
+}
+
+// String lays the report out for people.
+func (r *Report) String() string {
+	w := new(strings.Builder)
+	fmt.Fprintf(w, "%v\n  archive lag    %.1f s at most\n", &r.Result, r.LagMaxS)
+	fmt.Fprint(w, "\n  hospital        median  worst second  longest gap")
+	for _, h := range r.Hospitals {
+		fmt.Fprintf(w, "\n  %s %7.0f ms %10.0f ms %9.0f ms, at %d s", h.Name, h.P50MS, h.WorstSecondP99MS, h.LongestGapMS, h.LongestGapAtS)
+	}
+	if len(r.Slots) > 0 {
+		fmt.Fprint(w, "\n\n", outcomesHeading)
+		for _, o := range r.Slots {
+			fmt.Fprint(w, "\n", o)
+		}
+		fmt.Fprintf(w, "\n\n  clean slots    %v\n  all slots      %v", r.CleanSlots, r.AllSlots)
+	}
+	return w.String()
 }

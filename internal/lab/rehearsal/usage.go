@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -83,7 +84,43 @@ func (m *Machine) measure(ctx context.Context) error {
 	for i, total := range after.figures() {
 		*total = (*total - *before.figures()[i]) / time.Since(began).Seconds()
 	}
-	return m.save(usagePrefix+m.Host+".json", &after)
+	return m.save(usagePrefix+m.Host, &after)
+}
+
+// recordTheft saves the machine's stolen time for each second of the load.
+func (m *Machine) recordTheft(ctx context.Context) error {
+	t := Theft{Host: m.Host, FromS: max(0, int(math.Ceil(time.Since(m.Start).Seconds())))}
+	m.sleepUntil(ctx, time.Duration(t.FromS)*time.Second)
+	before := readProcessors()
+	t.Cores = before.cores
+	for at := time.Duration(t.FromS+1) * time.Second; at <= m.Duration; at += time.Second {
+		if m.sleepUntil(ctx, at); ctx.Err() != nil {
+			break
+		}
+		now := readProcessors()
+		t.StolenMS = append(t.StolenMS, int(math.Round(1000*(now.stolen-before.stolen))))
+		before = now
+	}
+	return m.save(theftPrefix+m.Host, &t)
+}
+
+// processors is how the machine's processors have spent their time so far, in seconds. It is all zeros where there is no /proc.
+type processors struct {
+	cores        int
+	busy, stolen float64
+}
+
+func readProcessors() (p processors) {
+	const user, nice, system, irq, softIRQ, steal = 0, 1, 2, 5, 6, 7
+	for _, row := range table("/proc/stat") {
+		if ticks := row.numbers; row.name == "cpu" && len(ticks) > steal {
+			p.busy = (ticks[user] + ticks[nice] + ticks[system] + ticks[irq] + ticks[softIRQ]) / ticksPerSecond
+			p.stolen = ticks[steal] / ticksPerSecond
+		} else if strings.HasPrefix(row.name, "cpu") {
+			p.cores++
+		}
+	}
+	return p
 }
 
 // totals returns a usage in seconds and megabytes so far. A node that has ended counts as it was last seen.
@@ -100,14 +137,9 @@ func (m *Machine) totals(nodes map[int]time.Duration) Usage {
 	own, _ := scratch.CPUOf(os.Getpid())
 	u.LabCores = own.Seconds()
 
-	const user, nice, system, irq, softIRQ, steal = 0, 1, 2, 5, 6, 7
-	for _, row := range table("/proc/stat") {
-		if row.name == "cpu" && len(row.numbers) > steal {
-			ticks := row.numbers
-			u.BusyCores = (ticks[user] + ticks[nice] + ticks[system] + ticks[irq] + ticks[softIRQ]) / ticksPerSecond
-			u.StolenCores = ticks[steal] / ticksPerSecond
-		}
-	}
+	spent := readProcessors()
+	u.BusyCores, u.StolenCores = spent.busy, spent.stolen
+
 	// A tunnel's bytes also pass the interface beneath it, so only the busiest interface counts.
 	const received, sent = 0, 8
 	for _, row := range table("/proc/net/dev") {

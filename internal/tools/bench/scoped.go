@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/ledger"
@@ -22,10 +23,57 @@ type Account struct {
 
 // A keyTale begins with the hospital's first entry on the key.
 type keyTale struct {
-	Own    []byte      `json:"own"` // the steps between its own entries' positions, as uvarints
-	Others positionSum `json:"others"`
+	First  ledger.Position `json:"first"`
+	Folded []stretch       `json:"folded,omitempty"` // its earlier entries
+	Own    []byte          `json:"own,omitempty"`    // the rest: the steps between their positions, from 0, as uvarints
+	Others positionSum     `json:"others"`
 
-	last ledger.Position // of its own
+	last   ledger.Position // of its own
+	joined []joining       // in order
+}
+
+// A joining is the first entry of another hospital's that a reader was given on a key.
+type joining struct {
+	origin string
+	at     ledger.Position
+}
+
+// A stretch stands for some of a hospital's consecutive entries on a key, among which no other hospital wrote its first.
+// So each other hospital is owed all of them or none, unless its reader stopped among them.
+type stretch struct {
+	From ledger.Position `json:"from"`
+	Span ledger.Position `json:"span,omitempty"` // the last is at From+Span
+	positionSum
+}
+
+// unfoldedPositions is how far behind another a reader may end, and still be judged: about 9 s of the peak.
+const unfoldedPositions = 1 << 20
+
+// fold sums up the hospital's entries before the last few positions, so that the account does not grow with the run.
+func (a *Account) fold(unfolded ledger.Position) {
+	for _, k := range a.Keys {
+		var rest []byte
+		var last ledger.Position
+		joined := k.joined
+		for position := range k.own {
+			if position+unfolded >= a.Through {
+				rest = binary.AppendUvarint(rest, uint64(position-last))
+				last = position
+				continue
+			}
+			begins := len(k.Folded) == 0
+			for len(joined) > 0 && joined[0].at < position {
+				joined, begins = joined[1:], true
+			}
+			if begins {
+				k.Folded = append(k.Folded, stretch{From: position})
+			}
+			s := &k.Folded[len(k.Folded)-1]
+			s.Span = position - s.From
+			s.add(position)
+		}
+		k.Own = rest
+	}
 }
 
 // A positionSum stands for a set of positions.
@@ -39,7 +87,7 @@ func (s *positionSum) add(p ledger.Position) {
 	s.Sum += uint64(p)
 }
 
-// own yields the positions of the hospital's own entries, in order.
+// own yields the positions of the hospital's own entries that are not folded, in order.
 func (k *keyTale) own(yield func(ledger.Position) bool) {
 	var position ledger.Position
 	for steps := k.Own; len(steps) > 0; {
@@ -59,7 +107,7 @@ func (l *Load) seeScoped(a *Account, e *client.Entry) {
 	switch {
 	case e.Origin == a.Hospital && isShared(e.Key):
 		if k == nil {
-			k = new(keyTale)
+			k = &keyTale{First: e.Position}
 			a.Keys[e.Key] = k
 		}
 		k.Own = binary.AppendUvarint(k.Own, uint64(e.Position-k.last))
@@ -69,6 +117,9 @@ func (l *Load) seeScoped(a *Account, e *client.Entry) {
 		l.checker.find(&l.checker.verdict.Wrong, "%s was given position %d, on %s, who is not its patient", a.Hospital, e.Position, e.Key)
 	default:
 		k.Others.add(e.Position)
+		if !slices.ContainsFunc(k.joined, func(j joining) bool { return j.origin == e.Origin }) {
+			k.joined = append(k.joined, joining{e.Origin, e.Position})
+		}
 		l.timeStamped(e)
 	}
 }
@@ -83,28 +134,49 @@ func judgeAccounts(accounts []*Account, v *Verdict) {
 	}
 	for key, hospitals := range writers {
 		for _, a := range hospitals {
-			if given, owed := a.Keys[key].Others, a.owed(key, hospitals); given != owed {
+			given := a.Keys[key].Others
+			var finding string
+			switch owed, known := a.owed(key, hospitals); {
+			case !known:
+				v.Unchecked++
+				finding = fmt.Sprintf("cannot judge what %s was given on %s: its reader ended far behind the others, at position %d", a.Hospital, key, a.Through)
+			case given != owed:
 				v.Wrong++
-				if len(v.Findings) < maxFindings {
-					v.Findings = append(v.Findings, fmt.Sprintf("%s is owed %d of other hospitals' entries on %s before position %d, and was given %d, or others",
-						a.Hospital, owed.Count, key, a.Through, given.Count))
-				}
+				finding = fmt.Sprintf("%s is owed %d of other hospitals' entries on %s before position %d, and was given %d, or others",
+					a.Hospital, owed.Count, key, a.Through, given.Count)
+			}
+			if finding != "" && len(v.Findings) < maxFindings {
+				v.Findings = append(v.Findings, finding)
 			}
 		}
 	}
 }
 
 // owed returns what the hospital should have been given of the entries that some hospitals wrote on a key.
-func (a *Account) owed(key string, writers []*Account) (owed positionSum) {
-	first, _ := binary.Uvarint(a.Keys[key].Own)
+// A stretch that spans the hospital's first entry counts for nothing: its writer was not given that entry, and is judged for it.
+func (a *Account) owed(key string, writers []*Account) (owed positionSum, known bool) {
+	first := a.Keys[key].First
 	for _, other := range writers {
+		if other == a {
+			continue
+		}
+		for _, s := range other.Keys[key].Folded {
+			switch {
+			case s.From < first || s.From >= a.Through:
+			case s.From+s.Span >= a.Through:
+				return owed, false
+			default:
+				owed.Count += s.Count
+				owed.Sum += s.Sum
+			}
+		}
 		for position := range other.Keys[key].own {
-			if other != a && uint64(position) > first && position < a.Through {
+			if position > first && position < a.Through {
 				owed.add(position)
 			}
 		}
 	}
-	return owed
+	return owed, true
 }
 
 // watchScoped follows one hospital's scope at its node until ctx is done.

@@ -2,6 +2,8 @@ package bench
 
 import (
 	"math"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -72,5 +74,45 @@ func TestDeliveriesAreNotJudgedWithoutEveryHospitalsAccount(t *testing.T) {
 	}
 	if sum := Add(shares, 1); sum.Wrong != 1 {
 		t.Errorf("with an entry that no hospital wrote, %d are wrong", sum.Wrong)
+	}
+}
+
+func TestFoldedAccountsAreJudgedAsWholeOnesAre(t *testing.T) {
+	const length, unfolded = 400, 50
+	hospitals := []string{"north", "south", "east"}
+	random := rand.New(rand.NewPCG(1, 2))
+	var log []client.Entry
+	for position := range length { // the hospitals come to the key one after another
+		origin := hospitals[random.IntN(min(len(hospitals), 1+position/60))]
+		log = append(log, client.Entry{Position: ledger.Position(position), Entry: ledger.Entry{Origin: origin, Key: sharedPrefix + "1"}})
+	}
+	judge := func(omitted, southEnds int) (v Verdict) {
+		l := &Load{checker: newChecker(0)}
+		for _, hospital := range hospitals {
+			a := &Account{Hospital: hospital, Keys: map[string]*keyTale{}}
+			for i := slices.IndexFunc(log, func(e client.Entry) bool { return e.Origin == hospital }); i < length; i++ {
+				if hospital != "south" || i != omitted && i < southEnds {
+					l.seeScoped(a, &log[i])
+				}
+			}
+			a.fold(unfolded)
+			if k := a.Keys[log[0].Key]; len(k.Folded) > len(hospitals) || len(k.Own) > unfolded+1 {
+				t.Fatalf("%s's account is %+v", hospital, k)
+			}
+			l.accounts = append(l.accounts, a)
+		}
+		judgeAccounts(l.accounts, &v)
+		return v
+	}
+	if v := judge(-1, length); v.Wrong+v.Unchecked > 0 {
+		t.Errorf("with all that is owed, the verdict is %+v", v)
+	}
+	for omitted := 100; omitted < length-1; omitted++ {
+		if v := judge(omitted, length); log[omitted].Origin != "south" && v.Wrong == 0 {
+			t.Errorf("without position %d, the verdict is %+v", omitted, v)
+		}
+	}
+	if v := judge(-1, length/2); v.Unchecked == 0 {
+		t.Errorf("with a reader that ended half way, the verdict is %+v", v)
 	}
 }
