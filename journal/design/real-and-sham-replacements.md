@@ -26,3 +26,6 @@ Time is stolen only from a processor that has work, so a replacement can make it
 A scoped hospital's account listed the position of each of its entries on a shared patient. By arithmetic that is 4 MB at the busiest hospital in ten minutes.
 Another hospital is owed all of those after its own first. So the account now keeps one sum for each stretch between two hospitals' first entries, and single positions only for the last million of the log.
 A reader that ends further behind than that cannot be judged, and fails the run. Each second's waits are saved in buckets of 3%, and results are compressed.
+With made-up traffic of that size the busiest hospital's file is 333 KiB.
+
+The first trial, on one busy machine, had no spares for a slot: each new spare had waited 7 s to start, behind a sync of the whole machine. Now only its own files are synced.
