@@ -21,7 +21,6 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | A resend that is older than the whole index is stored again | partly fixed | [Fixed as far as the index goes, and beyond it for a resend that keeps its time](hl7/bug-old-resend-landed-twice.md#what-is-left) |
 | On a restored log, an HL7 message can land after its `AE` | only reasoned about | [Bridges judge by their own start](../checks/check-bridges-and-consumers.md#what-is-left) |
 | A replica can drop the last sound copy | partly fixed | [Fixed but for readings of the last 10 s](archive/bug-a-busy-replica-dropped-the-last-copy.md). The rest was only reasoned about |
-| The scrub reads little of a busy log's archive | tried, and failed | [A higher rate broke a fault test's limit, and read 22 blocks of 246](archive/bug-scrub-reads-little.md) |
 | A new node uses a copied index before it has checked it | partly fixed | [The copy is checked afterwards](storage/bug-copied-index-is-unchecked.md). The rest was only reasoned about |
 | One node can leave an entry out of a lookup | fixed, but for a limit | [Naming another hospital's node gives it no trust](client/bug-named-node-was-trusted.md) |
 | Two hospitals can hide an entry from a scoped client | fixed | [It joins most acceptors' answers](scopes/bug-client-took-two-words-against-its-own-node.md#with-no-word-from-its-own-node) |

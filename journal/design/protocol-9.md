@@ -12,6 +12,8 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | Messages that can grow | any peer message may end in tagged fields, which a reader skips if it does not know them |
 | The stores | `Membership.Stores` and `Copies`, five new facts, and four commands of two hospitals |
 | The stores' word on the groups | `Store.GroupsAt` and `WaivedAt`, the fact `Chartered`, a command to waive a store, the messages `Withheld` and `Vouched`, and `groups/`. See [the design](stores-witness-the-groups.md) |
+| The deal of the pairs | `Membership.DealtAt` and `LastDeal`, which each block derives. See [two liars across a deal](../bugs/archive/bug-two-liars-across-a-deal.md) |
+| A store's leaving | the fact `Inherited`. See [a store left too soon](../bugs/archive/bug-a-store-left-too-soon.md) |
 | A pending revocation | an ask, and the deed `Enforce` |
 | [Links](links.md) | bits 60 to 62 of a mark's era; the detail of a `bad mark`; pages of 48-byte records among a snapshot's chunks; `Membership.Linkers`, and a command of two hospitals |
 | Room on the disks | two tagged fields of a heartbeat |

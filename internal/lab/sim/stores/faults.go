@@ -16,7 +16,7 @@ const longestFault = 25 * time.Second
 func (w *World) scheduleFaults() {
 	for _, fault := range []func(){
 		w.rot, w.rot, w.outage, w.wipe, w.putBack, w.loosen, w.crash, w.lag, w.press, w.cutOff, w.eraseCaches,
-		w.lie, w.swap, w.changeStores, w.changeCopies, w.recoverLog, w.log.elect,
+		w.lie, w.lieAroundASwap, w.swap, w.changeStores, w.changeCopies, w.recoverLog, w.log.elect,
 	} {
 		period := []time.Duration{0, 4, 12, 40}[w.rand.IntN(4)] * time.Second
 		for at := w.upTo(period + 1); period > 0 && at < faultsFor; at += w.upTo(2 * period) {
@@ -82,6 +82,13 @@ func (w *World) wipe() {
 		return
 	}
 	w.note("wipe", "%s", s.name)
+	if len(w.log.membership.Stores) == 1 { // a log's only store waits for an operator to give it its marker again
+		w.after(w.upTo(longestFault), func() {
+			if record := w.log.membership.Store(s.name); record != nil && s.marker == (ledger.Hash{}) {
+				s.marker = record.Marker
+			}
+		})
+	}
 	if record.Leaving() || w.Liars < 2 && w.chance(0.2) {
 		w.log.command(ledger.WritingOffStore(s.name), "x", "y")
 	}
@@ -139,11 +146,9 @@ func (w *World) eraseCaches() {
 }
 
 // lie has the corrupt hospitals say that every store has some blocks, and that one lacks some others.
-// The word of two is a strike. One alone may say anything at any time.
+// The word of two is a strike, which they may repeat for the other stores whenever they like. One alone may say anything at any time.
 func (w *World) lie() {
-	liars := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.liar || !n.up() || n.view == nil })
-	membership := w.log.membership
-	if len(liars) == 0 || membership.ReadsBack() {
+	if !w.faulty || w.log.membership.ReadsBack() {
 		return
 	}
 	var lacking ranges.Ranges
@@ -151,12 +156,38 @@ func (w *World) lie() {
 		lacking = lacking.Union(span(1, w.log.lastEntry).Minus(s.sound))
 	}
 	if w.Liars == 2 {
-		lacking = lacking.Minus(w.ghost.spent)
+		lacking = lacking.Minus(w.ghost.spent.Minus(w.ghost.liedOf))
 	}
 	if len(lacking) == 0 {
 		return
 	}
-	run := w.someOf(lacking)
+	w.lieAbout(w.someOf(lacking))
+}
+
+// lieAroundASwap has two liars hold the uploads up, and vouch for the backlog just before a replacement.
+func (w *World) lieAroundASwap() {
+	if w.Liars == 2 {
+		w.stalledUntil = w.now + 6*time.Second
+		w.after(time.Second, w.lie)
+		w.after(2*time.Second, w.swap)
+	}
+}
+
+// lieAgain is the liars' best move after a new deal of the pairs.
+func (w *World) lieAgain() {
+	if w.faulty && len(w.ghost.liedOf) > 0 {
+		w.note("lie across a deal", "from block %d", w.log.membership.DealtAt)
+		w.lieAbout(w.ghost.liedOf[len(w.ghost.liedOf)-1])
+		w.lieAbout(w.ghost.liedOf[w.rand.IntN(len(w.ghost.liedOf))])
+	}
+}
+
+func (w *World) lieAbout(run ranges.Range) {
+	liars := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.liar || !n.up() || n.view == nil })
+	if len(liars) == 0 {
+		return
+	}
+	membership := w.log.membership
 	run.High = min(run.High, (run.Low+1023)/1024*1024) // a job is within one lot
 	w.note(fmt.Sprint("lie of ", w.Liars), "%v", run)
 	acceptors := w.log.charter.Acceptors.Nodes()
@@ -164,8 +195,9 @@ func (w *World) lie() {
 		s := w.store(record.Name)
 		if w.Liars == 2 {
 			w.strike(s, ranges.Ranges{run}.Minus(s.sound))
+			w.ghost.liedOf = w.ghost.liedOf.Union(ranges.Ranges{run}.Minus(s.sound))
 		}
-		w.attest(s, ranges.Ranges{run}, liars[0], liars[len(liars)-1])
+		w.attest(s, ranges.Ranges{run}, liars[0].key, liars[len(liars)-1].key)
 		job := custody.Job{Kind: custody.Read, Store: s.name, Marker: record.Marker, Blocks: run, At: max(record.MarkedAt, record.DamagedAt)}
 		for _, n := range liars {
 			n.send(custody.Report{Kind: custody.Finished, Job: job, Blocks: ranges.Ranges{run}}, acceptors)
@@ -178,7 +210,7 @@ func (w *World) lie() {
 	}
 }
 
-// swap replaces an acceptor. With two liars the newcomer is of the leaver's hospital, since a new deal of the pairs is beyond the limits.
+// swap replaces an acceptor, as often by a node of a new hospital as not.
 func (w *World) swap() {
 	l := w.log
 	old := pick(w, w.nodes, (*node).seated)
@@ -186,7 +218,7 @@ func (w *World) swap() {
 		return
 	}
 	name, hospital := fmt.Sprint("n", len(w.nodes)+1), old.hospital
-	if w.Liars < 2 && w.chance(0.5) {
+	if w.chance(0.5) {
 		hospital = "hospital-" + name
 	}
 	newcomer := l.admit(name, hospital, false)
@@ -203,10 +235,10 @@ func (w *World) swap() {
 	}
 }
 
-// changeStores adds a store, or drops one. With two liars that would be a new deal of the pairs.
+// changeStores adds a store, or drops one. Two liars are borne only while each store has pairs of its own.
 func (w *World) changeStores() {
 	l := w.log
-	if !l.live() || l.membership.ReadsBack() || w.Liars == 2 {
+	if !l.live() || l.membership.ReadsBack() {
 		return
 	}
 	s := w.stores[w.rand.IntN(len(w.stores))]
@@ -214,6 +246,9 @@ func (w *World) changeStores() {
 		if record.Marker == s.marker {
 			l.command(ledger.DroppingStore(s.name), "x", "y")
 		}
+		return
+	}
+	if w.Liars == 2 && w.Acceptors+w.Replicas < 2*(len(l.membership.Stores)+1) {
 		return
 	}
 	for _, n := range w.nodes { // to give it the address
@@ -253,7 +288,7 @@ func (w *World) recoverLog() {
 	survivor.follow()
 	survivor.held = survivor.held.With(above)
 	l.must(membership.DeclareLost(lost, l.place()))
-	w.ghost.spent, l.petitions = w.ghost.spent.With(above), nil
+	w.ghost.spent, w.ghost.liedOf, l.petitions = w.ghost.spent.With(above), w.ghost.liedOf.Without(above), nil
 	for _, n := range w.nodes {
 		n.restart()
 		n.held, n.pinned = n.held.Without(lost), n.pinned.Without(lost)
