@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"example.com/kestrel/internal/enrol"
 )
@@ -18,6 +19,7 @@ type core struct {
 	verifier    *verifier
 	nodes       *directory
 	tempo       *tempo
+	news        atomic.Pointer[newsLine] // nil unless the appender's stream has news
 	lacked      lacked
 	ctx         context.Context // ends as Close begins, and every call with it
 	running     sync.WaitGroup

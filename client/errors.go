@@ -132,6 +132,9 @@ func failureError(f *api.Failure) error {
 	if kind, ok := reasons[f.GetReason()]; ok {
 		return refusal{kind, f.GetMessage()}
 	}
+	if r := f.GetReason(); r == api.Reason_REASON_FORKED || r == api.Reason_REASON_RELEASED || r == api.Reason_REASON_OTHER_HOSPITAL {
+		return errors.New(f.GetMessage())
+	}
 	return declined(f.GetMessage())
 }
 

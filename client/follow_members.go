@@ -81,7 +81,9 @@ func (f *memberFollower) awaitTurn() bool {
 			f.troubled = true
 		case <-f.verifier.newRound:
 			f.changed.Raise()
-			return true
+			if f.tempo.busy() || !f.hasNews() {
+				return true
+			}
 		case <-f.accusation:
 			for _, n := range f.nodes.best(func(n *node) bool { return n.view.Load().GetVoting() }) {
 				f.running.Go(func() { f.refresh(n) }) // for a second opinion
@@ -109,11 +111,16 @@ func (f *memberFollower) doubted() []*node {
 	return f.nodes.best(func(n *node) bool { return (f.unheard(n) || n.overtaken.Load()) && !n.failedLately() })
 }
 
-// refreshQuietly asks the best node. On some turns it asks an acceptor, for its head as well, and then hangs up.
+// refreshQuietly asks the nearest node, unless the stream has news. On some turns it asks an acceptor, for its head as well, and then hangs up.
 func (f *memberFollower) refreshQuietly(turn int) {
-	if turn%acceptorTurns != 0 && !f.ownNodeInDoubt() && time.Since(f.standingAt) < f.tempo.spread(standingEvery) {
-		f.failing = !f.refresh(f.nodes.nearest())
-		return
+	if !f.ownNodeInDoubt() && time.Since(f.standingAt) < f.tempo.spread(standingEvery) {
+		if f.hasNews() && !f.troubled {
+			f.failing = false
+			return
+		} else if turn%acceptorTurns != 0 {
+			f.failing = !f.refresh(f.nodes.nearest())
+			return
+		}
 	}
 	f.standingAt = f.askedAt
 	n := f.nodes.inTurn(turn, true)

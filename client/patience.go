@@ -2,6 +2,8 @@ package client
 
 import (
 	"time"
+
+	"example.com/kestrel/internal/api"
 )
 
 // How long the appender waits for its stream, and for its hospital's nodes. A busy client's waits are in move.go.
@@ -11,8 +13,8 @@ import (
 const (
 	// siblingAfter is how long a node may answer nothing, if the hospital has another. The move then ends within a second of the order.
 	siblingAfter = moveTimeout / 2
-	// quietSilence is the least time for which a quiet client lets its node be silent.
-	quietSilence = 400 * time.Millisecond
+	// missedSigns is how many signs of life a quiet client's node may miss.
+	missedSigns = 3
 
 	// A client that is not busy, and signs as a last resort, begins with firstContacts acceptors, which make the other copies.
 	// It adds one after widenAfter with no answer, and each time that the wait has doubled.
@@ -20,15 +22,18 @@ const (
 	widenAfter    = 400 * time.Millisecond
 )
 
-// streamLimits returns how long the present stream may be silent, and how long it may answer nothing.
-func (a *appender) streamLimits() (silence, stall time.Duration) {
+// streamLimits returns how long the present stream may be silent, and how long it may answer nothing. Its oldest entry was sent so long ago.
+func (a *appender) streamLimits(sent time.Duration) (silence, stall time.Duration) {
 	c, present := a.client, a.stream.node
 	patience := c.tempo.patience()
 	silence = a.timeout.Wait()
+	if patience > 0 {
+		silence = max(silence, missedSigns*api.QuietLifeInterval(sent))
+	}
 	if present == nil || len(c.nodes.best(func(n *node) bool { return n != present && c.ownNode(n) })) == 0 {
 		return max(silence, patience), max(moveTimeout, slowPatiences*patience)
 	}
-	return max(silence, min(patience, quietSilence)), siblingAfter
+	return silence, siblingAfter
 }
 
 // mayYetServe reports whether a node of the client's hospital has done nothing worse than to be late. It is a filter.

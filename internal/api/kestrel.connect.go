@@ -108,7 +108,7 @@ type LogClient interface {
 	// unanswered entry is unknown: send it again. After the client closes its
 	// side, the node answers what is left and ends the stream. An empty response
 	// comes at once, and then whenever there has been no other for a second, or for 25 ms
-	// while entries wait. A node that has had no leader for some seconds ends the stream. Writer.
+	// while entries wait. A node that has had no leader for some seconds while entries wait ends the stream. Writer.
 	AppendStream(context.Context) (*connect.BidiStreamForClientSimple[AppendStreamRequest, AppendStreamResponse], error)
 	// LastSequence says how far a writer of the caller's has got, as of a moment during the call. Writer.
 	LastSequence(context.Context, *LastSequenceRequest) (*LastSequenceResponse, error)
@@ -500,7 +500,7 @@ type LogHandler interface {
 	// unanswered entry is unknown: send it again. After the client closes its
 	// side, the node answers what is left and ends the stream. An empty response
 	// comes at once, and then whenever there has been no other for a second, or for 25 ms
-	// while entries wait. A node that has had no leader for some seconds ends the stream. Writer.
+	// while entries wait. A node that has had no leader for some seconds while entries wait ends the stream. Writer.
 	AppendStream(context.Context, *connect.BidiStream[AppendStreamRequest, AppendStreamResponse]) error
 	// LastSequence says how far a writer of the caller's has got, as of a moment during the call. Writer.
 	LastSequence(context.Context, *LastSequenceRequest) (*LastSequenceResponse, error)

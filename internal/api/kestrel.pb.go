@@ -943,7 +943,13 @@ type AppendStreamRequest struct {
 	// Empty, or for each entry the link of its writer's entries before it, as in AppendRequest. The node fills in a link that is left out
 	// or 0, if the entry follows its writer's latest on this stream. Any other 0 vouches for the writer's earlier entries: give it only
 	// if each has had its answer and the link is lost. The stream's later entries may then wait for each other's answers.
-	Links         []uint64 `protobuf:"fixed64,2,rep,packed,name=links,proto3" json:"links,omitempty"`
+	Links []uint64 `protobuf:"fixed64,2,rep,packed,name=links,proto3" json:"links,omitempty"`
+	// These two are for a stream that has news: see AppendStreamResponse.members.
+	// The caller is in no hurry. Until its next request, signs of life come after a quarter of the time that entries have waited,
+	// from 100 ms to a second, or else every 15 seconds. The node keeps the stream even if it has no leader.
+	Quiet bool `protobuf:"varint,3,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	// Asks what Head does with these headers and CONFIRM_SOON. Ask again only when `head` or `head_failure` has come.
+	Seen          [][]byte `protobuf:"bytes,4,rep,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -992,6 +998,20 @@ func (x *AppendStreamRequest) GetLinks() []uint64 {
 	return nil
 }
 
+func (x *AppendStreamRequest) GetQuiet() bool {
+	if x != nil {
+		return x.Quiet
+	}
+	return false
+}
+
+func (x *AppendStreamRequest) GetSeen() [][]byte {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 type AppendStreamResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Acknowledgements []*Acknowledgement     `protobuf:"bytes,1,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
@@ -1002,7 +1022,15 @@ type AppendStreamResponse struct {
 	// For each acknowledged entry, in order, the link to give with its writer's next. It is 0 if the entry's own was not known.
 	Links []uint64 `protobuf:"fixed64,4,rep,packed,name=links,proto3" json:"links,omitempty"`
 	// The entries wait, since most acceptors' disks are full. They go on by themselves once there is room.
-	DisksFull     bool `protobuf:"varint,12,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
+	DisksFull bool `protobuf:"varint,12,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
+	// News, for a caller that sent the header Kestrel-News: 1 to a node that holds a log. It is what Members gives with `brief`.
+	// It comes in the first response, and then within about a second of each change of the members or the charter.
+	Members *MembersResponse `protobuf:"bytes,13,opt,name=members,proto3" json:"members,omitempty"`
+	// With members: the encoded ledger.Charters since the last that it named, oldest first, unless they are many.
+	Charters [][]byte `protobuf:"bytes,14,rep,name=charters,proto3" json:"charters,omitempty"`
+	// One of these answers `seen`.
+	Head          *HeadResponse `protobuf:"bytes,15,opt,name=head,proto3" json:"head,omitempty"`
+	HeadFailure   *Failure      `protobuf:"bytes,16,opt,name=head_failure,json=headFailure,proto3" json:"head_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1070,6 +1098,34 @@ func (x *AppendStreamResponse) GetDisksFull() bool {
 		return x.DisksFull
 	}
 	return false
+}
+
+func (x *AppendStreamResponse) GetMembers() *MembersResponse {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *AppendStreamResponse) GetCharters() [][]byte {
+	if x != nil {
+		return x.Charters
+	}
+	return nil
+}
+
+func (x *AppendStreamResponse) GetHead() *HeadResponse {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *AppendStreamResponse) GetHeadFailure() *Failure {
+	if x != nil {
+		return x.HeadFailure
+	}
+	return nil
 }
 
 // An Acknowledgement proves where a block lists some entries of one pack. Each has a position,
@@ -6803,17 +6859,23 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\areceipt\x18\x02 \x01(\tR\areceipt\x12-\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.kestrel.v1.FailureR\afailure\x12\x12\n" +
 	"\x04link\x18\x04 \x01(\tR\x04linkB\v\n" +
-	"\t_position\"E\n" +
+	"\t_position\"o\n" +
 	"\x13AppendStreamRequest\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x14\n" +
-	"\x05links\x18\x02 \x03(\x06R\x05links\"\xdf\x01\n" +
+	"\x05links\x18\x02 \x03(\x06R\x05links\x12\x14\n" +
+	"\x05quiet\x18\x03 \x01(\bR\x05quiet\x12\x12\n" +
+	"\x04seen\x18\x04 \x03(\fR\x04seen\"\x98\x03\n" +
 	"\x14AppendStreamResponse\x12G\n" +
 	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.kestrel.v1.AcknowledgementR\x10acknowledgements\x12/\n" +
 	"\brefusals\x18\x02 \x03(\v2\x13.kestrel.v1.RefusalR\brefusals\x12\x18\n" +
 	"\aleaving\x18\x03 \x01(\bR\aleaving\x12\x14\n" +
 	"\x05links\x18\x04 \x03(\x06R\x05links\x12\x1d\n" +
 	"\n" +
-	"disks_full\x18\f \x01(\bR\tdisksFull\"\xb2\x01\n" +
+	"disks_full\x18\f \x01(\bR\tdisksFull\x125\n" +
+	"\amembers\x18\r \x01(\v2\x1b.kestrel.v1.MembersResponseR\amembers\x12\x1a\n" +
+	"\bcharters\x18\x0e \x03(\fR\bcharters\x12,\n" +
+	"\x04head\x18\x0f \x01(\v2\x18.kestrel.v1.HeadResponseR\x04head\x126\n" +
+	"\fhead_failure\x18\x10 \x01(\v2\x13.kestrel.v1.FailureR\vheadFailure\"\xb2\x01\n" +
 	"\x0fAcknowledgement\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1c\n" +
 	"\tplacement\x18\x06 \x01(\fR\tplacement\x12\x18\n" +
@@ -7453,103 +7515,106 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 5: kestrel.v1.Outcome.failure:type_name -> kestrel.v1.Failure
 	14, // 6: kestrel.v1.AppendStreamResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
 	15, // 7: kestrel.v1.AppendStreamResponse.refusals:type_name -> kestrel.v1.Refusal
-	5,  // 8: kestrel.v1.Refusal.failure:type_name -> kestrel.v1.Failure
-	21, // 9: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
-	20, // 10: kestrel.v1.PackStreamResponse.late:type_name -> kestrel.v1.Late
-	5,  // 11: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
-	23, // 12: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
-	14, // 13: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	89, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
-	26, // 15: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
-	34, // 16: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
-	28, // 17: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
-	32, // 18: kestrel.v1.ReadResponse.proved:type_name -> kestrel.v1.ProvedEntries
-	48, // 19: kestrel.v1.ReadResponse.fresh:type_name -> kestrel.v1.NonceProof
-	29, // 20: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
-	31, // 21: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
-	33, // 22: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
-	1,  // 23: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
-	37, // 24: kestrel.v1.Chart.links:type_name -> kestrel.v1.ChartLink
-	34, // 25: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
-	28, // 26: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
-	38, // 27: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
-	36, // 28: kestrel.v1.LookupResponse.chart:type_name -> kestrel.v1.Chart
-	2,  // 29: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	55, // 30: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
-	59, // 31: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	60, // 32: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	64, // 33: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 34: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	64, // 35: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	71, // 36: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	72, // 37: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	68, // 38: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	67, // 39: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
-	69, // 40: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	70, // 41: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	73, // 42: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 43: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	84, // 44: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
-	84, // 45: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
-	85, // 46: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
-	88, // 47: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 48: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 49: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 50: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 51: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 52: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 53: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 54: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	35, // 55: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	30, // 56: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	40, // 57: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	42, // 58: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
-	44, // 59: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	46, // 60: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	53, // 61: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
-	49, // 62: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	51, // 63: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	56, // 64: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	58, // 65: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	62, // 66: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	65, // 67: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	74, // 68: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	76, // 69: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	78, // 70: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	86, // 71: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	82, // 72: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	80, // 73: kestrel.v1.Admin.AcceptSets:input_type -> kestrel.v1.AcceptSetsRequest
-	8,  // 74: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 75: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 76: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 77: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 78: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 79: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 80: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	39, // 81: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 82: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	41, // 83: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	43, // 84: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	45, // 85: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	47, // 86: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	54, // 87: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	50, // 88: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	52, // 89: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	57, // 90: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	61, // 91: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	63, // 92: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	66, // 93: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	75, // 94: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	77, // 95: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	79, // 96: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	87, // 97: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	83, // 98: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	81, // 99: kestrel.v1.Admin.AcceptSets:output_type -> kestrel.v1.AcceptSetsResponse
-	74, // [74:100] is the sub-list for method output_type
-	48, // [48:74] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	63, // 8: kestrel.v1.AppendStreamResponse.members:type_name -> kestrel.v1.MembersResponse
+	50, // 9: kestrel.v1.AppendStreamResponse.head:type_name -> kestrel.v1.HeadResponse
+	5,  // 10: kestrel.v1.AppendStreamResponse.head_failure:type_name -> kestrel.v1.Failure
+	5,  // 11: kestrel.v1.Refusal.failure:type_name -> kestrel.v1.Failure
+	21, // 12: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
+	20, // 13: kestrel.v1.PackStreamResponse.late:type_name -> kestrel.v1.Late
+	5,  // 14: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
+	23, // 15: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
+	14, // 16: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
+	89, // 17: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	26, // 18: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
+	34, // 19: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
+	28, // 20: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
+	32, // 21: kestrel.v1.ReadResponse.proved:type_name -> kestrel.v1.ProvedEntries
+	48, // 22: kestrel.v1.ReadResponse.fresh:type_name -> kestrel.v1.NonceProof
+	29, // 23: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
+	31, // 24: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
+	33, // 25: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
+	1,  // 26: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
+	37, // 27: kestrel.v1.Chart.links:type_name -> kestrel.v1.ChartLink
+	34, // 28: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
+	28, // 29: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
+	38, // 30: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
+	36, // 31: kestrel.v1.LookupResponse.chart:type_name -> kestrel.v1.Chart
+	2,  // 32: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	55, // 33: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
+	59, // 34: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	60, // 35: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	64, // 36: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 37: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	64, // 38: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	71, // 39: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	72, // 40: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	68, // 41: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	67, // 42: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
+	69, // 43: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	70, // 44: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	73, // 45: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 46: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	84, // 47: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	84, // 48: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	85, // 49: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	88, // 50: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 51: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 52: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 53: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 54: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 55: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 56: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 57: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	35, // 58: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	30, // 59: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	40, // 60: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	42, // 61: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
+	44, // 62: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	46, // 63: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	53, // 64: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	49, // 65: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	51, // 66: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	56, // 67: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	58, // 68: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	62, // 69: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	65, // 70: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	74, // 71: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	76, // 72: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	78, // 73: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	86, // 74: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	82, // 75: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	80, // 76: kestrel.v1.Admin.AcceptSets:input_type -> kestrel.v1.AcceptSetsRequest
+	8,  // 77: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 78: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 79: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 80: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 81: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 82: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 83: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	39, // 84: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 85: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	41, // 86: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	43, // 87: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	45, // 88: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	47, // 89: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	54, // 90: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	50, // 91: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	52, // 92: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	57, // 93: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	61, // 94: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	63, // 95: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	66, // 96: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	75, // 97: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	77, // 98: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	79, // 99: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	87, // 100: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	83, // 101: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	81, // 102: kestrel.v1.Admin.AcceptSets:output_type -> kestrel.v1.AcceptSetsResponse
+	77, // [77:103] is the sub-list for method output_type
+	51, // [51:77] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }

@@ -32,18 +32,22 @@ type statusServer struct {
 
 func (s *statusServer) Members(ctx context.Context, req *api.MembersRequest) (*api.MembersResponse, error) {
 	status := s.node.Status()
-	log := s.lineage.ID()
-	id := caller(ctx)
 	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
 		call.ResponseHeader().Set(api.IncarnationHeader, strconv.FormatUint(uint64(status.Seat.Incarnation), 10))
 	}
+	return s.listMembers(status, caller(ctx).Hospital, req), nil
+}
+
+// listMembers answers a caller of the given hospital.
+func (s *statusServer) listMembers(status *paxos.Status, hospital string, req *api.MembersRequest) *api.MembersResponse {
+	log := s.lineage.ID()
 	res := &api.MembersResponse{
 		Node: s.credentials.Name, Log: log[:], Height: uint64(status.Committed.Height),
 		Leader: s.leaderName(status), Charter: status.Committed.Charter[:],
 	}
 	for i := range status.Membership.Members {
 		m := &status.Membership.Members[i]
-		useful := m.Standing != state.Released && (!m.Relayed() || m.Enrolment.Hospital == id.Hospital)
+		useful := m.Standing != state.Released && (!m.Relayed() || m.Enrolment.Hospital == hospital)
 		named := m.Name() == req.Also || m.Name() == res.Node
 		if !req.Brief || useful || named || s.forkDetector.Barred(m.Key()) {
 			member := s.member(status, m)
@@ -51,7 +55,7 @@ func (s *statusServer) Members(ctx context.Context, req *api.MembersRequest) (*a
 			res.Members = append(res.Members, member)
 		}
 	}
-	return res, nil
+	return res
 }
 
 func (s *statusServer) Status(ctx context.Context, _ *api.StatusRequest) (res *api.StatusResponse, err error) {

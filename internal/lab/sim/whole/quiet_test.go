@@ -12,8 +12,11 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
 	"example.com/kestrel/internal/enrol/enroltest"
+	"example.com/kestrel/internal/kept"
+	"example.com/kestrel/internal/lab/slowtest"
 )
 
 // quietAfter is how long a new client must have been idle to count as quiet, with all its commits confirmed.
@@ -127,6 +130,7 @@ func pause(d time.Duration, members ...*member) {
 }
 
 func TestQuietClients(t *testing.T) {
+	slowtest.Mark(t)
 	want := func(c *cluster, wards []*ward, within time.Duration, most int64) {
 		c.t.Helper()
 		longest, handshakes := orderAll(wards)
@@ -142,9 +146,43 @@ func TestQuietClients(t *testing.T) {
 	}{
 		{"start with few handshakes", 1, func(c *cluster, wards []*ward) {
 			for _, w := range wards {
-				if got := w.handshakes.Load(); got > 5 {
+				if got := w.handshakes.Load(); got > 4 {
 					c.t.Errorf("a client has made %d handshakes, where it needs two at acceptors and two at its node", got)
 				}
+			}
+		}},
+		{"keep one connection, and ask nothing", 1, func(c *cluster, wards []*ward) {
+			time.Sleep(api.IdleTimeout)
+			w := wards[0]
+			writes := w.writes.Load()
+			time.Sleep(api.IdleTimeout)
+			if open, more := w.open.Load(), w.writes.Load()-writes; open != 1 || more > 0 {
+				c.t.Errorf("an idle client has %d connections, and has written %d times", open, more)
+			}
+			want(c, wards, time.Second, 0)
+			time.Sleep(2 * kept.ConfirmEvery)
+			if commits, _ := w.client.Unconfirmed(); commits > 0 || w.open.Load() != 1 {
+				c.t.Errorf("after an order, %d commits are unconfirmed, and it has %d connections", commits, w.open.Load())
+			}
+		}},
+		{"are told of a new charter", 1, func(c *cluster, wards []*ward) {
+			time.Sleep(api.IdleTimeout) // so that any call would need a handshake
+			leader, _ := c.roles()
+			leader.Crash()
+			time.Sleep(5 * time.Second)
+			before := wards[0].handshakes.Load()
+			want(c, wards, time.Second, 0)
+			time.Sleep(2 * kept.ConfirmEvery)
+			if more := wards[0].handshakes.Load() - before; more > 0 {
+				c.t.Errorf("a client has made %d handshakes since its order", more)
+			}
+		}},
+		{"show another hospital a commit that their node does not confirm", 1, func(c *cluster, wards []*ward) {
+			orderAll(wards[:1])
+			pause(time.Minute, c.hospitals[0].member)
+			time.Sleep(5 * time.Second)
+			if commits, _ := wards[0].client.Unconfirmed(); commits > 0 {
+				c.t.Errorf("%d commits are unconfirmed after 5 s", commits)
 			}
 		}},
 		{"wait out a short pause of their node", 1, func(c *cluster, wards []*ward) {
@@ -154,7 +192,7 @@ func TestQuietClients(t *testing.T) {
 		{"wait out a loss of the quorum", 1, func(c *cluster, wards []*ward) {
 			_, followers := c.roles()
 			pause(7*time.Second, followers[:majority]...)
-			want(c, wards, 12*time.Second, 1)
+			want(c, wards, 12*time.Second, 0)
 		}},
 		{"sign for themselves when their node is dead", 1, func(c *cluster, wards []*ward) {
 			c.hospitals[0].Crash()
