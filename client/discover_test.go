@@ -133,7 +133,10 @@ func TestOnlyANodeItselfSaysWhereItIs(t *testing.T) {
 		f.nodes[1].onMembers = func(*api.MembersResponse) { time.Sleep(50 * time.Millisecond) }
 	})
 	c := f.dial(client.Options{})
-	_, err := c.End(deadline(t), true)
-	check(t, err)
-	f.waitFor("n3 to be asked", func() bool { return f.nodes[2].heads > 0 })
+	for ctx, heads := deadline(t), 0; heads == 0; f.do(func() { heads = f.nodes[2].heads }) { // a busy client asks every acceptor in turn
+		if _, err := c.End(ctx, true); err != nil {
+			t.Fatalf("waiting for n3 to be asked: %v", err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
 }

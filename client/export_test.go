@@ -15,7 +15,7 @@ func (c *Client) SurveyForAliases(ctx context.Context) int {
 	for _, address := range c.nodes.seeds {
 		from := c.newLink(ctx, address, "")
 		if _, err := c.discovery.askMembers(ctx, from); err == nil {
-			c.nodes.noteAlias(address, from.peer.Load().Key)
+			c.nodes.noteAlias(address, from.pin.Peer().Key)
 		}
 	}
 	c.nodes.mu.Lock()

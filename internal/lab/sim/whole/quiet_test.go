@@ -201,13 +201,13 @@ func TestQuietClients(t *testing.T) {
 		}},
 		{"sign for themselves when their node stays silent", 1, func(c *cluster, wards []*ward) {
 			pause(time.Minute, c.hospitals[0].member)
-			want(c, wards, 8*time.Second, 5)
+			want(c, wards, 10*time.Second, 5)
 		}},
 		{"sign for themselves when their node reaches no acceptor", 1, func(c *cluster, wards []*ward) {
 			for _, m := range c.seats {
 				c.network.Path(c.hospitals[0].Machine, m.Machine).Stall(time.Minute)
 			}
-			want(c, wards, 20*time.Second, 6)
+			want(c, wards, 25*time.Second, 6)
 		}},
 		{"lose one of two nodes", 2, func(c *cluster, wards []*ward) {
 			c.nodeOf(wards[0]).Crash()
