@@ -94,7 +94,7 @@ func (f *memberFollower) awaitTurn() bool {
 }
 
 func (f *memberFollower) pause() time.Duration {
-	routine := f.tempo.routine(f.askedAt)
+	routine := min(f.tempo.routine(f.askedAt), f.standingAt.Add(f.tempo.spread(standingEvery)).Sub(f.askedAt))
 	if f.troubled || f.unsettled() {
 		return min(routine, f.tempo.spread(f.retry.Wait()))
 	}

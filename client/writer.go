@@ -136,7 +136,7 @@ func (c *Client) ResumeWriterAt(id string, at Bookmark) (*Writer, error) {
 	return &Writer{client: c, id: id, inFlight: semaphore.NewWeighted(MaxInFlight), at: at, resumeAt: at, joined: next == 1}, nil
 }
 
-func (c *Client) mayWrite() error {
+func (c *core) mayWrite() error {
 	if !c.credentials.Writer {
 		return fmt.Errorf("%w: %s is not enrolled as a writer", ErrDenied, c.credentials.Name)
 	}

@@ -278,8 +278,8 @@ func TestFollowSendsLinkedSpans(t *testing.T) {
 	}
 }
 
-// streams opens an append stream and a follow, and returns how to wait for their ends.
-func (c *caller) streams() (ends func(api.Reason)) {
+// streams opens an append stream and a follow, and returns how to send some last entries and wait for their ends.
+func (c *caller) streams() (ends func(api.Reason, ...[]byte)) {
 	appends, err := c.log.AppendStream(c.Context())
 	c.must(err)
 	_, err = appends.Receive()
@@ -287,8 +287,11 @@ func (c *caller) streams() (ends func(api.Reason)) {
 	follow, err := c.log.Read(c.Context(), &api.ReadRequest{Follow: true})
 	c.must(err)
 	follow.Receive()
-	return func(reason api.Reason) {
+	return func(reason api.Reason, entries ...[]byte) {
 		c.Helper()
+		if len(entries) > 0 {
+			c.must(appends.Send(&api.AppendStreamRequest{Entries: entries}))
+		}
 		for err == nil {
 			_, err = appends.Receive()
 		}
@@ -304,7 +307,7 @@ func TestStreamsEndWithoutALeader(t *testing.T) {
 	c := start(t).grpc()
 	ends := c.streams()
 	c.cutOff.Store(true)
-	ends(api.Reason_REASON_OUTCOME_UNKNOWN)
+	ends(api.Reason_REASON_OUTCOME_UNKNOWN, oneOrder()...)
 }
 
 func TestStreamsEndAtShutdown(t *testing.T) {

@@ -66,7 +66,6 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | A FHIR order waits for the archive | only reasoned about | [Row K102](hl7/bug-open-in-the-bridges.md) |
 | A consumer delivers nothing while appends are slow | only reasoned about | [A longer lease would slow a failover](client/bug-sick-instance-kept-its-shards.md) |
 | Starved nodes can lose their leader | partly fixed | [Timeouts stretch](../design/growing-timeouts.md#starved-cores) |
-| A late client dials every node again | tried, and failed | [Five changes were built, and taken out](../design/idle-clients.md) |
 | Two liars can make a replacement lapse | only reasoned about | [Row K107](consensus/bug-open-among-members.md) |
 | A leader can keep a command waiting | only reasoned about | [Row K113](consensus/bug-open-among-members.md) |
 | A log that discarded early refuses scoped reads | only reasoned about | [Row K103](scopes/bug-what-stays-open.md) |

@@ -37,4 +37,4 @@ With the node up, one process of 500 clients spent 21% of its time in the schedu
 **Full cores still do not recover.** With 1,000 clients the worst wait was 57 s before and 53 s after. With 2,000 it was 101 s after, and the median about 10 s.
 By the code, a client's start takes about ten handshakes, and its node's death seven more, and then seven heartbeats a second.
 Untried: keeping a survey's connections, one dial at a time on a link, and slower timers in a client that waits.
-`TestKnownBugAClientWhoseCallsAreLateDialsEveryNodeAgain` shows the new connections, and not the full cores.
+[A later design](quiet-clients.md) cured it.
