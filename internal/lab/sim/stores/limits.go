@@ -18,7 +18,7 @@ import (
 //
 // A store's struck is the blocks that a strike has taken from it, and that it has not been given again.
 // Its unrecorded is those that were struck before the log had them there, so that a true report of them may be on its way.
-// A node's pinned is the blocks that it held when its view of the log last had them as short.
+// A node's pinned is the blocks that it held when its view of the log last had them as short. Its read is those that it has ever read back.
 type ghost struct {
 	spent   ranges.Ranges // blocks that are promised no survival of another strike
 	liedOf  ranges.Ranges // those of them whose only strike is the word of two hospitals

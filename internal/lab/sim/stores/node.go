@@ -26,10 +26,10 @@ type node struct {
 	retention      ledger.Height // in blocks below KeepFrom
 
 	// These are on its disk.
-	view       *state.Membership
-	viewHeight ledger.Height
-	held       ranges.Ranges
-	pinned     ranges.Ranges // see [ghost]
+	view         *state.Membership
+	viewHeight   ledger.Height
+	held         ranges.Ranges
+	pinned, read ranges.Ranges // see [ghost]
 
 	// These are in its memory.
 	machine  *custody.Machine
@@ -82,6 +82,9 @@ func (n *node) tick(follows bool) {
 	}
 	n.verdict = n.machine.Verdict(n.now)
 	if going := n.verdict.MayDrop(n.due(), n.now < n.pressedUntil); len(going) > 0 && !n.view.Member(n.key).IsLeaver() {
+		if unread := going.Common(n.view.Trimmed()).Minus(n.read); n.view.ReadsBack() && !n.liar && len(unread) > 0 {
+			n.fail("a last copy is at risk: %s drops %v before the switch, and has never read them back", n.name, unread)
+		}
 		n.held = n.held.Minus(going)
 		n.Counts["drop"]++
 		n.judge()

@@ -160,6 +160,7 @@ func (n *node) perform(task custody.Task) (done custody.Done, ends bool) {
 		fallthrough
 	case custody.Read:
 		done.Sound, done.Missing = blocks.Common(s.sound), blocks.Minus(s.sound)
+		n.read = n.read.Union(done.Sound)
 		if gap, ok := span(1, n.log.membership.KeepFrom-1).Minus(s.sound).Around(task.Blocks.High); ok { // it ends where the next segment begins
 			done.Missing = done.Missing.With(ranges.Range{Low: task.Blocks.High, High: min(gap.High, task.Blocks.High+100)})
 		}
