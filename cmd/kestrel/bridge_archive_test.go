@@ -16,6 +16,7 @@ import (
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/setup"
+	"example.com/kestrel/internal/store/chartstore"
 	"example.com/kestrel/internal/tools/cli"
 	"example.com/kestrel/ledger"
 )
@@ -129,24 +130,16 @@ func TestOrdersFlowWhileTheArchiveIsAway(t *testing.T) {
 	}
 
 	// The replica begins again with nothing, copies the index, and takes over from the hospital's other node.
-	// It copies no digest, so it judges an old patient's orders only once it can read her entries.
 	replica, err := c.Node("n4")
 	check(t, err)
 	check(t, c.Kill("n4"))
 	check(t, os.RemoveAll(replica.DataDir))
 	check(t, c.Start(deadline(t), "n4"))
-	await(t, "n4 has copied the index", func() bool {
-		return c.metric(replica, "index_next_position") > 0 && c.metric(replica, "index_from_position") == 0
-	})
+	c.awaitDigestsAs(c.ProfilePath(), "n4", "SECRET-ann", 5)
 	check(t, c.Stop("n1"))
-	wantAck(t, b.insist(hl7Message("RDE^O11", "m3", "cy", "ORC|NW|2")), "\rMSA|AA|m3|")
-	if ack := c.impatientInbound().send(hl7Message("RDE^O11", "m3", "ann", "ORC|NW|2")); !strings.Contains(ack, "\rZKW|1|") { // a node may have her entries in memory
-		wantAck(t, ack, "\rMSA|AR|m3|")
-	}
-	check(t, os.Rename(archive+"-away", archive))
-	b = c.inbound(c.ProfilePath())
 	wantAck(t, b.insist(hl7Message("RDE^O11", "m3", "ann", "ORC|NW|2")), "\rMSA|AE|m3|", "\rZKW|1|")
 	wantAck(t, b.insist(hl7Message("RDE^O11", "m3", "bob", "ZKC|4")), "\rMSA|AA|m3|")
+	check(t, os.Rename(archive+"-away", archive))
 	wantAck(t, b.insist(strings.Replace(first, "120000", "120500", 1)), "\rMSA|AA|m1|already", "\rZKR|0|")
 }
 
@@ -184,6 +177,7 @@ func TestAResendGetsARWhileItsFirstCopyIsOutOfReach(t *testing.T) {
 	for try := 1; ; try++ { // a small order rides in its block, whose file can outlast the packs'
 		c.takeArchiveAway(archive)
 		check(t, c.Stop("n1")) // it may have that copy in memory
+		check(t, os.RemoveAll(filepath.Join(n1.DataDir, chartstore.Folder)))
 		check(t, c.Start(deadline(t), "n1"))
 		await(t, "n1 is vouched for, since its only store is away", func() bool { return c.run("", "vouch n1").code == cli.ExitDone })
 		c.awaitDigests("SECRET-ann", 1)

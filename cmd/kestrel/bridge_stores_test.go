@@ -3,11 +3,13 @@ package main
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/slowtest"
+	"example.com/kestrel/internal/store/chartstore"
 )
 
 // withTwoStores gives a cluster that retains little the folders of its stores main and second.
@@ -36,7 +38,9 @@ func TestAnOldResendGetsAAWhileOneOfTwoStoresIsAway(t *testing.T) {
 			wantAck(t, c.inbound(c.ProfilePath()).insist(first), "\rZKR|0|")
 			c.awaitDigests("SECRET-ann", 1)
 			restart := func() {
-				check(t, c.Stop("n1"))
+				n1, err := c.Node("n1")
+				check(t, errors.Join(err, c.Stop("n1")))
+				check(t, os.RemoveAll(filepath.Join(n1.DataDir, chartstore.Folder))) // so that only a store has the first copy
 				check(t, c.Start(deadline(t), "n1"))
 				c.awaitDigests("SECRET-ann", 1)
 			}

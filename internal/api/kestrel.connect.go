@@ -60,6 +60,8 @@ const (
 	LogEntriesProcedure = "/kestrel.v1.Log/Entries"
 	// LogCopyIndexProcedure is the fully-qualified name of the Log's CopyIndex RPC.
 	LogCopyIndexProcedure = "/kestrel.v1.Log/CopyIndex"
+	// LogCopyChartsProcedure is the fully-qualified name of the Log's CopyCharts RPC.
+	LogCopyChartsProcedure = "/kestrel.v1.Log/CopyCharts"
 	// LogIndexBucketProcedure is the fully-qualified name of the Log's IndexBucket RPC.
 	LogIndexBucketProcedure = "/kestrel.v1.Log/IndexBucket"
 	// LogCopyPatientsProcedure is the fully-qualified name of the Log's CopyPatients RPC.
@@ -130,6 +132,8 @@ type LogClient interface {
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
 	// cover the position before `until`. A node of the same hospital.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
+	// CopyCharts returns a page of the entries that the node keeps of its hospital's patients, with their proofs. A node of the same hospital.
+	CopyCharts(context.Context, *CopyChartsRequest) (*CopyChartsResponse, error)
 	// IndexBucket reads from the stores one bucket of a closed stretch of the index, with its proof. A node.
 	IndexBucket(context.Context, *IndexBucketRequest) (*IndexBucketResponse, error)
 	// CopyPatients returns a page of the hospitals' sets of patients, which hold only what outlines show. A node.
@@ -229,6 +233,12 @@ func NewLogClient(httpClient connect.HTTPClient, baseURL string, opts ...connect
 			connect.WithSchema(logMethods.ByName("CopyIndex")),
 			connect.WithClientOptions(opts...),
 		),
+		copyCharts: connect.NewClient[CopyChartsRequest, CopyChartsResponse](
+			httpClient,
+			baseURL+LogCopyChartsProcedure,
+			connect.WithSchema(logMethods.ByName("CopyCharts")),
+			connect.WithClientOptions(opts...),
+		),
 		indexBucket: connect.NewClient[IndexBucketRequest, IndexBucketResponse](
 			httpClient,
 			baseURL+LogIndexBucketProcedure,
@@ -304,6 +314,7 @@ type logClient struct {
 	lookup       *connect.Client[LookupRequest, LookupResponse]
 	entries      *connect.Client[EntriesRequest, ProvedEntries]
 	copyIndex    *connect.Client[CopyIndexRequest, CopyIndexResponse]
+	copyCharts   *connect.Client[CopyChartsRequest, CopyChartsResponse]
 	indexBucket  *connect.Client[IndexBucketRequest, IndexBucketResponse]
 	copyPatients *connect.Client[CopyPatientsRequest, CopyPatientsResponse]
 	receipt      *connect.Client[ReceiptRequest, ReceiptResponse]
@@ -392,6 +403,15 @@ func (c *logClient) Entries(ctx context.Context, req *EntriesRequest) (*ProvedEn
 // CopyIndex calls kestrel.v1.Log.CopyIndex.
 func (c *logClient) CopyIndex(ctx context.Context, req *CopyIndexRequest) (*CopyIndexResponse, error) {
 	response, err := c.copyIndex.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CopyCharts calls kestrel.v1.Log.CopyCharts.
+func (c *logClient) CopyCharts(ctx context.Context, req *CopyChartsRequest) (*CopyChartsResponse, error) {
+	response, err := c.copyCharts.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -522,6 +542,8 @@ type LogHandler interface {
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
 	// cover the position before `until`. A node of the same hospital.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
+	// CopyCharts returns a page of the entries that the node keeps of its hospital's patients, with their proofs. A node of the same hospital.
+	CopyCharts(context.Context, *CopyChartsRequest) (*CopyChartsResponse, error)
 	// IndexBucket reads from the stores one bucket of a closed stretch of the index, with its proof. A node.
 	IndexBucket(context.Context, *IndexBucketRequest) (*IndexBucketResponse, error)
 	// CopyPatients returns a page of the hospitals' sets of patients, which hold only what outlines show. A node.
@@ -617,6 +639,12 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 		connect.WithSchema(logMethods.ByName("CopyIndex")),
 		connect.WithHandlerOptions(opts...),
 	)
+	logCopyChartsHandler := connect.NewUnaryHandlerSimple(
+		LogCopyChartsProcedure,
+		svc.CopyCharts,
+		connect.WithSchema(logMethods.ByName("CopyCharts")),
+		connect.WithHandlerOptions(opts...),
+	)
 	logIndexBucketHandler := connect.NewUnaryHandlerSimple(
 		LogIndexBucketProcedure,
 		svc.IndexBucket,
@@ -699,6 +727,8 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 			logEntriesHandler.ServeHTTP(w, r)
 		case LogCopyIndexProcedure:
 			logCopyIndexHandler.ServeHTTP(w, r)
+		case LogCopyChartsProcedure:
+			logCopyChartsHandler.ServeHTTP(w, r)
 		case LogIndexBucketProcedure:
 			logIndexBucketHandler.ServeHTTP(w, r)
 		case LogCopyPatientsProcedure:
@@ -766,6 +796,10 @@ func (UnimplementedLogHandler) Entries(context.Context, *EntriesRequest) (*Prove
 
 func (UnimplementedLogHandler) CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.CopyIndex is not implemented"))
+}
+
+func (UnimplementedLogHandler) CopyCharts(context.Context, *CopyChartsRequest) (*CopyChartsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.CopyCharts is not implemented"))
 }
 
 func (UnimplementedLogHandler) IndexBucket(context.Context, *IndexBucketRequest) (*IndexBucketResponse, error) {

@@ -3431,6 +3431,165 @@ func (x *CopyIndexResponse) GetNext() []byte {
 	return nil
 }
 
+type CopyChartsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Era   uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	// The heights that are wanted, both included.
+	Low  uint64 `protobuf:"varint,2,opt,name=low,proto3" json:"low,omitempty"`
+	High uint64 `protobuf:"varint,3,opt,name=high,proto3" json:"high,omitempty"`
+	// Leave out the entries before this position.
+	From uint64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
+	// The height of a block that the caller has, at or above those.
+	Tip           uint64 `protobuf:"varint,5,opt,name=tip,proto3" json:"tip,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyChartsRequest) Reset() {
+	*x = CopyChartsRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyChartsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyChartsRequest) ProtoMessage() {}
+
+func (x *CopyChartsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyChartsRequest.ProtoReflect.Descriptor instead.
+func (*CopyChartsRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *CopyChartsRequest) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *CopyChartsRequest) GetLow() uint64 {
+	if x != nil {
+		return x.Low
+	}
+	return 0
+}
+
+func (x *CopyChartsRequest) GetHigh() uint64 {
+	if x != nil {
+		return x.High
+	}
+	return 0
+}
+
+func (x *CopyChartsRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *CopyChartsRequest) GetTip() uint64 {
+	if x != nil {
+		return x.Tip
+	}
+	return 0
+}
+
+type CopyChartsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest of those heights that the node has, up to 1,024. Both are 0 if it has none.
+	Low  uint64 `protobuf:"varint,1,opt,name=low,proto3" json:"low,omitempty"`
+	High uint64 `protobuf:"varint,2,opt,name=high,proto3" json:"high,omitempty"`
+	// One for each block, in order.
+	Selections []*Selection `protobuf:"bytes,3,rep,name=selections,proto3" json:"selections,omitempty"`
+	// If set, ask for these heights again, from the last selection's block and the position after its last entry.
+	More bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
+	// Each an encoded ledger.Header: the tip's, those that lead down from it, and those of the heights.
+	Headers       [][]byte `protobuf:"bytes,5,rep,name=headers,proto3" json:"headers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyChartsResponse) Reset() {
+	*x = CopyChartsResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyChartsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyChartsResponse) ProtoMessage() {}
+
+func (x *CopyChartsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyChartsResponse.ProtoReflect.Descriptor instead.
+func (*CopyChartsResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *CopyChartsResponse) GetLow() uint64 {
+	if x != nil {
+		return x.Low
+	}
+	return 0
+}
+
+func (x *CopyChartsResponse) GetHigh() uint64 {
+	if x != nil {
+		return x.High
+	}
+	return 0
+}
+
+func (x *CopyChartsResponse) GetSelections() []*Selection {
+	if x != nil {
+		return x.Selections
+	}
+	return nil
+}
+
+func (x *CopyChartsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *CopyChartsResponse) GetHeaders() [][]byte {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
 type IndexBucketRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Any position of the stretch.
@@ -3445,7 +3604,7 @@ type IndexBucketRequest struct {
 
 func (x *IndexBucketRequest) Reset() {
 	*x = IndexBucketRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3616,7 @@ func (x *IndexBucketRequest) String() string {
 func (*IndexBucketRequest) ProtoMessage() {}
 
 func (x *IndexBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3629,7 @@ func (x *IndexBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexBucketRequest.ProtoReflect.Descriptor instead.
 func (*IndexBucketRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *IndexBucketRequest) GetPosition() uint64 {
@@ -3504,7 +3663,7 @@ type IndexBucketResponse struct {
 
 func (x *IndexBucketResponse) Reset() {
 	*x = IndexBucketResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3675,7 @@ func (x *IndexBucketResponse) String() string {
 func (*IndexBucketResponse) ProtoMessage() {}
 
 func (x *IndexBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3688,7 @@ func (x *IndexBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexBucketResponse.ProtoReflect.Descriptor instead.
 func (*IndexBucketResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *IndexBucketResponse) GetPage() []byte {
@@ -3564,7 +3723,7 @@ type CopyPatientsRequest struct {
 
 func (x *CopyPatientsRequest) Reset() {
 	*x = CopyPatientsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3576,7 +3735,7 @@ func (x *CopyPatientsRequest) String() string {
 func (*CopyPatientsRequest) ProtoMessage() {}
 
 func (x *CopyPatientsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3589,7 +3748,7 @@ func (x *CopyPatientsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPatientsRequest.ProtoReflect.Descriptor instead.
 func (*CopyPatientsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CopyPatientsRequest) GetHeight() uint64 {
@@ -3650,7 +3809,7 @@ type CopyPatientsResponse struct {
 
 func (x *CopyPatientsResponse) Reset() {
 	*x = CopyPatientsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3662,7 +3821,7 @@ func (x *CopyPatientsResponse) String() string {
 func (*CopyPatientsResponse) ProtoMessage() {}
 
 func (x *CopyPatientsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3675,7 +3834,7 @@ func (x *CopyPatientsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPatientsResponse.ProtoReflect.Descriptor instead.
 func (*CopyPatientsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CopyPatientsResponse) GetPage() []byte {
@@ -3718,7 +3877,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +3889,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +3902,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReceiptRequest) GetPosition() uint64 {
@@ -3770,7 +3929,7 @@ type ReceiptResponse struct {
 
 func (x *ReceiptResponse) Reset() {
 	*x = ReceiptResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3782,7 +3941,7 @@ func (x *ReceiptResponse) String() string {
 func (*ReceiptResponse) ProtoMessage() {}
 
 func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3795,7 +3954,7 @@ func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReceiptResponse) GetReceipt() string {
@@ -3818,7 +3977,7 @@ type NonceProof struct {
 
 func (x *NonceProof) Reset() {
 	*x = NonceProof{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3830,7 +3989,7 @@ func (x *NonceProof) String() string {
 func (*NonceProof) ProtoMessage() {}
 
 func (x *NonceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3843,7 +4002,7 @@ func (x *NonceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceProof.ProtoReflect.Descriptor instead.
 func (*NonceProof) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NonceProof) GetCommit() []byte {
@@ -3875,7 +4034,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3887,7 +4046,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3900,7 +4059,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -3953,7 +4112,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3965,7 +4124,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3978,7 +4137,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -4037,7 +4196,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4049,7 +4208,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4062,7 +4221,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -4094,7 +4253,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4106,7 +4265,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4119,7 +4278,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 type GapsRequest struct {
@@ -4130,7 +4289,7 @@ type GapsRequest struct {
 
 func (x *GapsRequest) Reset() {
 	*x = GapsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4142,7 +4301,7 @@ func (x *GapsRequest) String() string {
 func (*GapsRequest) ProtoMessage() {}
 
 func (x *GapsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4155,7 +4314,7 @@ func (x *GapsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapsRequest.ProtoReflect.Descriptor instead.
 func (*GapsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 type GapsResponse struct {
@@ -4172,7 +4331,7 @@ type GapsResponse struct {
 
 func (x *GapsResponse) Reset() {
 	*x = GapsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4343,7 @@ func (x *GapsResponse) String() string {
 func (*GapsResponse) ProtoMessage() {}
 
 func (x *GapsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +4356,7 @@ func (x *GapsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapsResponse.ProtoReflect.Descriptor instead.
 func (*GapsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GapsResponse) GetEra() uint64 {
@@ -4232,7 +4391,7 @@ type Positions struct {
 
 func (x *Positions) Reset() {
 	*x = Positions{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4244,7 +4403,7 @@ func (x *Positions) String() string {
 func (*Positions) ProtoMessage() {}
 
 func (x *Positions) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4257,7 +4416,7 @@ func (x *Positions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Positions.ProtoReflect.Descriptor instead.
 func (*Positions) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Positions) GetFrom() uint64 {
@@ -4294,7 +4453,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4306,7 +4465,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4319,7 +4478,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -4371,7 +4530,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4383,7 +4542,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4396,7 +4555,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -4430,7 +4589,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4442,7 +4601,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4455,7 +4614,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *EvidenceRequest) GetPart() *EvidencePart {
@@ -4477,7 +4636,7 @@ type EvidencePart struct {
 
 func (x *EvidencePart) Reset() {
 	*x = EvidencePart{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4489,7 +4648,7 @@ func (x *EvidencePart) String() string {
 func (*EvidencePart) ProtoMessage() {}
 
 func (x *EvidencePart) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4502,7 +4661,7 @@ func (x *EvidencePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidencePart.ProtoReflect.Descriptor instead.
 func (*EvidencePart) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *EvidencePart) GetHeights() []*HeightRun {
@@ -4531,7 +4690,7 @@ type HeightRun struct {
 
 func (x *HeightRun) Reset() {
 	*x = HeightRun{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4543,7 +4702,7 @@ func (x *HeightRun) String() string {
 func (*HeightRun) ProtoMessage() {}
 
 func (x *HeightRun) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4556,7 +4715,7 @@ func (x *HeightRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRun.ProtoReflect.Descriptor instead.
 func (*HeightRun) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *HeightRun) GetLow() uint64 {
@@ -4585,7 +4744,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4597,7 +4756,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4610,7 +4769,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -4640,7 +4799,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4652,7 +4811,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4665,7 +4824,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -4701,7 +4860,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4713,7 +4872,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4726,7 +4885,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -4806,7 +4965,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4818,7 +4977,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4831,7 +4990,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Member) GetName() string {
@@ -4963,7 +5122,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4975,7 +5134,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4988,7 +5147,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *StatusRequest) GetOwn() bool {
@@ -5067,7 +5226,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5079,7 +5238,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5092,7 +5251,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -5332,7 +5491,7 @@ type MemberTrouble struct {
 
 func (x *MemberTrouble) Reset() {
 	*x = MemberTrouble{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5344,7 +5503,7 @@ func (x *MemberTrouble) String() string {
 func (*MemberTrouble) ProtoMessage() {}
 
 func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5357,7 +5516,7 @@ func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTrouble.ProtoReflect.Descriptor instead.
 func (*MemberTrouble) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *MemberTrouble) GetName() string {
@@ -5408,7 +5567,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5420,7 +5579,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5433,7 +5592,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -5541,7 +5700,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5553,7 +5712,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5566,7 +5725,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *StoreStatus) GetName() string {
@@ -5657,7 +5816,7 @@ type StoreAsk struct {
 
 func (x *StoreAsk) Reset() {
 	*x = StoreAsk{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5669,7 +5828,7 @@ func (x *StoreAsk) String() string {
 func (*StoreAsk) ProtoMessage() {}
 
 func (x *StoreAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5682,7 +5841,7 @@ func (x *StoreAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
 func (*StoreAsk) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StoreAsk) GetHospital() string {
@@ -5721,7 +5880,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5733,7 +5892,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5746,7 +5905,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Peer) GetName() string {
@@ -5825,7 +5984,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5837,7 +5996,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5850,7 +6009,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -5878,7 +6037,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5890,7 +6049,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5903,7 +6062,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Seat) GetName() string {
@@ -5932,7 +6091,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5944,7 +6103,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5957,7 +6116,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -5983,7 +6142,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5995,7 +6154,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6008,7 +6167,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -6042,7 +6201,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6054,7 +6213,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6067,7 +6226,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -6085,7 +6244,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6097,7 +6256,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6110,7 +6269,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
 }
 
 type ShutOutRequest struct {
@@ -6125,7 +6284,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6137,7 +6296,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6150,7 +6309,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -6177,7 +6336,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6189,7 +6348,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6202,7 +6361,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -6220,7 +6379,7 @@ type LinkersRequest struct {
 
 func (x *LinkersRequest) Reset() {
 	*x = LinkersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6232,7 +6391,7 @@ func (x *LinkersRequest) String() string {
 func (*LinkersRequest) ProtoMessage() {}
 
 func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6245,7 +6404,7 @@ func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersRequest.ProtoReflect.Descriptor instead.
 func (*LinkersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
 }
 
 type LinkersResponse struct {
@@ -6264,7 +6423,7 @@ type LinkersResponse struct {
 
 func (x *LinkersResponse) Reset() {
 	*x = LinkersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6276,7 +6435,7 @@ func (x *LinkersResponse) String() string {
 func (*LinkersResponse) ProtoMessage() {}
 
 func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6289,7 +6448,7 @@ func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersResponse.ProtoReflect.Descriptor instead.
 func (*LinkersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *LinkersResponse) GetAllowed() []*Linker {
@@ -6334,7 +6493,7 @@ type Linker struct {
 
 func (x *Linker) Reset() {
 	*x = Linker{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6346,7 +6505,7 @@ func (x *Linker) String() string {
 func (*Linker) ProtoMessage() {}
 
 func (x *Linker) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6359,7 +6518,7 @@ func (x *Linker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Linker.ProtoReflect.Descriptor instead.
 func (*Linker) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Linker) GetName() string {
@@ -6395,7 +6554,7 @@ type PlainLookup struct {
 
 func (x *PlainLookup) Reset() {
 	*x = PlainLookup{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6407,7 +6566,7 @@ func (x *PlainLookup) String() string {
 func (*PlainLookup) ProtoMessage() {}
 
 func (x *PlainLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6420,7 +6579,7 @@ func (x *PlainLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlainLookup.ProtoReflect.Descriptor instead.
 func (*PlainLookup) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *PlainLookup) GetName() string {
@@ -6448,7 +6607,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6460,7 +6619,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6473,7 +6632,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -6501,7 +6660,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6513,7 +6672,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6526,7 +6685,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -6575,7 +6734,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6587,7 +6746,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6600,7 +6759,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -6895,7 +7054,21 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\fR\x06values\x12\x12\n" +
-	"\x04next\x18\x04 \x01(\fR\x04next\"`\n" +
+	"\x04next\x18\x04 \x01(\fR\x04next\"q\n" +
+	"\x11CopyChartsRequest\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x10\n" +
+	"\x03low\x18\x02 \x01(\x04R\x03low\x12\x12\n" +
+	"\x04high\x18\x03 \x01(\x04R\x04high\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\x04R\x04from\x12\x10\n" +
+	"\x03tip\x18\x05 \x01(\x04R\x03tip\"\x9f\x01\n" +
+	"\x12CopyChartsResponse\x12\x10\n" +
+	"\x03low\x18\x01 \x01(\x04R\x03low\x12\x12\n" +
+	"\x04high\x18\x02 \x01(\x04R\x04high\x125\n" +
+	"\n" +
+	"selections\x18\x03 \x03(\v2\x15.kestrel.v1.SelectionR\n" +
+	"selections\x12\x12\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\x12\x18\n" +
+	"\aheaders\x18\x05 \x03(\fR\aheaders\"`\n" +
 	"\x12IndexBucketRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\fR\x06bucket\x12\x16\n" +
@@ -7182,8 +7355,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fSTAGE_COMMITTED\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_SWITCHED\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STAGE_DONE\x10\x052\xf7\n" +
-	"\n" +
+	"STAGE_DONE\x10\x052\xc4\v\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12N\n" +
 	"\vAppendBatch\x12\x1e.kestrel.v1.AppendBatchRequest\x1a\x1f.kestrel.v1.AppendBatchResponse\x12U\n" +
@@ -7194,7 +7366,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bReadPage\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse\x12?\n" +
 	"\x06Lookup\x12\x19.kestrel.v1.LookupRequest\x1a\x1a.kestrel.v1.LookupResponse\x12@\n" +
 	"\aEntries\x12\x1a.kestrel.v1.EntriesRequest\x1a\x19.kestrel.v1.ProvedEntries\x12H\n" +
-	"\tCopyIndex\x12\x1c.kestrel.v1.CopyIndexRequest\x1a\x1d.kestrel.v1.CopyIndexResponse\x12N\n" +
+	"\tCopyIndex\x12\x1c.kestrel.v1.CopyIndexRequest\x1a\x1d.kestrel.v1.CopyIndexResponse\x12K\n" +
+	"\n" +
+	"CopyCharts\x12\x1d.kestrel.v1.CopyChartsRequest\x1a\x1e.kestrel.v1.CopyChartsResponse\x12N\n" +
 	"\vIndexBucket\x12\x1e.kestrel.v1.IndexBucketRequest\x1a\x1f.kestrel.v1.IndexBucketResponse\x12Q\n" +
 	"\fCopyPatients\x12\x1f.kestrel.v1.CopyPatientsRequest\x1a .kestrel.v1.CopyPatientsResponse\x12B\n" +
 	"\aReceipt\x12\x1a.kestrel.v1.ReceiptRequest\x1a\x1b.kestrel.v1.ReceiptResponse\x129\n" +
@@ -7225,7 +7399,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -7269,52 +7443,54 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*LookupResponse)(nil),       // 39: kestrel.v1.LookupResponse
 	(*CopyIndexRequest)(nil),     // 40: kestrel.v1.CopyIndexRequest
 	(*CopyIndexResponse)(nil),    // 41: kestrel.v1.CopyIndexResponse
-	(*IndexBucketRequest)(nil),   // 42: kestrel.v1.IndexBucketRequest
-	(*IndexBucketResponse)(nil),  // 43: kestrel.v1.IndexBucketResponse
-	(*CopyPatientsRequest)(nil),  // 44: kestrel.v1.CopyPatientsRequest
-	(*CopyPatientsResponse)(nil), // 45: kestrel.v1.CopyPatientsResponse
-	(*ReceiptRequest)(nil),       // 46: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 47: kestrel.v1.ReceiptResponse
-	(*NonceProof)(nil),           // 48: kestrel.v1.NonceProof
-	(*HeadRequest)(nil),          // 49: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 50: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 51: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 52: kestrel.v1.ReportResponse
-	(*GapsRequest)(nil),          // 53: kestrel.v1.GapsRequest
-	(*GapsResponse)(nil),         // 54: kestrel.v1.GapsResponse
-	(*Positions)(nil),            // 55: kestrel.v1.Positions
-	(*LineageRequest)(nil),       // 56: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 57: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 58: kestrel.v1.EvidenceRequest
-	(*EvidencePart)(nil),         // 59: kestrel.v1.EvidencePart
-	(*HeightRun)(nil),            // 60: kestrel.v1.HeightRun
-	(*EvidenceResponse)(nil),     // 61: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 62: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 63: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 64: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 65: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 66: kestrel.v1.StatusResponse
-	(*MemberTrouble)(nil),        // 67: kestrel.v1.MemberTrouble
-	(*ArchiveStatus)(nil),        // 68: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),          // 69: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),             // 70: kestrel.v1.StoreAsk
-	(*Peer)(nil),                 // 71: kestrel.v1.Peer
-	(*Campaign)(nil),             // 72: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 73: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 74: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 75: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 76: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 77: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 78: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 79: kestrel.v1.ShutOutResponse
-	(*LinkersRequest)(nil),       // 80: kestrel.v1.LinkersRequest
-	(*LinkersResponse)(nil),      // 81: kestrel.v1.LinkersResponse
-	(*Linker)(nil),               // 82: kestrel.v1.Linker
-	(*PlainLookup)(nil),          // 83: kestrel.v1.PlainLookup
-	(*ActionsRequest)(nil),       // 84: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 85: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 86: kestrel.v1.Action
-	nil,                          // 87: kestrel.v1.TraceResponse.OthersEntry
+	(*CopyChartsRequest)(nil),    // 42: kestrel.v1.CopyChartsRequest
+	(*CopyChartsResponse)(nil),   // 43: kestrel.v1.CopyChartsResponse
+	(*IndexBucketRequest)(nil),   // 44: kestrel.v1.IndexBucketRequest
+	(*IndexBucketResponse)(nil),  // 45: kestrel.v1.IndexBucketResponse
+	(*CopyPatientsRequest)(nil),  // 46: kestrel.v1.CopyPatientsRequest
+	(*CopyPatientsResponse)(nil), // 47: kestrel.v1.CopyPatientsResponse
+	(*ReceiptRequest)(nil),       // 48: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),      // 49: kestrel.v1.ReceiptResponse
+	(*NonceProof)(nil),           // 50: kestrel.v1.NonceProof
+	(*HeadRequest)(nil),          // 51: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 52: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 53: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 54: kestrel.v1.ReportResponse
+	(*GapsRequest)(nil),          // 55: kestrel.v1.GapsRequest
+	(*GapsResponse)(nil),         // 56: kestrel.v1.GapsResponse
+	(*Positions)(nil),            // 57: kestrel.v1.Positions
+	(*LineageRequest)(nil),       // 58: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 59: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 60: kestrel.v1.EvidenceRequest
+	(*EvidencePart)(nil),         // 61: kestrel.v1.EvidencePart
+	(*HeightRun)(nil),            // 62: kestrel.v1.HeightRun
+	(*EvidenceResponse)(nil),     // 63: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 64: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 65: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 66: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 67: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 68: kestrel.v1.StatusResponse
+	(*MemberTrouble)(nil),        // 69: kestrel.v1.MemberTrouble
+	(*ArchiveStatus)(nil),        // 70: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),          // 71: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),             // 72: kestrel.v1.StoreAsk
+	(*Peer)(nil),                 // 73: kestrel.v1.Peer
+	(*Campaign)(nil),             // 74: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 75: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 76: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 77: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 78: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 79: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 80: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 81: kestrel.v1.ShutOutResponse
+	(*LinkersRequest)(nil),       // 82: kestrel.v1.LinkersRequest
+	(*LinkersResponse)(nil),      // 83: kestrel.v1.LinkersResponse
+	(*Linker)(nil),               // 84: kestrel.v1.Linker
+	(*PlainLookup)(nil),          // 85: kestrel.v1.PlainLookup
+	(*ActionsRequest)(nil),       // 86: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 87: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 88: kestrel.v1.Action
+	nil,                          // 89: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -7331,12 +7507,12 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 11: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 12: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 13: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	87, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	89, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 15: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	34, // 16: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 17: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
 	32, // 18: kestrel.v1.ReadResponse.proved:type_name -> kestrel.v1.ProvedEntries
-	48, // 19: kestrel.v1.ReadResponse.fresh:type_name -> kestrel.v1.NonceProof
+	50, // 19: kestrel.v1.ReadResponse.fresh:type_name -> kestrel.v1.NonceProof
 	29, // 20: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
 	31, // 21: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
 	33, // 22: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
@@ -7346,80 +7522,83 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	28, // 26: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
 	38, // 27: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
 	36, // 28: kestrel.v1.LookupResponse.chart:type_name -> kestrel.v1.Chart
-	2,  // 29: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	55, // 30: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
-	59, // 31: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	60, // 32: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	64, // 33: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 34: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	64, // 35: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	71, // 36: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	72, // 37: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	68, // 38: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	67, // 39: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
-	69, // 40: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	70, // 41: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	73, // 42: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 43: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	82, // 44: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
-	82, // 45: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
-	83, // 46: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
-	86, // 47: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 48: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 49: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 50: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 51: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 52: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 53: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 54: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	35, // 55: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	30, // 56: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	40, // 57: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	42, // 58: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
-	44, // 59: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	46, // 60: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	53, // 61: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
-	49, // 62: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	51, // 63: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	56, // 64: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	58, // 65: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	62, // 66: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	65, // 67: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	74, // 68: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	76, // 69: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	78, // 70: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	84, // 71: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	80, // 72: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	8,  // 73: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 74: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 75: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 76: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 77: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 78: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 79: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	39, // 80: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 81: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	41, // 82: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	43, // 83: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	45, // 84: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	47, // 85: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	54, // 86: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	50, // 87: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	52, // 88: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	57, // 89: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	61, // 90: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	63, // 91: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	66, // 92: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	75, // 93: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	77, // 94: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	79, // 95: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	85, // 96: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	81, // 97: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	73, // [73:98] is the sub-list for method output_type
-	48, // [48:73] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	28, // 29: kestrel.v1.CopyChartsResponse.selections:type_name -> kestrel.v1.Selection
+	2,  // 30: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	57, // 31: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
+	61, // 32: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	62, // 33: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	66, // 34: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 35: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	66, // 36: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	73, // 37: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	74, // 38: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	70, // 39: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	69, // 40: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
+	71, // 41: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	72, // 42: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	75, // 43: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 44: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	84, // 45: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	84, // 46: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	85, // 47: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	88, // 48: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 49: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 50: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 51: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 52: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 53: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 54: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 55: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	35, // 56: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	30, // 57: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	40, // 58: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	42, // 59: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
+	44, // 60: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
+	46, // 61: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	48, // 62: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	55, // 63: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	51, // 64: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	53, // 65: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	58, // 66: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	60, // 67: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	64, // 68: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	67, // 69: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	76, // 70: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	78, // 71: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	80, // 72: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	86, // 73: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	82, // 74: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	8,  // 75: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 76: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 77: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 78: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 79: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 80: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 81: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	39, // 82: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 83: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	41, // 84: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	43, // 85: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
+	45, // 86: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	47, // 87: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	49, // 88: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	56, // 89: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	52, // 90: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	54, // 91: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	59, // 92: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	63, // 93: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	65, // 94: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	68, // 95: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	77, // 96: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	79, // 97: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	81, // 98: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	87, // 99: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	83, // 100: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	75, // [75:101] is the sub-list for method output_type
+	49, // [49:75] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -7431,15 +7610,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[2].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[61].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[63].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[65].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   83,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -47,3 +47,46 @@ func hashesOf(path []byte) []ledger.Hash {
 	}
 	return hashes
 }
+
+// SelectionOf proves some entries of one block, which are in order.
+func SelectionOf(receipts []ledger.Receipt) *Selection {
+	selection := &Selection{Commit: ledger.Marshal(&receipts[0].Commit)}
+	var p *SelectedPack
+	for i := range receipts {
+		r := &receipts[i]
+		if i == 0 || r.Pack != receipts[i-1].Pack {
+			p = &SelectedPack{Placement: ledger.Marshal(r.Pack)}
+			selection.Packs = append(selection.Packs, p)
+		}
+		p.Indexes = append(p.Indexes, r.Index)
+		p.Entries = append(p.Entries, ledger.Marshal(&r.Entry))
+		p.Paths = append(p.Paths, JoinPath(r.Path))
+	}
+	return selection
+}
+
+// OpenSelection undoes [SelectionOf]. It requires that the commit's first block holds the entries, and that there is one. The caller must judge the commit.
+func OpenSelection(s *Selection) (receipts []ledger.Receipt, _ error) {
+	var commit ledger.Commit
+	if err := ledger.Unmarshal(s.GetCommit(), &commit); err != nil {
+		return nil, err
+	}
+	for _, p := range s.GetPacks() {
+		more, err := OpenSelected(&commit, p)
+		if err != nil {
+			return nil, err
+		} else if p.GetBlock() != 0 {
+			return nil, errors.New("a selection has entries of a later block")
+		}
+		receipts = append(receipts, more...)
+	}
+	for i := 1; i < len(receipts); i++ {
+		if receipts[i].Position <= receipts[i-1].Position {
+			return nil, fmt.Errorf("position %d is out of order", receipts[i].Position)
+		}
+	}
+	if len(receipts) == 0 {
+		return nil, errors.New("a selection has no entry")
+	}
+	return receipts, nil
+}

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 
+	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
 
@@ -19,4 +20,13 @@ func (h *History) GapAt(ctx context.Context, height ledger.Height) error {
 		}
 	}
 	return nil
+}
+
+// GivenUp returns the blocks in declared gaps, and the height below which every entry has been discarded or has expired. It is cheap.
+func (h *History) GivenUp(ctx context.Context) (gaps disk.Ranges, discardedBelow ledger.Height) {
+	gaps = h.declaredGaps(ctx)
+	if discarded := gaps.Minus(h.declaredLost()); len(discarded) > 0 {
+		discardedBelow = discarded[len(discarded)-1].High + 1
+	}
+	return gaps, discardedBelow
 }

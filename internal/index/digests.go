@@ -20,7 +20,8 @@ import (
 // The table of digests says, by position, what an HL7 bridge needs to know of each entry. So a bridge's lookup reads no old block.
 // It has a database and a coverage of its own, and the code that feeds the keys feeds it too. Nothing waits for it:
 // an entry that it lacks, such as one of the last second, is read from the log.
-// The log does not commit to digests, so a node makes its own, and copies none.
+// The log does not commit to digests, so a node makes its own, and copies none. Where the table has none,
+// it makes them from the entries that it keeps with their proofs, which a new node does copy.
 //
 //	key:   stretch (5 bytes), the offset in the stretch of the record's last position (4)
 //	value: a digestRecord
@@ -31,6 +32,7 @@ const DigestsSuffix = "-digests"
 const (
 	recordDigests = 64 // of the hospital's own entries, since a lookup decodes a whole record
 	sampleEvery   = time.Second
+	keptBytes     = 8 << 20 // of the payloads that one lookup digests
 )
 
 // A Digest sums up a payload. It returns nothing for one that is no message, and little for one that is not the hospital's own.
@@ -81,13 +83,42 @@ func digestKey(p ledger.Position) []byte {
 	return binary.BigEndian.AppendUint32(appendStretch(nil, stretchOf(p)), uint32(p-startOf(stretchOf(p))))
 }
 
-// Briefs returns, in order, those of the hits that it has a record of. It never waits. From its first call on, digests are kept.
-func (x *Index) Briefs(era uint64, hits []Hit) []Brief {
-	d := x.digests
-	if d == nil {
+// Briefs returns, in order, those of the hits that it has a record or an entry of. It never waits. From its first call on, digests are kept.
+func (x *Index) Briefs(era uint64, hits []Hit) (briefs []Brief) {
+	if x.digests == nil {
 		return nil
 	}
-	d.asked.Store(true)
+	x.digests.asked.Store(true)
+	recorded := x.recordedBriefs(era, hits)
+	size := 0
+	for _, hit := range hits {
+		var b Brief
+		known := len(recorded) > 0 && recorded[0].Position == hit.Position
+		if known {
+			b, recorded = recorded[0], recorded[1:]
+		}
+		if !b.Digested && x.config.Kept != nil && size < keptBytes {
+			if r := x.config.Kept(era, hit); r != nil {
+				origin := r.Pack.Signer.Hospital
+				b, known = Brief{hit.Position, origin, true, x.config.Digest(r.Entry.Payload, origin == x.config.Hospital)}, true
+				size += len(r.Entry.Payload)
+			}
+		}
+		if known {
+			briefs = append(briefs, b)
+		}
+	}
+	return briefs
+}
+
+// WantsDigestsOf reports whether digests are kept, and of entries as old as those just before a position. It is cheap.
+func (x *Index) WantsDigestsOf(end ledger.Position) bool {
+	head, _ := x.config.Head()
+	return x.digests != nil && x.digests.asked.Load() && (x.config.Retain == 0 || uint64(head.End()-min(head.End(), end)) < x.config.Retain)
+}
+
+func (x *Index) recordedBriefs(era uint64, hits []Hit) []Brief {
+	d := x.digests
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	if d.table == nil || len(hits) == 0 {

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/internal/store/derived"
 	"example.com/kestrel/internal/stretch"
 	"example.com/kestrel/ledger"
 )
@@ -101,58 +100,26 @@ type table struct {
 	buffered ledger.Position // the database answers below this position, and the buffer from it on
 }
 
-// Pebble would end the process on a disk error. Here that ends only the table.
-func (t *table) Fatalf(format string, args ...any) { t.fail(fmt.Errorf(format, args...)) }
-func (t *table) Errorf(string, ...any)             {}
-func (t *table) Infof(string, ...any)              {}
-
-func openTable(fs vfs.FS, dir string) (_ *table, err error) {
-	t := &table{fs: fs}
-	t.failed, t.fail = context.WithCancelCause(context.Background())
+func openTable(fs vfs.FS, dir string) (*table, error) {
 	options := &pebble.Options{
-		FS: shield{fs, t}, Logger: t, DisableWAL: true, FormatMajorVersion: pebble.FormatFlushableIngestExcises,
 		CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: unflushedBytes / memTableBytes, MaxOpenFiles: maxOpenFiles,
-		L0CompactionThreshold: 8, L0StopWritesThreshold: 24, LBaseMaxBytes: 128 << 20, DisableTableStats: true,
-		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { t.fail(err) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { t.fail(info.Details) },
-		},
+		L0CompactionThreshold: 8, L0StopWritesThreshold: 24, LBaseMaxBytes: 128 << 20,
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].BlockSize = blockBytes // the other levels inherit both sizes
 	options.Levels[0].IndexBlockSize = indexBlockBytes
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // hashes do not compress
-
-	// Pebble makes a folder that is open to all users, and one that it has made may be here.
-	if fs == vfs.Default {
-		if err := cmp.Or(os.MkdirAll(dir, 0o700), os.Chmod(dir, 0o700)); err != nil { //nolint:gosec // a folder
-			return nil, err
-		}
+	db, err := derived.Open(fs, dir, options)
+	if err != nil {
+		return nil, err
 	}
-	if t.db, err = pebble.Open(dir, options); err != nil {
-		return nil, cmp.Or(context.Cause(t.failed), err)
-	}
-	if err := cmp.Or(t.checkVisible(), t.load()); err != nil || t.failed.Err() != nil {
+	t := &table{db: db.DB, fs: fs, failed: db.Failed, fail: db.Fail}
+	if err := t.load(); err != nil || t.failed.Err() != nil {
 		_ = t.db.Close()
 		return nil, cmp.Or(context.Cause(t.failed), err)
 	}
 	options.EnsureDefaults()
 	t.fileOptions = options.MakeWriterOptions(0, t.db.TableFormat())
 	return t, nil
-}
-
-// checkVisible refuses files that hold later writes than the manifest knows of. Pebble takes a rotten record for the manifest's end.
-// It would then hide those rows, until they had been written a second time.
-func (t *table) checkVisible() error {
-	snapshot := t.db.NewSnapshot()
-	next := t.db.Metrics().Snapshots.EarliestSeqNum
-	levels, err := t.db.SSTables()
-	for _, file := range slices.Concat(levels...) {
-		if file.LargestSeqNum >= next {
-			err = errors.New("its manifest is damaged")
-		}
-	}
-	return cmp.Or(err, snapshot.Close())
 }
 
 // load reads the coverage. That of a new table is zero.

@@ -39,6 +39,10 @@ func (n *node) segmentBytes() int { return space.SegmentBytes(n.dataFolder(), n.
 func (n *node) diskUse() space.Use {
 	use := n.replicator.History.Use()
 	use.Backlog = int64(n.store.Backlog() + n.packs.Backlog())
+	charts := n.keeper.Use()
+	use.Held += charts.Bytes
+	use.Cache += charts.Bytes
+	use.Backlog += charts.Backlog
 	use.Owed = n.replicator.BodyFetcher.Owed()
 	return use
 }

@@ -2,6 +2,7 @@ package pack
 
 import (
 	"fmt"
+	"slices"
 
 	"example.com/kestrel/ledger"
 )
@@ -98,4 +99,33 @@ func Positions(proved []Proved) []ledger.Position {
 		positions[i] = proved[i].Position
 	}
 	return positions
+}
+
+// Holding picks the packs that have any of some ascending positions, given each pack's first.
+func Holding(positions []ledger.Position) func(*ledger.Listing, ledger.Position) bool {
+	return func(l *ledger.Listing, first ledger.Position) bool {
+		i, _ := slices.BinarySearch(positions, first)
+		return i < len(positions) && uint64(positions[i]-first) < l.Taken()
+	}
+}
+
+// Receipts returns one, with no lineage, for each of some entries that a block is known to hold. One pack's receipts share their placement.
+func Receipts(b *ledger.Block, commit ledger.Commit, proved []Proved) ([]ledger.Receipt, error) {
+	places, err := Places(b, Positions(proved))
+	if err != nil {
+		return nil, err
+	}
+	packs := ledger.NewPackTree(b.Packs)
+	receipts := make([]ledger.Receipt, len(proved))
+	var placement *ledger.Placement
+	for i, at := range places {
+		if i == 0 || at.Listing != places[i-1].Listing {
+			placement = packs.Place(at.Listing)
+		}
+		receipts[i] = ledger.Receipt{Position: proved[i].Position, Index: at.Index, Path: proved[i].Path, Pack: placement, Commit: commit}
+		if err := receipts[i].Entry.Decode(proved[i].Entry); err != nil {
+			return nil, fmt.Errorf("position %d: %w", proved[i].Position, err)
+		}
+	}
+	return receipts, nil
 }

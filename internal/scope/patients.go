@@ -134,11 +134,18 @@ func (p *Patients) Owed(ctx context.Context, hospital string, b *ledger.Block, a
 	return owed, err
 }
 
-func (p *Patients) owed(ctx context.Context, hospital string, b *ledger.Block, among []ledger.Position) (owed []ledger.Position, _ error) {
+func (p *Patients) owed(ctx context.Context, hospital string, b *ledger.Block, among []ledger.Position) ([]ledger.Position, error) {
 	keys, own, err := p.keys.at(b, among, hospital)
 	if err != nil {
 		return nil, err
-	} else if !slices.Contains(own, false) {
+	}
+	return p.owedByKeys(ctx, hospital, b, among, keys, own)
+}
+
+// owedByKeys is Owed, given what [recentKeys.at] returns. It needs only the block's header, and so does admitByKeys.
+func (p *Patients) owedByKeys(ctx context.Context, hospital string, b *ledger.Block, among []ledger.Position, keys []entryKey, own []bool,
+) (owed []ledger.Position, _ error) {
+	if !slices.Contains(own, false) {
 		return slices.Clone(among), nil
 	}
 	linked, err := p.linkedAt(ctx, b, among, keys)
@@ -155,12 +162,16 @@ func (p *Patients) owed(ctx context.Context, hospital string, b *ledger.Block, a
 // Admit returns how many of the owed entries of a block, from the first, this node may give the hospital now.
 // If that is not all, the error is usually [ErrTooFast].
 func (p *Patients) Admit(ctx context.Context, hospital string, b *ledger.Block, owed []ledger.Position) (int, error) {
-	if p.config.Scoped && hospital == p.config.Self.Hospital { // its sources have applied the limit
-		return len(owed), nil
-	}
 	keys, own, err := p.keys.at(b, owed, hospital)
 	if err != nil {
 		return 0, err
+	}
+	return p.admitByKeys(ctx, hospital, b, owed, keys, own)
+}
+
+func (p *Patients) admitByKeys(ctx context.Context, hospital string, b *ledger.Block, owed []ledger.Position, keys []entryKey, own []bool) (int, error) {
+	if p.config.Scoped && hospital == p.config.Self.Hospital { // its sources have applied the limit
+		return len(owed), nil
 	}
 	for i := range owed {
 		if own[i] || p.gains.serves(hospital, keys[i].hash) {

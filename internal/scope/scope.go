@@ -20,6 +20,8 @@
 //	gains.go     a source's limit on how fast a hospital gains other hospitals' patients
 //	entries.go   Entries is a scoped node's store of what it is owed
 //	  _walk      keeps the store whole; _fetch asks the sources, and checks what they give
+//	keeper.go    Keeper keeps those entries for the scope's period, on any node, with whole proofs
+//	  _fill      adds and drops them; _copy takes them from the hospital's other nodes
 package scope
 
 import (

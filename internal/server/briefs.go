@@ -12,11 +12,11 @@ import (
 )
 
 // answerHits adds a brief for each hit that the caller and the index allow, and reads the other entries from the log.
-func (s *lookupServer) answerHits(ctx context.Context, l *chartLookup, era uint64, hits []index.Hit, res *api.LookupResponse) error {
+func (s *lookupServer) answerHits(ctx context.Context, l *chartLookup, hits []index.Hit, res *api.LookupResponse) error {
 	req := l.LookupRequest
 	var known []index.Brief
 	if c := callOf(ctx); req.Briefs != api.Briefs_BRIEFS_UNSPECIFIED && !c.passedOn() && c.caller.Hospital == s.credentials.Hospital {
-		known = s.index.Briefs(era, hits)
+		known = s.index.Briefs(l.era, hits)
 	}
 	if slices.ContainsFunc(known, func(b index.Brief) bool { return b.Origin != caller(ctx).Hospital }) {
 		s.chargeStranger(ctx, req)
@@ -51,7 +51,7 @@ func (s *lookupServer) answerHits(ctx context.Context, l *chartLookup, era uint6
 		}
 		known = known[1:]
 	}
-	if err := s.readHits(ctx, l, unread, res); err != nil {
+	if err := s.readHits(ctx, l, s.withoutOthers(ctx, l, unread), res); err != nil {
 		return err
 	}
 	if len(briefs) > 0 {

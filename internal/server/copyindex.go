@@ -12,7 +12,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-var errNotOwnNode = connect.NewError(connect.CodePermissionDenied, errors.New("only a node of this node's own hospital may copy its index"))
+var errNotOwnNode = connect.NewError(connect.CodePermissionDenied, errors.New("only a node of this node's own hospital may copy its index or its charts"))
 
 var errCopiedDigests = connect.NewError(connect.CodePermissionDenied, errors.New("digests are not copied, since nothing could check them"))
 

@@ -110,7 +110,7 @@ func (s *readServer) entriesOf(ctx context.Context, wanted *api.BlockPositions) 
 	for i, p := range wanted.Positions {
 		positions[i] = ledger.Position(p)
 	}
-	span, err := s.readBlock(ctx, ledger.Height(wanted.Height), holding(positions))
+	span, err := s.readBlock(ctx, ledger.Height(wanted.Height), pack.Holding(positions))
 	if err != nil {
 		return nil, err
 	} else if s.quotas.meters.readBytes.spend(ctx, spanCost(span)) != nil {

@@ -67,7 +67,7 @@ func rule(procedure string, c *call) (uses resource, right string, has bool) {
 		return appendCalls, "a writer", id.Writer
 	case api.LogReadProcedure, api.LogReadPageProcedure, api.LogLookupProcedure, api.LogReceiptProcedure:
 		return readCalls, "a reader", id.Reader
-	case api.LogCopyIndexProcedure, api.LogIndexBucketProcedure, api.LogCopyPatientsProcedure, api.LogEntriesProcedure:
+	case api.LogCopyIndexProcedure, api.LogCopyChartsProcedure, api.LogIndexBucketProcedure, api.LogCopyPatientsProcedure, api.LogEntriesProcedure:
 		return readCalls, "a node, on its own connection", id.Node && !c.passedOn()
 	case api.AccessDisclosuresProcedure:
 		return readCalls, "a reader or an operator, on its own connection", (id.Reader || id.Operator) && !c.passedOn()

@@ -24,6 +24,7 @@ type host struct {
 	index        Index
 	scopes       Scopes
 	held         Held
+	charts       Charts
 	prover       pack.Prover
 	node         Node
 	forkDetector ForkDetector
@@ -47,6 +48,7 @@ func newHost(config *Config) *host {
 		index:        config.Index,
 		scopes:       config.Scopes,
 		held:         config.Held,
+		charts:       config.Charts,
 		node:         config.Node,
 		forkDetector: config.ForkDetector,
 		upstream:     newUpstream(config),

@@ -26,6 +26,9 @@ type chartLookup struct {
 	*api.LookupRequest
 	chart chart.Chart
 	keyAt map[ledger.Position]pack.KeyHash // of each hit
+	era   uint64                           // of the log that the hits are in
+
+	keptBytes int // of the answer, that came from the node's charts
 }
 
 // chartOf waits until this node has every link before a mark of its era.
@@ -44,7 +47,7 @@ func (s *lookupServer) chartOf(ctx context.Context, req *api.LookupRequest, unti
 			return nil, fmt.Errorf("%w: this node has yet to reach %v", index.ErrNotReady, until)
 		}
 	}
-	l := &chartLookup{req, chart.Of(status.Links, pack.HashKey(req.Key), until.Position), map[ledger.Position]pack.KeyHash{}}
+	l := &chartLookup{LookupRequest: req, chart: chart.Of(status.Links, pack.HashKey(req.Key), until.Position), keyAt: map[ledger.Position]pack.KeyHash{}, era: until.Era}
 	factsOf(ctx).keys = l.chart.Keys
 	return l, nil
 }

@@ -48,7 +48,7 @@ func (s *host) grantOwed(ctx context.Context, outlines []*ledger.Block, want cho
 			return positions, n, err
 		}
 		positions = append(positions, owed...)
-		size += packBytes(b, holding(owed))
+		size += packBytes(b, pack.Holding(owed))
 	}
 	return positions, len(outlines), nil
 }
@@ -56,14 +56,6 @@ func (s *host) grantOwed(ctx context.Context, outlines []*ledger.Block, want cho
 // blockWith returns the index of the block that has a position, among consecutive ones.
 func blockWith(blocks []*ledger.Block, position ledger.Position) int {
 	return slices.IndexFunc(blocks, func(b *ledger.Block) bool { return position < b.End() })
-}
-
-// holding chooses the packs that hold any of some ascending positions.
-func holding(positions []ledger.Position) func(*ledger.Listing, ledger.Position) bool {
-	return func(l *ledger.Listing, first ledger.Position) bool {
-		i, _ := slices.BinarySearch(positions, first)
-		return i < len(positions) && uint64(positions[i]-first) < l.Taken()
-	}
 }
 
 // packBytes returns what the chosen packs of a block unpack to.
@@ -84,12 +76,12 @@ type fullLog struct{ *readServer }
 func (l fullLog) Read(ctx context.Context, blocks []*ledger.Block, positions []ledger.Position) (proved []pack.Proved, _ error) {
 	for len(proved) < len(positions) {
 		rest := positions[len(proved):]
-		span, err := l.blocks.ReadSome(ctx, blocks[blockWith(blocks, rest[0])].Height, bytesFor(rest[len(rest)-1]-rest[0]+1, filteredPageBytes), holding(rest))
+		span, err := l.blocks.ReadSome(ctx, blocks[blockWith(blocks, rest[0])].Height, bytesFor(rest[len(rest)-1]-rest[0]+1, filteredPageBytes), pack.Holding(rest))
 		if err != nil {
 			return proved, err
 		}
 		err = l.pacer.inTurn(ctx, func() error {
-			for _, b := range span.Blocks[:wholeBlocks(span, holding(rest))] {
+			for _, b := range span.Blocks[:wholeBlocks(span, pack.Holding(rest))] {
 				end, _ := slices.BinarySearch(positions, b.End())
 				more, err := l.prover.Prove(b, positions[len(proved):end])
 				if err != nil {

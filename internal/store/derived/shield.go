@@ -1,4 +1,4 @@
-package index
+package derived
 
 import (
 	"errors"
@@ -10,21 +10,21 @@ import (
 )
 
 // A shield keeps from Pebble what it cannot bear. If a write or a sync fails, Pebble may panic, try again
-// for ever, or record a file twice. So the first such failure ends the table instead, and from
+// for ever, or record a file twice. So the first such failure ends the database instead, and from
 // then on every change is dropped and called a success. The files are left as a crash would leave them.
 type shield struct {
 	vfs.FS
-	table *table
+	db *DB
 }
 
-// change makes a change unless the table has failed, and reports whether it did.
+// change makes a change unless the database has failed, and reports whether it did.
 func (s shield) change(do func() error) bool {
-	if s.table.failed.Err() != nil {
+	if s.db.Failed.Err() != nil {
 		return false
 	}
 	err := do()
 	if err != nil {
-		s.table.fail(err)
+		s.db.Fail(err)
 	}
 	return err == nil
 }
@@ -51,7 +51,7 @@ func (s shield) OpenDir(name string) (vfs.File, error) {
 }
 
 func (s shield) Remove(name string) error {
-	if s.table.failed.Err() != nil {
+	if s.db.Failed.Err() != nil {
 		return nil
 	}
 	return s.FS.Remove(name) // Pebble bears this failure, and removes files that may not be there
@@ -73,7 +73,7 @@ func (s shield) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	}
 	if err := checkEnding(file); err != nil {
 		err = fmt.Errorf("%s: %w", name, err)
-		s.table.fail(err)
+		s.db.Fail(err)
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
@@ -127,7 +127,7 @@ func (f shieldedFile) SyncTo(length int64) (fullSync bool, _ error) {
 
 func (f shieldedFile) Close() error {
 	if err := f.File.Close(); err != nil {
-		f.shield.table.fail(err)
+		f.shield.db.Fail(err)
 	}
 	return nil
 }
