@@ -40,7 +40,7 @@ The model's 0.03 left out the milestones, and copying and hashing the 2 MiB for 
 ## What was given up
 
 **Digests are no longer copied.** They are drawn from payloads, which the state never reads, and a pack's summary cannot change its format. The only check of a digest is to read its entry, and that is as much work as making it.
-So a new node whose stores are all away answers `AR` for a patient with archived messages. Before, it answered on its neighbour's word.
+So a new node whose stores were all away answered `AR` for a patient with archived messages. It now [copies the entries](charts-on-the-node.md).
 
 **Rows from before the switch are not copied**, since nothing commits to them. A table with an unchecked copy of `55d34d04` is built again. What `0a5b7b2` copied left no trace, so the changelog has a step for it.
 

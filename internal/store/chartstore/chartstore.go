@@ -211,6 +211,7 @@ func (s *Store) DropBelow(floor ledger.Height) error {
 	if err != nil {
 		return err
 	}
+	defer s.Flush() // no file goes until what was written before it is on the disk
 	return s.check(s.db.Excise(context.Background(), pebble.KeyRange{Start: keyOf(0, 0, headerRecord), End: keyOf(floor, 0, headerRecord)}))
 }
 
