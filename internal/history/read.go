@@ -27,14 +27,14 @@ func (h *History) Read(ctx context.Context, from ledger.Height, maxBytes int) (*
 // A span must end at a certificate, so its last blocks may lack theirs if one of those is discarded. Its first never does.
 func (h *History) ReadSome(ctx context.Context, from ledger.Height, maxBytes int, needed archive.Choice) (*ledger.Span, error) {
 	outlines, err := h.readAnywhere(ctx, from, maxBytes, needed)
-	if err != nil && (h.archive == nil || !h.failedInGap(ctx, from, err)) { // no node has the first block, so a shorter page would fare no better
+	if err != nil && (h.archive == nil || !h.failedInGap(from, err)) { // no node has the first block, so a shorter page would fare no better
 		return nil, h.explain(ctx, from, err)
 	}
 	var span *ledger.Span
 	if err == nil {
 		span, err = h.fillShortOfLoss(ctx, outlines, maxBytes, needed)
 	}
-	if ctx.Err() != nil || !h.failedInGap(ctx, from, err) {
+	if ctx.Err() != nil || !h.failedInGap(from, err) {
 		return span, h.explain(ctx, from, err)
 	} else if outlines != nil && !h.lacksBody(&ledger.Span{Blocks: outlines.Blocks[1:]}, needed) && h.archive == nil {
 		return nil, h.explain(ctx, from, err) // only the first block can be to blame
@@ -150,7 +150,7 @@ func (h *History) withBodies(ctx context.Context, span *ledger.Span, needed arch
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errNoPeer, err)
 	}
-	return &ledger.Span{Blocks: blocks, Certificate: span.Certificate}, nil
+	return &ledger.Span{Blocks: blocks, Certificate: span.Certificate, Beyond: span.Beyond}, nil
 }
 
 // readAnywhere returns outlines. Unless needed is nil the bodies count against maxBytes, and those from the archive come at once.
@@ -178,7 +178,7 @@ func (h *History) readAnywhere(ctx context.Context, from ledger.Height, maxBytes
 // Blocks come from three places, by way of readOwn, askSpan and readArchive. Each returns only what is linked.
 
 func (h *History) readOwn(ctx context.Context, m blockstore.Measure, from ledger.Height, maxBytes int) (*ledger.Span, error) {
-	span, err := h.store.ReadBy(m, from, maxBytes)
+	span, err := h.readDisk(m, from, maxBytes)
 	if err != nil || h.store.Unbroken().Has(from) {
 		return span, err
 	}
@@ -190,8 +190,11 @@ func (h *History) askSpan(ctx context.Context, m blockstore.Measure, from ledger
 	var span *ledger.Span
 	var linkErr error
 	_, err := ask(ctx, h, askSpan, r, func(answer *ledger.Span) error {
+		answer.SplitBare()
 		if err := h.checkSpan(answer, from); err != nil {
 			return err
+		} else if len(answer.Beyond) > 0 && !h.declaredLost().Has(answer.Beyond[0].Height) {
+			return errAskOthers // this node may be behind
 		}
 		span, linkErr = h.linked(ctx, answer)
 		if errors.Is(linkErr, errOtherBranch) {

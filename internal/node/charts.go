@@ -90,7 +90,7 @@ func (n *node) chartsExcess() func(bytes int64) int64 {
 
 // keptReceipt is [index.Config.Kept].
 func (n *node) keptReceipt(era uint64, hit index.Hit) *ledger.Receipt {
-	if receipts := n.keeper.Receipts(context.Background(), era, hit.Height, []ledger.Position{hit.Position}); receipts != nil {
+	if receipts := n.keeper.Receipts(era, hit.Height, []ledger.Position{hit.Position}); receipts != nil {
 		return &receipts[0]
 	}
 	return nil

@@ -32,7 +32,7 @@ var errOtherLog = errors.New("it is of another log")
 type Chain interface {
 	Holds(height ledger.Height, hash ledger.Hash) bool // asks no other node
 	// GivenUp returns the blocks in declared gaps, and the height below which entries have been discarded or have expired.
-	GivenUp(context.Context) (gaps disk.Ranges, discardedBelow ledger.Height)
+	GivenUp() (gaps disk.Ranges, discardedBelow ledger.Height)
 }
 
 // A ChartSource is another node of the hospital, as [api.LogClient] reaches it.
@@ -161,7 +161,7 @@ func (k *Keeper) serve(store *chartstore.Store) {
 
 // Receipts returns those of some ascending positions of a block of an era's log, or nil unless it has them all. It never waits for another node.
 // An entry that the log has given up is not given, so that all nodes agree on where a history begins.
-func (k *Keeper) Receipts(ctx context.Context, era uint64, height ledger.Height, positions []ledger.Position) []ledger.Receipt {
+func (k *Keeper) Receipts(era uint64, height ledger.Height, positions []ledger.Position) []ledger.Receipt {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
 	if k.store == nil {
@@ -173,7 +173,7 @@ func (k *Keeper) Receipts(ctx context.Context, era uint64, height ledger.Height,
 		return nil
 	}
 	commit := &receipts[0].Commit
-	if gaps, _ := k.Chain.GivenUp(ctx); gaps.Has(height) || k.Lineage.Overrider(&commit.Proposals[len(commit.Proposals)-1].Header) != nil {
+	if gaps, _ := k.Chain.GivenUp(); gaps.Has(height) || k.Lineage.Overrider(&commit.Proposals[len(commit.Proposals)-1].Header) != nil {
 		return nil
 	}
 	return receipts

@@ -193,7 +193,7 @@ func (f *stocker) sweep(ctx context.Context) {
 	backoff := pace.NewBackoff(followEvery, slowestSweep)
 	for rest := followEvery; await.Sleep(ctx, rest); {
 		began := time.Now()
-		holes := f.holes(ctx)
+		holes := f.holes()
 		switch {
 		case len(holes) == 0 || f.Excess(0) > 0:
 			rest = await.Aligned(pace.SlowestRetry)
@@ -208,9 +208,9 @@ func (f *stocker) sweep(ctx context.Context) {
 }
 
 // holes returns the blocks that are left to the sweep.
-func (f *stocker) holes(ctx context.Context) disk.Ranges {
+func (f *stocker) holes() disk.Ranges {
 	c := f.store.Coverage()
-	gaps, _ := f.Chain.GivenUp(ctx)
+	gaps, _ := f.Chain.GivenUp()
 	return c.Whole.Union(gaps).Holes(disk.Range{Low: max(c.Floor, 1), High: min(max(ledger.Height(f.next.Load()), 1)-1, c.Tip.Height)})
 }
 
@@ -238,7 +238,7 @@ func (f *stocker) readBack(ctx context.Context, holes disk.Ranges) bool {
 func (f *stocker) tend(ctx context.Context) {
 	flushedAt := time.Now()
 	for await.Sleep(ctx, await.Aligned(pace.SlowestRetry)) {
-		_, floor := f.Chain.GivenUp(ctx)
+		_, floor := f.Chain.GivenUp()
 		floor = max(floor, f.expiredBelow())
 		if excess := f.Excess(f.store.Bytes()); excess > 0 {
 			floor = max(floor, f.store.FloorToFree(excess))

@@ -92,7 +92,7 @@ func (l *signedLog) Holds(height ledger.Height, hash ledger.Hash) bool {
 
 func (*signedLog) GapAt(context.Context, ledger.Height) error { return nil }
 
-func (l *signedLog) GivenUp(context.Context) (disk.Ranges, ledger.Height) {
+func (l *signedLog) GivenUp() (disk.Ranges, ledger.Height) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if first, ok := l.gaps.Around(1); ok {
@@ -187,7 +187,7 @@ func (k *keeping) given() (positions []ledger.Position) {
 	for position := range head.End() {
 		var want *ledger.Receipt
 		k.log.change(func() { want = k.log.log.Receipt(position) })
-		got := k.Receipts(k.t.Context(), head.Round.Generation.Era(), want.Commit.Proposals[0].Height, []ledger.Position{position})
+		got := k.Receipts(head.Round.Generation.Era(), want.Commit.Proposals[0].Height, []ledger.Position{position})
 		if got == nil {
 			continue
 		} else if err := k.Lineage.CheckReceipt(&got[0]); err != nil || !reflect.DeepEqual(got[0].Entry, want.Entry) {
@@ -224,7 +224,7 @@ func TestAKeeperKeepsJustWhatItsHospitalIsOwedThoughTheBlocksGo(t *testing.T) {
 	k.awaitWhole(1)
 	k.wantGiven(2, 3, 5, later+1)
 
-	ann := k.Receipts(t.Context(), 0, 4, []ledger.Position{5})
+	ann := k.Receipts(0, 4, []ledger.Position{5})
 	if k.Grants(t.Context(), "north", ann) != nil || k.Grants(t.Context(), "west", ann) == nil {
 		t.Error("south's later entry on ann must be granted to north alone")
 	}
@@ -339,7 +339,7 @@ func TestAKeeperDropsJustWhatARestoreHasGivenUp(t *testing.T) {
 	k = l.keeper(t, files)
 	k.await("it has cut its store", func() bool { return len(k.given()) >= 3 })
 	k.wantGiven(2, 3, 5)
-	if got := k.Receipts(t.Context(), 0, 3, []ledger.Position{2}); got != nil {
+	if got := k.Receipts(0, 3, []ledger.Position{2}); got != nil {
 		t.Error("a reader in the earlier era is given an entry")
 	}
 	l.unreadable.Store(false)

@@ -15,7 +15,7 @@ import (
 // Charts is the entries that a node keeps of its hospital's patients, as scope.Keeper is.
 type Charts interface {
 	// Receipts returns those of some ascending positions of a block of an era's log, or nil unless it has them all.
-	Receipts(ctx context.Context, era uint64, height ledger.Height, positions []ledger.Position) []ledger.Receipt
+	Receipts(era uint64, height ledger.Height, positions []ledger.Position) []ledger.Receipt
 	// Grants requires that a scoped hospital may be given those entries now.
 	Grants(ctx context.Context, hospital string, receipts []ledger.Receipt) error
 	// MayBeOwn returns a test of whether a key's entry at a position may be this node's own hospital's.
@@ -33,13 +33,14 @@ func (s *lookupServer) keptHits(ctx context.Context, l *chartLookup, hits []inde
 	if len(hits) > lookupEntries {
 		res.Next, hits = uint64(hits[lookupEntries].Position), hits[:lookupEntries]
 	}
-	receipts := s.charts.Receipts(ctx, l.era, hits[0].Height, hitPositions(hits))
+	receipts := s.charts.Receipts(l.era, hits[0].Height, hitPositions(hits))
 	ofOtherKey := func(r ledger.Receipt) bool { return pack.HashKey(r.Entry.Key) != l.keyAt[r.Position] }
 	if receipts == nil || slices.ContainsFunc(receipts, ofOtherKey) || judgesOthers(ctx, l.LookupRequest) && !s.grantsKept(ctx, receipts) {
 		return nil, nil
 	}
 	f := l.filter()
-	if receipts = slices.DeleteFunc(receipts, func(r ledger.Receipt) bool { return !f.picks(&r.Entry) }); len(receipts) == 0 {
+	receipts = slices.DeleteFunc(receipts, func(r ledger.Receipt) bool { return !f.picks(&r.Entry) })
+	if len(receipts) == 0 {
 		return res, nil
 	}
 	block := &receipts[0].Commit.Proposals[0].Header

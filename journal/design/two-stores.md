@@ -50,10 +50,9 @@ The deal must also leave a pair for every store in any majority of the hospitals
 
 With fewer than two hospitals for each store, stores share their pairs, and the status says so. Three hospitals have three pairs, so dealing them would let one outage stop the trims.
 
-Two things are left.
+Two things were left.
 
-- **A new deal.** The log does not record who vouched. Two liars can vouch for a block in one store, and in the other after their pair has moved. Adding a store must move some pairs.
-  The witnesses could read back all that is above `KeepFrom` at each new deal. After an outage that is hours of the log for each acceptor, and it would not cover a store that is filled later. A full cure records the pair with each run, and was not built.
+- **A new deal.** Two liars could vouch for a block in one store, and in the other after their pair had moved. [A pair now counts only for the blocks of its deal](../bugs/archive/bug-two-liars-across-a-deal.md).
 - **Replicas count as hospitals.** If half of the archivers' hospitals are down, a store may have no pair, though the acceptors have a majority. Trims then wait.
 
 ## Filling
@@ -66,7 +65,7 @@ A year of the peak is 7.9 billion blocks, or 7.7 million lots of 1,024. Nothing 
 | Each acceptor, as the old checks did | seven times the asks, and seven views of whose turn it is |
 | **The leader** | one table. A bad leader can stall the filling, as it can any finding. It cannot forge one, since each acceptor hears both workers itself |
 
-- The window is two lots for each archiver, from 16 to 64. Each lot is a finding of its own, so a word that only the leader has heard holds up no other. The log takes 64 a second, which is 260 times the peak's blocks.
+- The window [grows](uploads-to-each-store.md#a-refill-under-that-cap) to two lots for each archiver, from 16 to 64. Each lot is a finding of its own, so a word that only the leader has heard holds up no other. The log takes 64 a second, which is 260 times the peak's blocks.
 - A turn passes on silence, or after four times what jobs have lately taken. That allowance doubles for a lot each time, since the store may be slow for all. No archiver gets more than its share of the window.
 - Lots that no store has go round by a cursor, four at a time, so that a large loss starves neither the rest nor its own lower end.
 - A false report of damage costs each acceptor one segment, and its sender ten seconds of silence.

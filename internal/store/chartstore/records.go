@@ -168,7 +168,8 @@ func (s *Store) Scan(heights disk.Range, from ledger.Position, maxBytes int) (bl
 				break
 			} else if kind != entryRecord {
 				continue
-			} else if more = maxBytes <= 0; more {
+			} else if maxBytes <= 0 {
+				more = true
 				break
 			}
 			maxBytes -= len(r.records.Value())

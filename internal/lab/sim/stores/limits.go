@@ -21,6 +21,7 @@ import (
 // A node's pinned is the blocks that it held when its view of the log last had them as short.
 type ghost struct {
 	spent   ranges.Ranges // blocks that are promised no survival of another strike
+	liedOf  ranges.Ranges // those of them whose only strike is the word of two hospitals
 	objects ledger.Height // the objects other than segments have been stored up to this height
 }
 
@@ -31,13 +32,18 @@ func (w *World) judge() {
 		return
 	}
 	owed := membership.Trimmed()
-	var once, twice, recordedOnce, recordedTwice, struck, objects ranges.Ranges
+	var once, twice, recordedOnce, recordedTwice, struck, objects, feigned ranges.Ranges
 	for _, record := range membership.ListedStores() {
 		s := w.store(record.Name)
 		once, twice = once.Union(s.sound), twice.Union(once.Common(s.sound))
 		if both := s.sound.Common(record.Has); !record.Leaving() && record.Marker == s.marker {
 			recordedOnce, recordedTwice = recordedOnce.Union(both), recordedTwice.Union(recordedOnce.Common(both))
 		}
+		onTheirWord := record.Has.Common(s.struck).Common(w.ghost.liedOf)
+		if again := onTheirWord.Common(feigned); len(again) > 0 {
+			w.fail("a last copy is at risk: two hospitals have vouched for %v in two stores", again)
+		}
+		feigned = feigned.Union(onTheirWord)
 		struck, objects = struck.Union(s.struck), objects.Union(s.objects)
 	}
 	if membership.CopiesNeeded() == 1 {
@@ -45,6 +51,7 @@ func (w *World) judge() {
 	} else {
 		w.ghost.spent = w.ghost.spent.Minus(recordedTwice.Minus(struck))
 	}
+	w.ghost.liedOf = w.ghost.liedOf.Common(w.ghost.spent)
 
 	lost := owed.Minus(once)
 	for _, n := range w.nodes {
@@ -112,6 +119,7 @@ func (w *World) replace(s *store, next contents) bool {
 	}
 	s.contents, s.struck = next, s.struck.Minus(next.sound)
 	w.strike(s, blocks)
+	w.ghost.liedOf = w.ghost.liedOf.Minus(blocks)
 	w.judge()
 	return true
 }
