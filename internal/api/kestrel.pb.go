@@ -3716,9 +3716,13 @@ type CopyPatientsRequest struct {
 	// If not 0, leave out the blocks below this height.
 	Low uint64 `protobuf:"varint,5,opt,name=low,proto3" json:"low,omitempty"`
 	// If not 0, give no page, but the hospitals that may have written up to this height. No other field is then set.
-	WritersBy     uint64 `protobuf:"varint,6,opt,name=writers_by,json=writersBy,proto3" json:"writers_by,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WritersBy uint64 `protobuf:"varint,6,opt,name=writers_by,json=writersBy,proto3" json:"writers_by,omitempty"`
+	// Give no page, but sign the hash of the sets as of that block. Only a seated node may ask.
+	Sign bool `protobuf:"varint,7,opt,name=sign,proto3" json:"sign,omitempty"`
+	// Give no page, but the countersignatures that the node keeps.
+	Countersignatures bool `protobuf:"varint,8,opt,name=countersignatures,proto3" json:"countersignatures,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CopyPatientsRequest) Reset() {
@@ -3793,6 +3797,20 @@ func (x *CopyPatientsRequest) GetWritersBy() uint64 {
 	return 0
 }
 
+func (x *CopyPatientsRequest) GetSign() bool {
+	if x != nil {
+		return x.Sign
+	}
+	return false
+}
+
+func (x *CopyPatientsRequest) GetCountersignatures() bool {
+	if x != nil {
+		return x.Countersignatures
+	}
+	return false
+}
+
 type CopyPatientsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the encoding of the package internal/scope.
@@ -3802,9 +3820,13 @@ type CopyPatientsResponse struct {
 	// In place of a page: the node has no sets for that block, and cannot make them from outlines.
 	Lacks bool `protobuf:"varint,3,opt,name=lacks,proto3" json:"lacks,omitempty"`
 	// In place of a page: the node is still reading its sets or the outlines.
-	NotYet        bool `protobuf:"varint,4,opt,name=not_yet,json=notYet,proto3" json:"not_yet,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NotYet bool `protobuf:"varint,4,opt,name=not_yet,json=notYet,proto3" json:"not_yet,omitempty"`
+	// The answer to sign or countersignatures, each in the encoding of the package internal/scope.
+	Countersignatures [][]byte `protobuf:"bytes,5,rep,name=countersignatures,proto3" json:"countersignatures,omitempty"`
+	// With a page: the sets below this position may be a copy that an operator accepted unchecked.
+	UnprovedBefore uint64 `protobuf:"varint,6,opt,name=unproved_before,json=unprovedBefore,proto3" json:"unproved_before,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CopyPatientsResponse) Reset() {
@@ -3863,6 +3885,20 @@ func (x *CopyPatientsResponse) GetNotYet() bool {
 		return x.NotYet
 	}
 	return false
+}
+
+func (x *CopyPatientsResponse) GetCountersignatures() [][]byte {
+	if x != nil {
+		return x.Countersignatures
+	}
+	return nil
+}
+
+func (x *CopyPatientsResponse) GetUnprovedBefore() uint64 {
+	if x != nil {
+		return x.UnprovedBefore
+	}
+	return 0
 }
 
 type ReceiptRequest struct {
@@ -6371,6 +6407,87 @@ func (x *ShutOutResponse) GetAnyHospital() bool {
 	return false
 }
 
+type AcceptSetsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the node that has the sets.
+	Holder        string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptSetsRequest) Reset() {
+	*x = AcceptSetsRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptSetsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptSetsRequest) ProtoMessage() {}
+
+func (x *AcceptSetsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptSetsRequest.ProtoReflect.Descriptor instead.
+func (*AcceptSetsRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
+}
+
+func (x *AcceptSetsRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+type AcceptSetsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptSetsResponse) Reset() {
+	*x = AcceptSetsResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptSetsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptSetsResponse) ProtoMessage() {}
+
+func (x *AcceptSetsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptSetsResponse.ProtoReflect.Descriptor instead.
+func (*AcceptSetsResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
+}
+
 type LinkersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -6379,7 +6496,7 @@ type LinkersRequest struct {
 
 func (x *LinkersRequest) Reset() {
 	*x = LinkersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6391,7 +6508,7 @@ func (x *LinkersRequest) String() string {
 func (*LinkersRequest) ProtoMessage() {}
 
 func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6404,7 +6521,7 @@ func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersRequest.ProtoReflect.Descriptor instead.
 func (*LinkersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
 }
 
 type LinkersResponse struct {
@@ -6423,7 +6540,7 @@ type LinkersResponse struct {
 
 func (x *LinkersResponse) Reset() {
 	*x = LinkersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6435,7 +6552,7 @@ func (x *LinkersResponse) String() string {
 func (*LinkersResponse) ProtoMessage() {}
 
 func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6448,7 +6565,7 @@ func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersResponse.ProtoReflect.Descriptor instead.
 func (*LinkersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *LinkersResponse) GetAllowed() []*Linker {
@@ -6493,7 +6610,7 @@ type Linker struct {
 
 func (x *Linker) Reset() {
 	*x = Linker{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6505,7 +6622,7 @@ func (x *Linker) String() string {
 func (*Linker) ProtoMessage() {}
 
 func (x *Linker) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6518,7 +6635,7 @@ func (x *Linker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Linker.ProtoReflect.Descriptor instead.
 func (*Linker) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Linker) GetName() string {
@@ -6554,7 +6671,7 @@ type PlainLookup struct {
 
 func (x *PlainLookup) Reset() {
 	*x = PlainLookup{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6566,7 +6683,7 @@ func (x *PlainLookup) String() string {
 func (*PlainLookup) ProtoMessage() {}
 
 func (x *PlainLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6579,7 +6696,7 @@ func (x *PlainLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlainLookup.ProtoReflect.Descriptor instead.
 func (*PlainLookup) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *PlainLookup) GetName() string {
@@ -6607,7 +6724,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6619,7 +6736,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6632,7 +6749,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -6660,7 +6777,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6672,7 +6789,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6685,7 +6802,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -6734,7 +6851,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6746,7 +6863,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6759,7 +6876,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -7075,7 +7192,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\"=\n" +
 	"\x13IndexBucketResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xa2\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xe4\x01\n" +
 	"\x13CopyPatientsRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x10\n" +
 	"\x03tip\x18\x02 \x01(\fR\x03tip\x12\x1a\n" +
@@ -7083,12 +7200,16 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x01(\fR\x05after\x12\x10\n" +
 	"\x03low\x18\x05 \x01(\x04R\x03low\x12\x1d\n" +
 	"\n" +
-	"writers_by\x18\x06 \x01(\x04R\twritersBy\"s\n" +
+	"writers_by\x18\x06 \x01(\x04R\twritersBy\x12\x12\n" +
+	"\x04sign\x18\a \x01(\bR\x04sign\x12,\n" +
+	"\x11countersignatures\x18\b \x01(\bR\x11countersignatures\"\xca\x01\n" +
 	"\x14CopyPatientsResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x18\n" +
 	"\awriters\x18\x02 \x03(\tR\awriters\x12\x14\n" +
 	"\x05lacks\x18\x03 \x01(\bR\x05lacks\x12\x17\n" +
-	"\anot_yet\x18\x04 \x01(\bR\x06notYet\"O\n" +
+	"\anot_yet\x18\x04 \x01(\bR\x06notYet\x12,\n" +
+	"\x11countersignatures\x18\x05 \x03(\fR\x11countersignatures\x12'\n" +
+	"\x0funproved_before\x18\x06 \x01(\x04R\x0eunprovedBefore\"O\n" +
 	"\x0eReceiptRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fwith_lineage\x18\x02 \x01(\bR\vwithLineage\"+\n" +
@@ -7285,7 +7406,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\"4\n" +
 	"\x0fShutOutResponse\x12!\n" +
-	"\fany_hospital\x18\x01 \x01(\bR\vanyHospital\"\x10\n" +
+	"\fany_hospital\x18\x01 \x01(\bR\vanyHospital\"+\n" +
+	"\x11AcceptSetsRequest\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\"\x14\n" +
+	"\x12AcceptSetsResponse\"\x10\n" +
 	"\x0eLinkersRequest\"\xbf\x01\n" +
 	"\x0fLinkersResponse\x12,\n" +
 	"\aallowed\x18\x01 \x03(\v2\x12.kestrel.v1.LinkerR\aallowed\x12(\n" +
@@ -7378,13 +7502,15 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\x12G\n" +
 	"\bEvidence\x12\x1b.kestrel.v1.EvidenceRequest\x1a\x1c.kestrel.v1.EvidenceResponse0\x01\x12B\n" +
 	"\aMembers\x12\x1a.kestrel.v1.MembersRequest\x1a\x1b.kestrel.v1.MembersResponse\x12?\n" +
-	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xd4\x02\n" +
+	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xa1\x03\n" +
 	"\x05Admin\x12A\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse0\x01\x12<\n" +
 	"\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x19.kestrel.v1.VouchResponse\x12B\n" +
 	"\aShutOut\x12\x1a.kestrel.v1.ShutOutRequest\x1a\x1b.kestrel.v1.ShutOutResponse\x12B\n" +
 	"\aActions\x12\x1a.kestrel.v1.ActionsRequest\x1a\x1b.kestrel.v1.ActionsResponse\x12B\n" +
-	"\aLinkers\x12\x1a.kestrel.v1.LinkersRequest\x1a\x1b.kestrel.v1.LinkersResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
+	"\aLinkers\x12\x1a.kestrel.v1.LinkersRequest\x1a\x1b.kestrel.v1.LinkersResponse\x12K\n" +
+	"\n" +
+	"AcceptSets\x12\x1d.kestrel.v1.AcceptSetsRequest\x1a\x1e.kestrel.v1.AcceptSetsResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
 
 var (
 	file_kestrel_v1_kestrel_proto_rawDescOnce sync.Once
@@ -7399,7 +7525,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -7483,14 +7609,16 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*VouchResponse)(nil),        // 79: kestrel.v1.VouchResponse
 	(*ShutOutRequest)(nil),       // 80: kestrel.v1.ShutOutRequest
 	(*ShutOutResponse)(nil),      // 81: kestrel.v1.ShutOutResponse
-	(*LinkersRequest)(nil),       // 82: kestrel.v1.LinkersRequest
-	(*LinkersResponse)(nil),      // 83: kestrel.v1.LinkersResponse
-	(*Linker)(nil),               // 84: kestrel.v1.Linker
-	(*PlainLookup)(nil),          // 85: kestrel.v1.PlainLookup
-	(*ActionsRequest)(nil),       // 86: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 87: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 88: kestrel.v1.Action
-	nil,                          // 89: kestrel.v1.TraceResponse.OthersEntry
+	(*AcceptSetsRequest)(nil),    // 82: kestrel.v1.AcceptSetsRequest
+	(*AcceptSetsResponse)(nil),   // 83: kestrel.v1.AcceptSetsResponse
+	(*LinkersRequest)(nil),       // 84: kestrel.v1.LinkersRequest
+	(*LinkersResponse)(nil),      // 85: kestrel.v1.LinkersResponse
+	(*Linker)(nil),               // 86: kestrel.v1.Linker
+	(*PlainLookup)(nil),          // 87: kestrel.v1.PlainLookup
+	(*ActionsRequest)(nil),       // 88: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 89: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 90: kestrel.v1.Action
+	nil,                          // 91: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -7507,7 +7635,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 11: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 12: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 13: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	89, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	91, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 15: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	34, // 16: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 17: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -7538,10 +7666,10 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	72, // 42: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
 	75, // 43: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
 	4,  // 44: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	84, // 45: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
-	84, // 46: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
-	85, // 47: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
-	88, // 48: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	86, // 45: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	86, // 46: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	87, // 47: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	90, // 48: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
 	7,  // 49: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
 	9,  // 50: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
 	12, // 51: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
@@ -7566,36 +7694,38 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	76, // 70: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
 	78, // 71: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
 	80, // 72: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	86, // 73: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	82, // 74: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	8,  // 75: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 76: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 77: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 78: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 79: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 80: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 81: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	39, // 82: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 83: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	41, // 84: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	43, // 85: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
-	45, // 86: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	47, // 87: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	49, // 88: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	56, // 89: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	52, // 90: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	54, // 91: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	59, // 92: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	63, // 93: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	65, // 94: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	68, // 95: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	77, // 96: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	79, // 97: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	81, // 98: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	87, // 99: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	83, // 100: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	75, // [75:101] is the sub-list for method output_type
-	49, // [49:75] is the sub-list for method input_type
+	88, // 73: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	84, // 74: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	82, // 75: kestrel.v1.Admin.AcceptSets:input_type -> kestrel.v1.AcceptSetsRequest
+	8,  // 76: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 77: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 78: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 79: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 80: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 81: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 82: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	39, // 83: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 84: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	41, // 85: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	43, // 86: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
+	45, // 87: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	47, // 88: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	49, // 89: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	56, // 90: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	52, // 91: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	54, // 92: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	59, // 93: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	63, // 94: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	65, // 95: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	68, // 96: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	77, // 97: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	79, // 98: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	81, // 99: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	89, // 100: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	85, // 101: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	83, // 102: kestrel.v1.Admin.AcceptSets:output_type -> kestrel.v1.AcceptSetsResponse
+	76, // [76:103] is the sub-list for method output_type
+	49, // [49:76] is the sub-list for method input_type
 	49, // [49:49] is the sub-list for extension type_name
 	49, // [49:49] is the sub-list for extension extendee
 	0,  // [0:49] is the sub-list for field type_name
@@ -7618,7 +7748,7 @@ func file_kestrel_v1_kestrel_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   85,
+			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
