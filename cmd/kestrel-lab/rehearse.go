@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/internal/lab/rehearsal"
+	"example.com/kestrel/internal/tools/bench"
 	"example.com/kestrel/internal/tools/cli"
 )
 
@@ -32,6 +33,8 @@ func planCommand(dir *string) *cobra.Command {
 	// Off, since it only chooses a scenario. journal/design/scoped-nodes.md has the figures of both.
 	flags.BoolVar(&p.Scoped, "scoped", false, "the hospitals' nodes hold only their own patients, and delivery is that of other hospitals' orders on those")
 	flags.Float64Var(&p.Rate, "rate", 120_000, "mean appends a second, in all")
+	flags.Float64Var(&p.Checks, "checks", 0, "pharmacies' checks a second, in all: each a fresh lookup and its conditional append")
+	flags.DurationVar(&p.Stay, "stay", bench.Defaults().Stay, "how long a pharmacy's patient keeps coming back; it must be under --expire")
 	flags.IntVar(&p.Writers, "writers", 10_000, "ordered sequences of appends, in all")
 	flags.DurationVar(&p.Duration, "duration", 10*time.Minute, "how long to offer load")
 	flags.DurationVar(&p.Surge.For, "surge-for", 0, "overload the log for this long")

@@ -22,6 +22,7 @@ type Comparison struct {
 
 	WorstSecondMS *Excess `json:"excess_worst_second_ms,omitempty"`
 	WindowPoints  *Excess `json:"excess_window_points,omitempty"` // of the dip, in hundredths
+	ChecksP99MS   *Excess `json:"excess_checks_p99_ms,omitempty"`
 }
 
 // A Kind sums up the real slots, or the shams.
@@ -31,8 +32,9 @@ type Kind struct {
 
 	MedianWorstSecondP99MS float64 `json:"median_worst_second_p99_ms"`
 	MedianWorstWindowRatio float64 `json:"median_worst_window_ratio"`
+	MedianChecksP99MS      float64 `json:"median_checks_p99_ms,omitempty"`
 
-	seconds, dips []float64
+	seconds, dips, checks []float64
 }
 
 // An Excess is how much worse the real slots were than the shams. The median resists a noisy slot, and the mean shows a rare stall.
@@ -53,6 +55,9 @@ func compare(outcomes []Outcome) (c Comparison) {
 	if c.Real.Slots > 0 && c.Sham.Slots > 0 {
 		c.WorstSecondMS, c.WindowPoints = excess(c.Real.seconds, c.Sham.seconds), excess(c.Real.dips, c.Sham.dips)
 	}
+	if len(c.Real.checks) > 0 && len(c.Sham.checks) > 0 {
+		c.ChecksP99MS = excess(c.Real.checks, c.Sham.checks)
+	}
 	return c
 }
 
@@ -63,6 +68,10 @@ func (k *Kind) add(o Outcome) {
 	}
 	k.seconds, k.dips = append(k.seconds, o.WorstSecondP99MS), append(k.dips, 100*(1-o.WorstWindowRatio))
 	k.MedianWorstSecondP99MS, k.MedianWorstWindowRatio = thousandths(median(k.seconds)), thousandths(1-median(k.dips)/100)
+	if o.Checks != nil {
+		k.checks = append(k.checks, o.Checks.P99MS)
+		k.MedianChecksP99MS = thousandths(median(k.checks))
+	}
 }
 
 func excess(replaced, shams []float64) *Excess {
@@ -102,6 +111,9 @@ func (c Comparison) String() string {
 	text := fmt.Sprintf("%d of %d replacements met the target, and %d of %d shams", c.Real.Met, c.Real.Slots, c.Sham.Met, c.Sham.Slots)
 	if c.WorstSecondMS != nil {
 		text += fmt.Sprintf("; the excess is %v ms in the worst second, and %v points in the window", c.WorstSecondMS, c.WindowPoints)
+	}
+	if c.ChecksP99MS != nil {
+		text += fmt.Sprintf("; in the checks' p99 it is %v ms", c.ChecksP99MS)
 	}
 	return text
 }

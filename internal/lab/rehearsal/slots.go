@@ -50,11 +50,12 @@ func (p *Plan) drawSlots() error {
 // An Outcome is what writers felt in one slot.
 type Outcome struct {
 	Slot
-	WorstWindowRatio float64 `json:"worst_window_ratio"`
-	WorstSecondP99MS float64 `json:"worst_second_p99_ms"`
-	WorstSecond      int     `json:"worst_second"`
-	LongestGapMS     float64 `json:"longest_gap_ms"` // of any one hospital
-	LongestGapAt     string  `json:"longest_gap_at,omitempty"`
+	WorstWindowRatio float64      `json:"worst_window_ratio"`
+	WorstSecondP99MS float64      `json:"worst_second_p99_ms"`
+	WorstSecond      int          `json:"worst_second"`
+	LongestGapMS     float64      `json:"longest_gap_ms"` // of any one hospital
+	LongestGapAt     string       `json:"longest_gap_at,omitempty"`
+	Checks           *bench.Waits `json:"checks,omitempty"` // the pharmacies'
 	Noise
 	Replacement *Replacement `json:"replacement,omitempty"` // nil in a sham, and if the desk left no results
 }
@@ -68,6 +69,9 @@ func outcomeOf(slot Slot, sum *bench.Sum) Outcome {
 		if s.P99MS > o.WorstSecondP99MS {
 			o.WorstSecondP99MS, o.WorstSecond = s.P99MS, s.Second
 		}
+	}
+	if sum.Checks != nil {
+		o.Checks = new(sum.Checks.During(slot.FromS, slot.ToS))
 	}
 	for _, h := range sum.Hospitals {
 		for _, gap := range during(slot, h.GapSeriesMS) {
@@ -84,7 +88,7 @@ func during[T any](slot Slot, series []T) []T {
 	return series[min(slot.FromS, len(series)):min(slot.ToS, len(series))]
 }
 
-const outcomesHeading = "    from  slot   window  worst second  longest gap  released  stolen"
+const outcomesHeading = "    from  slot   window  worst second  longest gap  checks' p99  released  stolen"
 
 func (o Outcome) String() string {
 	kind, released, noise := "sham", "", "clean"
@@ -100,8 +104,12 @@ func (o Outcome) String() string {
 	case o.Noisy:
 		noise = "noisy at " + o.StolenFrom
 	}
-	return fmt.Sprintf("  %4d s  %s %8.3f %10.0f ms %9.0f ms %9s %6.0f%%  %s",
-		o.FromS, kind, o.WorstWindowRatio, o.WorstSecondP99MS, o.LongestGapMS, released, 100*o.StolenShare, noise)
+	checks := ""
+	if o.Checks != nil {
+		checks = fmt.Sprintf("%.0f ms", o.Checks.P99MS)
+	}
+	return fmt.Sprintf("  %4d s  %s %8.3f %10.0f ms %9.0f ms %12s %9s %6.0f%%  %s",
+		o.FromS, kind, o.WorstWindowRatio, o.WorstSecondP99MS, o.LongestGapMS, checks, released, 100*o.StolenShare, noise)
 }
 
 // failed reports a replacement that did not finish, or of which nothing is known.

@@ -58,6 +58,8 @@ type writerName struct{ origin, id string }
 // A track follows one writer. Each has its own lock: a single lock capped the load at 220,000 a second.
 type track struct {
 	writerName
+	aside bool // a pharmacy's, whose appends are not among those of the rate
+
 	mu         sync.Mutex
 	sent, seen uint64 // the highest sequence number that was sent, and that the reader has seen
 	pending    map[uint64]trace
@@ -126,7 +128,9 @@ func (c *checker) see(e *client.Entry) {
 	if t == nil {
 		return
 	}
-	c.read.Add(1)
+	if !t.aside {
+		c.read.Add(1)
+	}
 	digest := c.digest(e.Key, e.Payload)
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -33,7 +33,9 @@ func lost(err error) bool {
 
 // lost forgets an append that was refused. If the reader sees it later, it counts as repeated.
 func (c *checker) lost(t *track, sequence uint64) {
-	c.losers.Add(1)
+	if !t.aside {
+		c.losers.Add(1)
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if a := t.pending[sequence]; a.seen {

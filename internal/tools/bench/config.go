@@ -29,6 +29,10 @@ type Config struct {
 	Clients     int // among which the hospitals are shared out
 	Surge       Surge
 
+	// Checks is how many fresh lookups, each with its conditional append, the pharmacies make in a second. With a Share it is all hospitals' rate.
+	Checks float64
+	Stay   time.Duration // for which a pharmacy's patient may come back
+
 	// Drain is how long the last appends may take once the load has ended. It
 	// also bounds connecting, and any pause in the reading that follows.
 	Drain time.Duration
@@ -65,7 +69,7 @@ type Config struct {
 func Defaults() Config {
 	return Config{
 		Rate: 10_000, Duration: 30 * time.Second, Payload: Orders,
-		Writers: Hospitals, Clients: 7, Drain: 10 * time.Second,
+		Writers: Hospitals, Clients: 7, Drain: 10 * time.Second, Stay: 30 * time.Second,
 	}
 }
 
@@ -77,6 +81,8 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	// Off, since it only chooses a load: turn it on to time conditional appends. journal/design/index.md has its figures.
 	flags.BoolVar(&c.Conditional, "conditional", c.Conditional,
 		"give half of the appends a condition, with a few keys very busy; a refusal counts as an answer")
+	flags.Float64Var(&c.Checks, "checks", c.Checks, "pharmacies' checks a second, beside the appends: each a fresh lookup and its conditional append")
+	flags.DurationVar(&c.Stay, "stay", c.Stay, "how long a pharmacy's patient keeps coming back; the log must keep entries for longer")
 	flags.IntVar(&c.Writers, "writers", c.Writers, "ordered sequences of appends, shared out among the hospitals")
 	flags.IntVar(&c.Clients, "clients", c.Clients, "connections to the cluster, among which the hospitals are shared out")
 	// Takes the checking reader off the load machine. Off, since it keeps every answer, which took 2.3 GB in one run; turn it on for short runs. Its gain
@@ -129,6 +135,10 @@ func (c *Config) Check() error {
 		return fmt.Errorf("--read-later needs a --rate and a --duration that come to at most %d appends", maxUnread)
 	case c.Conditional && (c.History != nil || c.Share != nil):
 		return errors.New("--conditional goes with neither a history nor a share of a load")
+	case !(c.Checks >= 0 && c.Checks <= maxRate) || c.Checks > 0 && c.Stay < restBetweenVisits:
+		return fmt.Errorf("--checks must be 0 to %d, and --stay at least %v", maxRate, restBetweenVisits)
+	case c.Checks > 0 && c.History != nil:
+		return errors.New("--checks does not go with a history")
 	case c.Scoped && (c.History != nil || c.Share == nil && len(c.Watch) != c.Clients):
 		return errors.New("a scoped load has no history, and needs a reader for each client")
 	case c.Drain <= 0:

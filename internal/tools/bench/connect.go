@@ -15,6 +15,7 @@ import (
 type connection interface {
 	newWriter(ctx context.Context) (writerName, sendFunc, error)
 	Read(ctx context.Context, query client.Query) iter.Seq2[client.Entry, error]
+	Lookup(ctx context.Context, key string, options client.LookupOptions) (*client.History, error)
 	Close() error
 }
 

@@ -20,6 +20,8 @@ type fakeLog struct {
 	readable ledger.Position
 	// stale makes fresh reads miss the entries after the first.
 	stale bool
+	// answer may change what a lookup gives.
+	answer func(*client.History)
 
 	mu      sync.Mutex
 	entries []ledger.Entry
@@ -35,11 +37,19 @@ func (f *fakeLog) add(e ledger.Entry) *ledger.Receipt {
 func (f *fakeLog) newWriter(context.Context) (writerName, sendFunc, error) {
 	f.writers++
 	name, sequence := writerName{"north", fmt.Sprint("writer-", f.writers)}, uint64(0)
-	return name, func(_ context.Context, key string, _ *ledger.Mark, payload []byte, done func(*ledger.Receipt, error)) error {
+	return name, func(_ context.Context, key string, since *ledger.Mark, payload []byte, done func(*ledger.Receipt, error)) error {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		sequence++
 		e := ledger.Entry{Origin: name.origin, Writer: name.id, Sequence: sequence, Key: key, Payload: bytes.Clone(payload)}
+		for position := len(f.entries) - 1; since != nil && position >= int(since.Position); position-- {
+			if f.entries[position].Key == key {
+				refusal := new(ledger.Refusal)
+				refusal.Reason, refusal.Detail = ledger.Conflict, uint64(position)
+				done(nil, &client.ConditionError{Refusal: refusal})
+				return nil
+			}
+		}
 		if f.apply == nil {
 			done(f.add(e), nil)
 		} else {

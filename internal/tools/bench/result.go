@@ -20,7 +20,8 @@ type Result struct {
 	ReaderLagMaxMS  float64  `json:"reader_lag_max_ms"`
 	Series          []Second `json:"series"`
 
-	Tally *Tally `json:"tally,omitempty"` // with a Share
+	Checks *Checks `json:"checks,omitempty"`
+	Tally  *Tally  `json:"tally,omitempty"` // with a Share
 
 	failure error
 }
@@ -40,6 +41,9 @@ func (r *Result) Err() error {
 		if count.n > 0 {
 			errs = append(errs, fmt.Errorf("%s %s", Count(count.n), count.what))
 		}
+	}
+	if r.Checks != nil && r.Checks.Unanswered > 0 {
+		errs = append(errs, fmt.Errorf("%s checks were never answered", Count(r.Checks.Unanswered)))
 	}
 	for _, finding := range r.Findings {
 		errs = append(errs, errors.New(finding))
@@ -61,6 +65,9 @@ func (r *Result) String() string {
 	fmt.Fprintf(w, "  longest gap    %.1f ms\n", r.LongestGapMS)
 	fmt.Fprintf(w, "  fresh reads    %s, p99 %.1f ms, %s stale\n", Count(r.FreshReads), r.FreshP99MS, Count(r.StaleReads))
 	fmt.Fprintf(w, "  delivery       median %.1f ms, p99 %.1f ms, longest %.1f ms\n", r.DeliveryP50MS, r.DeliveryP99MS, r.DeliveryMaxMS)
+	if r.Checks != nil {
+		w.WriteString(r.Checks.String())
+	}
 	fmt.Fprintf(w, "  read back      %s wrong, %s unchecked", Count(r.Wrong), Count(r.Unchecked))
 	return w.String()
 }

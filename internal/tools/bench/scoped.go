@@ -19,6 +19,8 @@ type Account struct {
 	Hospital string              `json:"hospital"`
 	Through  ledger.Position     `json:"through"` // it has been given all that it will be before this position
 	Keys     map[string]*keyTale `json:"keys"`
+
+	nextIndex map[string]uint64 // for each of its pharmacy's patients
 }
 
 // A keyTale begins with the hospital's first entry on the key.
@@ -105,6 +107,8 @@ func (l *Load) seeScoped(a *Account, e *client.Entry) {
 	a.Through = e.Position + 1
 	k := a.Keys[e.Key]
 	switch {
+	case isPharmacys(e.Key):
+		l.seeCheck(a, e)
 	case e.Origin == a.Hospital && isShared(e.Key):
 		if k == nil {
 			k = &keyTale{First: e.Position}
@@ -122,6 +126,21 @@ func (l *Load) seeScoped(a *Account, e *client.Entry) {
 		}
 		l.timeStamped(e)
 	}
+}
+
+// seeCheck takes an entry of a pharmacy's. Its index shows an omission at once, so it needs no place in the account.
+func (l *Load) seeCheck(a *Account, e *client.Entry) {
+	next, isPatient := a.nextIndex[e.Key]
+	if !isPatient && e.Origin != a.Hospital {
+		l.checker.find(&l.checker.verdict.Wrong, "%s was given position %d, on %s, who is not its patient", a.Hospital, e.Position, e.Key)
+		return
+	} else if isPatient && indexOf(e) != next {
+		l.checker.find(&l.checker.verdict.Wrong, "%s was given entry %d on %s, in place of entry %d", a.Hospital, indexOf(e), e.Key, next)
+	}
+	if a.nextIndex == nil {
+		a.nextIndex = map[string]uint64{}
+	}
+	a.nextIndex[e.Key] = indexOf(e) + 1
 }
 
 // judgeAccounts adds to a verdict each key on which a reader was not given exactly what it is owed.

@@ -52,6 +52,7 @@ func Add(shares []*Result, planned int) *Sum {
 	var delivery []float64
 	var duration time.Duration
 	var accounts []*Account
+	var checks []*checkTally
 	for _, r := range shares {
 		t := r.Tally
 		duration = max(duration, t.Duration)
@@ -73,6 +74,9 @@ func Add(shares []*Result, planned int) *Sum {
 			*grown(&delivery, n) = max(*grown(&delivery, n), longest)
 		}
 		t.Fresh.addTo(&fresh)
+		if t.Checks != nil {
+			checks = append(checks, t.Checks)
+		}
 		if t.Account != nil {
 			accounts = append(accounts, t.Account)
 		}
@@ -81,6 +85,11 @@ func Add(shares []*Result, planned int) *Sum {
 		}
 	}
 	slices.SortFunc(sum.Hospitals, func(a, b Hospital) int { return cmp.Compare(a.Name, b.Name) })
+	if len(checks) > 0 {
+		if sum.Checks = addChecks(checks...); len(checks) == planned && sum.failure == nil { // no share has stopped early
+			sum.Checks.judge(&sum.Verdict)
+		}
+	}
 	if len(accounts) == planned {
 		judgeAccounts(accounts, &sum.Verdict)
 	} else if len(accounts) > 0 { // a missing hospital's entries would all seem to have been given wrongly

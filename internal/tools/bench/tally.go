@@ -21,9 +21,10 @@ type Tally struct {
 	Delivery      counts    `json:"delivery"`
 	DeliveryMaxMS []float64 `json:"delivery_max_ms"` // for each second
 
-	Fresh   counts   `json:"fresh"`
-	Account *Account `json:"account,omitempty"` // if the load is scoped
-	Failure string   `json:"failure,omitempty"`
+	Fresh   counts      `json:"fresh"`
+	Checks  *checkTally `json:"checks,omitempty"`
+	Account *Account    `json:"account,omitempty"` // if the load is scoped
+	Failure string      `json:"failure,omitempty"`
 }
 
 // counts is the stretch of a histogram that is not empty. Each count is of Width buckets, and the first begins at bucket First.
@@ -75,6 +76,9 @@ func (l *Load) tally(r *Result) *Tally {
 		delivery.merge(delivered)
 	}
 	t.AllWaits, t.Delivery = countsOf(&all, 1), countsOf(&delivery, 1)
+	if l.pharmacy != nil {
+		t.Checks = l.pharmacy.tally()
+	}
 	if l.config.Scoped {
 		t.Account = l.accounts[0]
 		t.Account.fold(unfoldedPositions)
