@@ -13,7 +13,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "The listener of {{ $labels.instance }} is failing a message. All later ones wait behind it, or with --order patient that patient's."
+          summary: "The listener of {{ $labels.instance }} is failing a message. That patient's later ones wait behind it, or with --order log all do."
           action: Read the listener's log. The bridge goes on trying. To go on without the message, settle it, and move it out of the waiting folder beside the cursor.
       - alert: KestrelHL7Stalled
         expr: kestrel_hl7_lag_entries > 0 and changes(kestrel_hl7_next_position[1m]) == 0

@@ -39,8 +39,8 @@ func mllpCommand() *cobra.Command {
 		Long: `With --listen, take RDE, RDS, RGV, RAS, ORM and OMP messages, alone or in batches, as the profile's hospital.
 Each is appended once, and acknowledged only when it is proved to be in the log.
 With --deliver, send the log's messages to an MLLP listener, in order. A message that the listener does not
-take is tried again while later ones wait. With --consumer the place is kept in the log, and several bridges
-can stand in for each other. With --cursor alone it is kept in a file, and the profile need only read.
+take is tried again while its patient's later ones wait. With --consumer the place is kept in the log, and
+several bridges can stand in for each other. With --cursor alone it is kept in a file, and the profile need only read.
 docs/use/hl7.md has the fields and the acknowledgements.`,
 		Example: "  kestrel bridge mllp --listen 127.0.0.1:2575 --authority NHS\n  kestrel bridge mllp --deliver 127.0.0.1:2576 --consumer pharmacy --type RDE",
 		Args:    cobra.NoArgs,
@@ -80,14 +80,14 @@ docs/use/hl7.md has the fields and the acknowledgements.`,
 	// Gives the listener each message's position, mark and first control id. Off, since a delivered message is promised to have no segment
 	// that its sender did not write; turn it on if the listener needs those. See journal/design/hl7-safe-defaults.md.
 	flags.BoolVar(&f.out.Annotate, "annotate", false, "end each delivered message with a ZKR segment: its position, mark, hospital and first control id")
-	// "patient" keeps one refused message from stopping every patient's. It is not the default, since other patients' messages then pass
-	// that one; choose it if the listener needs only each patient's order, as a pharmacy does. See journal/design/hl7-safe-defaults.md.
-	flags.StringVar(&f.order, "order", "log",
-		"the `ORDER` to keep: log, in which all messages wait behind a refused one, or patient, in which only its patient's do")
+	// "log" lets no message pass another. It is not the default, since any writer can then stop the feed with one message that the
+	// listener refuses; choose it if the listener depends on the order between patients. See journal/design/hl7-safe-defaults.md.
+	flags.StringVar(&f.order, "order", "patient",
+		"the `ORDER` to keep: patient, in which only its patient's messages wait behind a refused one, or log, in which all do")
 	// Suits a listener that takes one message on a connection. Off, since each message then costs a connection; turn it on for such a listener. No gain was
 	// measured. No journal entry names it.
 	flags.BoolVar(&f.out.Reconnect, "reconnect", false, "deliver each message on a new connection")
-	flags.IntVar(&f.out.Connections, "connections", 1, "deliver on this many connections at once; more than one implies --order patient")
+	flags.IntVar(&f.out.Connections, "connections", 1, "deliver on this many connections at once; not with --order log")
 	flags.DurationVar(&f.out.RetryEvery, "retry-every", hl7.DefaultRetryEvery, "how often to try the messages that the listener has not taken")
 	flags.StringVar(&f.metrics, "metrics", "", "serve Prometheus metrics at this `HOST:PORT`")
 	f.addFlags(cmd)
@@ -114,7 +114,7 @@ func (f *bridgeFlags) check(cmd *cobra.Command) error {
 		return cli.Usagef("--connections must be from 1 to %d", hl7.MaxDeliveryConnections)
 	case f.order != "log" && f.order != "patient":
 		return cli.Usagef("--order must be log or patient")
-	case f.order == "log" && cmd.Flags().Changed("order") && f.out.Connections > 1:
+	case f.order == "log" && f.out.Connections > 1:
 		return cli.Usagef("only one connection can keep the log's order: leave out --connections, or give --order patient")
 	case slices.ContainsFunc(filter.Origins, hasComma):
 		return cli.Usagef("--hospital takes one name: give the flag for each hospital, with --consumer")
@@ -169,7 +169,8 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 		f.out.OnLag = showLag(cmd)
 		f.out.AllowTraining = f.in.AllowTraining
 		f.out.Authority, f.out.IdentifierType = f.in.Authority, f.in.IdentifierType
-		f.out.ByPatient = f.order == "patient" || f.out.Connections > 1
+		f.out.ByPatient = f.order == "patient"
+		f.out.Shared = cmd.Flags().Changed("order") && f.out.ByPatient || f.out.Connections > 1
 		f.out.Dial = func(ctx context.Context) (net.Conn, error) {
 			if secure == nil {
 				return dial.Service(ctx, f.deliver)

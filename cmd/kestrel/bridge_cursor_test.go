@@ -2,9 +2,12 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"example.com/kestrel/internal/hl7"
@@ -53,7 +56,38 @@ func TestBridgeLosesNothingToAWrongFilterOrASecondBridge(t *testing.T) {
 	d.has(t, "warfarin")
 }
 
-func TestBridgeKeepsTheLogsOrderByDefault(t *testing.T) {
+func TestByDefaultARefusedMessageHoldsUpOnlyItsPatient(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0)
+	in := c.inbound(c.ProfilePath())
+	for i, note := range []string{"ann", "ann-cancelled", "bob", "cy"} {
+		patient, _, _ := strings.Cut(note, "-")
+		wantAck(t, in.insist(hl7Message("RDE", fmt.Sprint("m", i), patient, "NTE|"+note)), "\rMSA|AA|")
+	}
+	for _, place := range [][]string{{"--cursor", filepath.Join(t.TempDir(), "cursor"), "--retry-every", "20ms"}, {"--consumer", "pharmacy"}} {
+		var d dispensary
+		var mended atomic.Bool
+		passed := make(chan struct{})
+		notePassed := sync.OnceFunc(func() { close(passed) })
+		d.refuse(func(note string) (string, bool) {
+			if note == "cy" {
+				notePassed()
+			}
+			return "AE", note == "ann" && !mended.Load()
+		})
+		c.bridge(c.ProfilePath(), append(place, "--deliver", listen(t, d.handle))...)
+		select {
+		case <-passed:
+		case <-deadline(t).Done():
+			t.Fatalf("with %v, other patients' messages wait behind a refused one", place)
+		}
+		mended.Store(true)
+		await(t, "the refused patient's messages are delivered", func() bool { return len(d.filed()) == 4 })
+		d.has(t, "bob", "cy", "ann", "ann-cancelled")
+	}
+}
+
+func TestBridgeKeepsTheLogsOrderIfAsked(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 0)
 	in := c.inbound(c.ProfilePath())
@@ -62,7 +96,7 @@ func TestBridgeKeepsTheLogsOrderByDefault(t *testing.T) {
 	}
 	var d dispensary
 	d.refuse(func(note string) (string, bool) { return "AE", note == "ann" })
-	to := []string{"--deliver", listen(t, d.handle), "--cursor", filepath.Join(t.TempDir(), "cursor"), "--retry-every", "20ms"}
+	to := []string{"--deliver", listen(t, d.handle), "--cursor", filepath.Join(t.TempDir(), "cursor"), "--retry-every", "20ms", "--order", "log"}
 	for range 2 {
 		out := c.bridge(c.ProfilePath(), to...)
 		out.reaches(hl7.Lag{Next: 1, Entries: 1, Waiting: 1})

@@ -43,7 +43,7 @@ func (out Outbound) Consume(ctx context.Context, config consumer.Config) error {
 			(<-c.idle).hangUp()
 		}
 	}()
-	if !out.ByPatient {
+	if !out.ByPatient || !out.Shared {
 		config.Shards = 1
 	}
 	config.Logger = out.Logger

@@ -7,11 +7,9 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/consumer"
@@ -95,17 +93,6 @@ func TestKnownBugBig5IsMisreadUnlessItIsNamed(t *testing.T) {
 	sent := strings.Replace(anOrder, "NORTH", "\xb0|", 1) // one character
 	new(lateLog).bridge().wants(t, strings.Replace(sent, "|2.5", "|2.5||||||BIG-5", 1), "AA")
 	expectKnown(t, new(lateLog).bridge().statuses(t, sent) == "AE", "the order is refused")
-}
-
-func TestKnownBugOneRefusedMessageStopsAFeed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := &fussyListener{refused: "ann"}
-		l.startDelivery(t, filepath.Join(t.TempDir(), "cursor"), "cy", "ann", "bob")
-		time.Sleep(10 * DefaultRetryEvery)
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		expectKnown(t, strings.Join(l.filed, " ") == "cy", "another patient's order waits")
-	})
 }
 
 func TestKnownBugAResendWhoseFirstCopyIsDiscardedNeedsAPerson(t *testing.T) {

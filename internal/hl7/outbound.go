@@ -63,6 +63,7 @@ type Outbound struct {
 	Annotate                  bool                                    // end each message with a ZKR segment
 	Reconnect                 bool                                    // use a new connection for each message
 	ByPatient                 bool                                    // keep only each patient's order, so that other patients' messages pass a refused one
+	Shared                    bool                                    // with ByPatient, a consumer's bridges share the patients; otherwise one delivers, and the others stand by
 	Connections               int                                     // with ByPatient, how many patients' messages may be on their way at once; 0 is one
 	RetryEvery                time.Duration                           // the pause between rounds of retries of the waiting messages
 	OnLag                     func(Lag)                               // is called every two seconds, while the log can be reached

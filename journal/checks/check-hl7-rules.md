@@ -86,7 +86,7 @@ Each was read against 0161e2d's. Seven faults were planted in the code, and the 
 | `AMessageWithAStrayCopyIsNotRefusedForItsMarksAge` | `AR` at both bridges | Yes. The check's first guess was that its last `AA` had been dropped wrongly. That answer needed the memory of strays, which the rule removes |
 | `AMessageBehindARefusedOneIsNotAskedForAgain` | `…LandsOnlyIfItIsSentWithoutIt` | Yes, under the new rule. The old promise is given up: a sender that resends each `AR` lands a replacement without its cancellation |
 | `KnownBugOtherPatientsPassARefusedMessage` | `TestNoMessagePassesARefusedOne` | Stricter |
-| Tests of delivery by patient, `BridgeNeverLetsOneMessageBlockTheRest`, `BenchmarkDelivery` | They ask for that order | Yes. `TestBridgeKeepsTheLogsOrderByDefault` kills a bridge in the other |
+| Tests of delivery by patient, `BridgeNeverLetsOneMessageBlockTheRest`, `BenchmarkDelivery` | They ask for that order | Yes. `TestBridgeKeepsTheLogsOrderIfAsked` kills a bridge in the other |
 | `BridgeNeverTakesPartOfAnOrder` | The default refuses | Stricter |
 | `BridgeWithNodeHL7` | `--require-final-cr=false` | Yes, by reading. It was skipped here |
 | `ADeliveredMarkCoversNothingThatTheCursorPassedOver` | It sets `from` | Yes |

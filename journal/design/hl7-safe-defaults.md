@@ -49,3 +49,13 @@ Each `AE` was read against the rule that it must hold of every earlier copy. Two
 - A mark beyond the end of the log. `AR` would be worse: the sender would repeat the message until the log had grown past the mark, and then it would land.
 - A refusal by a flag or by a newer release. Tried: three messages that the last release had stored got `AE` when they were sent again after the upgrade.
   So a hospital's bridges need the same flags, and senders should settle their messages before the bridge is upgraded.
+
+## The default became each patient's order
+
+With the log's order as the default, any hospital's writer could stop another's pharmacy with one message that its listener refused, until a person moved a file. That is worse for patients than a change of order between two of them.
+So `--order patient` is the default. `--order log` stays, and so does its limit, which is in the threat model.
+
+Changing only the flag's default would have done more than that. A new consumer would have had 16 shards, so its messages would pass each other with no refusal, and a standby bridge would open a second connection to a listener that may serve one.
+So a consumer has one shard unless `--order patient` is named or `--connections` is given, as before. Until a message is refused, a listener sees no change. `TestByDefaultARefusedMessageHoldsUpOnlyItsPatient` shows the rest.
+
+With `--consumer`, [64 refused patients](../bugs/sink/bug-refused-entries-stop-a-consumer.md) still stop that shard. With a cursor file, 1,024 slow the feed to a message for each round of retries.

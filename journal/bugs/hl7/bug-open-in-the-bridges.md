@@ -6,7 +6,6 @@ Independent checks found them all. Unless a row says otherwise, its options were
 |---|---|---|
 | K20: with `--require-final-cr=false`, a stall at a stray 0x1C stores half an order | Up to the stall the bytes are exactly a whole message of such a sender. [No wait is long enough](bug-stall-stored-half-an-order.md) | `AStallAtAStrayEndByteStoresHalfAnOrder` |
 | B21: a delivered mark gets `AR` while the archive is away, if another hospital's message on the patient is archived | The node must know that the entry is HL7, and for a scoped key that it is owed. That takes the body or the outline, or a new stored format. [One way was tried](bug-delivered-mark-waits-for-the-archive.md) | `ADeliveredMarkNeedsTheArchiveForAnUndigestedEntry` |
-| K64: by default one refused message stops a feed | Promise 56 gives the log's order, so no message may pass it | `OneRefusedMessageStopsAFeed` |
 | K74: a FHIR id holds the patient's identifier | A bridge keeps nothing, so it finds a resource by that. To hide it needs a secret that all hospitals share, and new ids | `AResourcesIDHoldsItsPatientsIdentifier` |
 | K102: a FHIR write needs its patient's archived entries, and a chart has a bound that any writer can pass | A write is judged by the whole chart. Digests, as for HL7, would be a new stored format | `AFHIROrderWaitsForTheArchive`, `OneWriterCanMakeAChartTooLarge` |
 | K136: plain readers are given consumers' records, and bridges' notes | A read is a prefix of the log with no gap, and readers check that | `PlainReadersAreGivenConsumersRecords` |

@@ -15,4 +15,7 @@
 | A bound for each hospital, beyond which all of its entries wait | A later cancellation from another hospital could pass its order, unless every key that waits is known. That set has no bound |
 | Waiting keys in entries of their own, read from the log when they are retried | It looks sound, and is a new version of the record, in Go and Python. It would not help Kafka or `--order log`, which keep the log's order |
 
+Pages of waiting positions, which a record names, would lift only the record's bound. An instance would still hold each waiting key in memory, and a new holder would read each one before it delivered anything.
+To have no bound, an instance must ask the log's index whether a key is parked, behind a filter in memory. None of that has been built.
+
 **Test.** `TestKnownBugRefusedEntriesCanStopAConsumer`.
