@@ -3,11 +3,13 @@ package main
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/slowtest"
+	"example.com/kestrel/internal/store/chartstore"
 	"example.com/kestrel/internal/tools/cli"
 )
 
@@ -37,7 +39,9 @@ func TestAnOldResendGetsAAWhileOneOfTwoStoresIsAway(t *testing.T) {
 			wantAck(t, c.inbound(c.ProfilePath()).insist(first), "\rZKR|0|")
 			c.awaitDigests("SECRET-ann", 1)
 			restart := func(withNoStore bool) {
-				check(t, c.Stop("n1"))
+				n1, err := c.Node("n1")
+				check(t, errors.Join(err, c.Stop("n1")))
+				check(t, os.RemoveAll(filepath.Join(n1.DataDir, chartstore.Folder))) // so that only a store has the first copy
 				check(t, c.Start(deadline(t), "n1"))
 				await(t, "n1 is vouched for", func() bool { return !withNoStore || c.run("", "vouch n1").code == cli.ExitDone })
 				c.awaitDigests("SECRET-ann", 1)
