@@ -111,16 +111,17 @@ func (t *Links) Of(key pack.KeyHash) iter.Seq[Link] {
 const Latest ledger.Position = math.MaxUint64
 
 // Neighbours appends the keys that stand linked to just this one, by the records that begin before end.
+// A pair's last record decides, since a recovery may have gone on past lost ones.
 func (t *Links) Neighbours(into []pack.KeyHash, key pack.KeyHash, end ledger.Position) []pack.KeyHash {
 	first := len(into)
 	for link := range t.Of(key) {
-		switch other := link.Other(key); {
+		other := link.Other(key)
+		switch at := slices.Index(into[first:], other); {
 		case link.Position >= end:
 			return into
-		case link.Undo:
-			at := first + slices.Index(into[first:], other)
-			into = slices.Delete(into, at, at+1)
-		default:
+		case link.Undo && at >= 0:
+			into = slices.Delete(into, first+at, first+at+1)
+		case !link.Undo && at < 0:
 			into = append(into, other)
 		}
 	}

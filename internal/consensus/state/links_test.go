@@ -94,6 +94,24 @@ func TestALinkTakesAnAllowedSystemAndAPair(t *testing.T) {
 	r.want(bad(2, ledger.ChartTooLarge), joining, "a", "i")
 }
 
+func TestAPairsLastRecordDecidesWhereEarlierOnesAreLost(t *testing.T) {
+	r := newRegistrar(t, 10)
+	recovered := r.State.Clone()
+	for i, step := range []struct {
+		flags ledger.MarkFlags
+		lost  bool
+		keys  int
+	}{{joining, true, 1}, {parting, false, 1}, {joining, false, 2}, {parting, true, 2}, {joining, false, 2}, {parting, false, 1}} {
+		r.want("", step.flags, "a", "b")
+		if !step.lost {
+			recovered.Overlook(r.Block(r.Head().Height))
+		}
+		if got := recovered.Links.Chart(nil, pack.HashKey("a"), state.Latest); len(got) != step.keys {
+			t.Errorf("after step %d the chart has %d keys", i, len(got))
+		}
+	}
+}
+
 func TestALogBelowNineTakesNoFlag(t *testing.T) {
 	r := registrar{clerk{ledgertest.NewAt(ledger.Protocol8, 1, 3, 0), t}}
 	r.want(bad(2, ledger.OutsideTheLog), joining, "a", "b")
