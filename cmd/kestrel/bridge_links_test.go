@@ -89,11 +89,27 @@ func TestAnHL7MergeMakesOneChartUntilItIsUndone(t *testing.T) {
 	b.answers(hl7Message("RDE", "m12", "ann", "ZKC|H"+c.annsMark()), "|AA|")
 
 	c.run("", "link SECRET-bob SECRET-ann --again"+byClerk).exits(cli.ExitDone)
-	other.answers(undo, "|AE|m9|", "linked again since")
+	other.answers(undo, "|AE|m9|", "have been linked since")
 	if !strings.HasPrefix(c.annsMark(), "L") {
 		t.Error("the resend of an undo has undone a later link")
 	}
 	b.answers(hl7Merge("A37", "m13", "bob", "ann"), "|AA|m13|unlinked at")
+}
+
+func TestARefusedUndoSparesALaterLinkWhenItIsSentAgain(t *testing.T) {
+	t.Parallel()
+	c := startLinkingCluster(t, 0)
+	mllp, web := c.inbound(c.ProfilePath()), c.fhirBridge(c.ProfilePath())
+	early := hl7Merge("A37", "m1", "ann", "bob")
+	mllp.answers(early, "|AE|m1|", "no link joins")
+	web.operate("unlink", "bob", "ann", "Idempotency-Key: early").is(422, "no link joins")
+	mllp.answers(early, "|AE|m1|", "no link joins")
+	mllp.answers(hl7Merge("A40", "m2", "ann", "bob"), "|AA|m2|linked")
+
+	mllp.answers(early, "|AE|m1|", "new control id")
+	web.operate("unlink", "bob", "ann", "Idempotency-Key: early").is(409, "new Idempotency-Key")
+	mllp.answers(hl7Merge("A37", "m3", "ann", "bob"), "|AA|m3|unlinked")
+	mllp.answers(early, "|AA|m1|already unlinked")
 }
 
 func TestAnHL7MergeSaysWhatBecameOfEachPair(t *testing.T) {
@@ -326,7 +342,7 @@ func TestAFHIRLinkMakesOneChartUntilItIsUndone(t *testing.T) {
 	b.call(http.MethodPost, "Patient/$link", strings.Replace(fhirPair("bob", "ann"), "urn:nhs", "urn:north", 1), "Kestrel-User: u").is(422, "urn:nhs")
 	other.operate("link", "bob", "ann").is(403, "kestrel link allow")
 	b.operate("unlink", "bob", "ann").is(422, "no link joins")
-	b.operate("link", "bob", "ann").is(200, "review", `"linked at position 2"`)
+	b.operate("link", "bob", "ann").is(200, "review", `"linked at position 3"`) // after the refused undo's note
 	b.operate("link", "bob", "ann").is(200, "review", "already linked")
 
 	linked := other.search("ann", "").is(200, `"total":2`, bobs.id(), anns.id())
@@ -372,6 +388,6 @@ func TestAFHIRLinkMakesOneChartUntilItIsUndone(t *testing.T) {
 	other.call(http.MethodPut, "MedicationDispense/"+url.PathEscape(filled.id()), withdrawn).is(200)
 
 	c.run("", "link SECRET-bob SECRET-ann --again"+byClerk).exits(cli.ExitDone)
-	b.operate("unlink", "ann", "bob").is(409, "linked again since")
+	b.operate("unlink", "ann", "bob").is(409, "have been linked since")
 	b.operate("unlink", "ann", "bob", "Idempotency-Key: second").is(200, `"unlinked at`)
 }

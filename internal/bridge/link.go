@@ -31,10 +31,14 @@ type LinkLog interface {
 // The log never makes a link again that was undone. So only an undo needs a note, which ties it to the link that it first met.
 type Linker struct{ Log LinkLog }
 
-const undoNote = "undoes"
+const (
+	undoNote = "undoes"
+	// noLink is the note of an undo that met no link. It was refused, so no resend may undo one that is made later.
+	noLink = ledger.Position(math.MaxUint64)
+)
 
-// ErrLinkedAgain reports the resend of an undo, after a person has linked its keys again.
-var ErrLinkedAgain = fmt.Errorf("%w: the same request has undone an earlier link, and the two have been linked again since", client.ErrLinkRefused)
+// ErrLinkedAgain reports the resend of an undo, whose keys have been linked since it first came.
+var ErrLinkedAgain = fmt.Errorf("%w: the same request has come before, and the two have been linked since", client.ErrLinkRefused)
 
 // Change links two keys, or undoes their link. The name is the same for every resend of the request.
 // A refusal is [client.ErrLinkRefused]. After any other error the change may or may not be in the log.
@@ -60,11 +64,10 @@ func (l Linker) unlink(ctx context.Context, name string, request client.LinkRequ
 	i := slices.IndexFunc(found.Chart.Links, func(l client.ChartLink) bool {
 		return slices.Contains(pair, l.Keys[0]) && slices.Contains(pair, l.Keys[1])
 	})
-	if i < 0 {
-		request.MadeAt = new(ledger.Position(math.MaxUint64)) // there is nothing to undo, and the client says why
-		return l.Log.Unlink(ctx, request)
+	last := client.ChartLink{Position: noLink, Undone: true}
+	if i >= 0 {
+		last = found.Chart.Links[i]
 	}
-	last := found.Chart.Links[i]
 	name = fmt.Sprintf("%s undoes %x", name, pair)
 	book := Notes{Log: l.Log, Window: math.MaxUint64}
 	notes, err := book.Of(ctx, name, found.AsOf.Position, false)
@@ -78,7 +81,7 @@ func (l Linker) unlink(ctx context.Context, name string, request client.LinkRequ
 	}
 	met, _ := strconv.ParseUint(string(notes[0].Detail), 10, 64) // a note of another form undoes nothing
 	request.MadeAt = new(ledger.Position(met))
-	if !last.Undone && last.Position > *request.MadeAt {
+	if !last.Undone && (last.Position > *request.MadeAt || *request.MadeAt == noLink) {
 		return nil, ErrLinkedAgain
 	}
 	return l.Log.Unlink(ctx, request)
