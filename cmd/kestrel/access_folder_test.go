@@ -19,13 +19,18 @@ func TestWhatARevokedNodeGaveWhileItWasCutOffCanBeImported(t *testing.T) {
 	acceptors, replica := nodes[:3], nodes[3]
 	c.run("warfarin\n", "append --key ann").exits(cli.ExitDone)
 	c.run("", "lookup ann --fresh --node "+replica.Name).exits(cli.ExitDone)
+	plain := c.callNode(c.ProfilePath(), replica.Name)
+	for ctx := deadline(t); ; check(t, ctx.Err()) { // such a caller is answered once the node has a second hospital's word for the block
+		if _, err := plain.Lookup(ctx, &api.LookupRequest{Key: "ann"}); err == nil {
+			break
+		}
+	}
 	importing := "access import " + replica.Name + " " + replica.DataDir
 
 	for _, n := range acceptors {
 		check(t, c.Stop(n.Name))
 	}
-	lookup := &api.LookupRequest{Key: "ann", User: "dr-cut-off", Purpose: "round", Selections: true} // plain entries would wait for a second hospital
-	_, err = c.callNode(c.ProfilePath(), replica.Name).Lookup(deadline(t), lookup)
+	_, err = plain.Lookup(deadline(t), &api.LookupRequest{Key: "ann", User: "dr-cut-off", Purpose: "round"})
 	check(t, err)
 	check(t, c.Stop(replica.Name))
 	for _, n := range acceptors {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -26,6 +27,10 @@ type coverer struct {
 	*host
 	*kept.Cover
 	hurrier Hurrier // may be nil
+
+	mu      sync.Mutex
+	era     uint64
+	through ledger.Height // the most that ownThrough has found in that era
 }
 
 func newCoverer(host *host, hurrier Hurrier) *coverer {
@@ -78,7 +83,21 @@ func (s *coverer) ownHospitalsAcceptors() (keys []ledger.Key) {
 }
 
 // ownThrough returns the height through which this node's own chain is known to be covered. It makes no call.
-func (s *coverer) ownThrough(wanted ledger.Height) (through ledger.Height) {
+// It never goes back, though gossip keeps only the latest heads, and those stop counting when their hospital comes to lead.
+func (s *coverer) ownThrough(wanted ledger.Height) ledger.Height {
+	era := s.holder.Head().Round.Generation.Era()
+	shown := s.shownThrough(wanted)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if era != s.era {
+		s.era, s.through = era, 0
+	}
+	s.through = max(s.through, shown)
+	return s.through
+}
+
+// shownThrough is ownThrough by the heads that the node holds now.
+func (s *coverer) shownThrough(wanted ledger.Height) (through ledger.Height) {
 	if highest := s.Highest(); highest.Height > 0 && s.forkDetector.Holds(&highest) {
 		through = highest.Height
 	}
@@ -145,6 +164,25 @@ func (s *coverer) awaitPage(ctx context.Context, blocks []*ledger.Block, from, s
 		return len(blocks), nil
 	}
 	return len(blocks), covered(ctx)
+}
+
+// endShortOf returns the end of the covered blocks, if the block at a height is beyond them and is not covered soon.
+// The result is 0 if the caller is to wait for that block as usual.
+func (s *coverer) endShortOf(ctx context.Context, height ledger.Height) ledger.Position {
+	if through := s.ownThrough(height); through == 0 || through >= height {
+		return 0
+	}
+	soon, cancel := context.WithTimeout(ctx, upstreamTimeout)
+	defer cancel()
+	if block, err := s.blocks.Header(soon, height); err != nil || s.Begin(block)(soon) == nil {
+		return 0
+	}
+	through := s.ownThrough(height)
+	last, err := s.blocks.Header(ctx, through)
+	if err != nil || through >= height {
+		return 0
+	}
+	return last.End()
 }
 
 // awaitOthers is for commits that the node has from another, and has kept.
