@@ -3,6 +3,7 @@ package scope
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -38,7 +39,9 @@ type Log interface {
 type Config struct {
 	Folder disk.Folder // this package's own
 	Self   *ledger.Enrolment
-	Scoped bool // this node is
+	// PrivateKey is that of Self.
+	PrivateKey ed25519.PrivateKey
+	Scoped     bool // this node is
 	// OutlinesMayGo reports whether the log may come to lack old outlines. An acceptor then keeps the sets, though nobody needs them yet.
 	OutlinesMayGo func() bool
 	Log           Log
@@ -64,6 +67,7 @@ type Patients struct {
 	verdicts [recentBlocks]atomic.Pointer[verdict]
 
 	asked   atomic.Bool
+	refused atomic.Bool  // a question has met a hole whose outlines are gone
 	waiting atomic.Int64 // questions
 	hurry   await.Signal // wakes the follower for one
 	problem atomic.Pointer[error]
@@ -83,10 +87,14 @@ type view struct {
 	high    ledger.Height // the last block that has been added
 	origins *origins
 	known   *knownVisits // of this era
+	signed  *signedSets  // of this era
 	moved   chan struct{}
+
+	unprovedBefore ledger.Position // the sets below may be a copy that an operator accepted
 
 	gone     map[ledger.Height]bool // the tops of the holes that are declared gaps
 	uncopied noCopyError            // why the highest hole could not be copied, when that was last tried
+	consent  *consent               // an operator's latest, or nil
 }
 
 // A verdict is all that this node's own hospital is owed of a block. The node's walk and each of its readers ask for it.
@@ -105,6 +113,8 @@ func NewPatients(config Config) *Patients {
 
 // era changes as soon as a recovery is applied, which is before the era has a block.
 func (p *Patients) era() uint64 { return p.config.Membership().Generation.Era() }
+
+func (p *Patients) parting() parting { return partingOf(p.config.Membership()) }
 
 // change publishes a changed copy of the view.
 func (p *Patients) change(edit func(*view)) {
@@ -134,11 +144,18 @@ func (p *Patients) Owed(ctx context.Context, hospital string, b *ledger.Block, a
 	return owed, err
 }
 
-func (p *Patients) owed(ctx context.Context, hospital string, b *ledger.Block, among []ledger.Position) (owed []ledger.Position, _ error) {
+func (p *Patients) owed(ctx context.Context, hospital string, b *ledger.Block, among []ledger.Position) ([]ledger.Position, error) {
 	keys, own, err := p.keys.at(b, among, hospital)
 	if err != nil {
 		return nil, err
-	} else if !slices.Contains(own, false) {
+	}
+	return p.owedByKeys(ctx, hospital, b, among, keys, own)
+}
+
+// owedByKeys is Owed, given what [recentKeys.at] returns. It needs only the block's header, and so does admitByKeys.
+func (p *Patients) owedByKeys(ctx context.Context, hospital string, b *ledger.Block, among []ledger.Position, keys []entryKey, own []bool,
+) (owed []ledger.Position, _ error) {
+	if !slices.Contains(own, false) {
 		return slices.Clone(among), nil
 	}
 	linked, err := p.linkedAt(ctx, b, among, keys)
@@ -155,12 +172,16 @@ func (p *Patients) owed(ctx context.Context, hospital string, b *ledger.Block, a
 // Admit returns how many of the owed entries of a block, from the first, this node may give the hospital now.
 // If that is not all, the error is usually [ErrTooFast].
 func (p *Patients) Admit(ctx context.Context, hospital string, b *ledger.Block, owed []ledger.Position) (int, error) {
-	if p.config.Scoped && hospital == p.config.Self.Hospital { // its sources have applied the limit
-		return len(owed), nil
-	}
 	keys, own, err := p.keys.at(b, owed, hospital)
 	if err != nil {
 		return 0, err
+	}
+	return p.admitByKeys(ctx, hospital, b, owed, keys, own)
+}
+
+func (p *Patients) admitByKeys(ctx context.Context, hospital string, b *ledger.Block, owed []ledger.Position, keys []entryKey, own []bool) (int, error) {
+	if p.config.Scoped && hospital == p.config.Self.Hospital { // its sources have applied the limit
+		return len(owed), nil
 	}
 	for i := range owed {
 		if own[i] || p.gains.serves(hospital, keys[i].hash) {
@@ -198,6 +219,9 @@ func (p *Patients) ask(ctx context.Context, height ledger.Height, question func(
 			err = fmt.Errorf("%w: %w", ErrIncomplete, err)
 		} else if !errors.Is(err, ErrIncomplete) {
 			return err
+		}
+		if len(v.gone) > 0 && v.high >= height {
+			p.refused.Store(true)
 		}
 		if late == nil {
 			late = time.After(wholeWithin)
