@@ -35,3 +35,17 @@ func TestAnyNodeAndNoClientIsGivenABucketOfTheIndex(t *testing.T) {
 	n.with(scoped, false).post("Log/IndexBucket", "{}", 200, `"more":true`)
 	n.as(enrol.Identity{Reader: true, Writer: true, Operator: true}, false).post("Log/IndexBucket", "{}", 403)
 }
+
+type copiedCharts struct{ server.Charts }
+
+func (copiedCharts) CopyCharts(context.Context, *api.CopyChartsRequest) (*api.CopyChartsResponse, error) {
+	return &api.CopyChartsResponse{High: 7}, nil
+}
+
+func TestOnlyANodeOfTheSameHospitalCopiesCharts(t *testing.T) {
+	n := start(t, func(c *server.Config) { c.Charts = copiedCharts{} })
+	n.as(enrol.Identity{Node: true}, false).post("Log/CopyCharts", "{}", 200, `"high":"7"`)
+	n.as(enrol.Identity{Reader: true, Writer: true, Operator: true}, false).post("Log/CopyCharts", "{}", 403)
+	foreign := enroltest.Credentials(t, n.authority, enrol.Identity{Name: "n9", Hospital: "south", Node: true})
+	n.with(foreign, false).post("Log/CopyCharts", "{}", 403, "own hospital")
+}
