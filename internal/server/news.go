@@ -16,8 +16,12 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// maxNewsBytes bounds the charters in one response. A client that lacks more asks for them.
-const maxNewsBytes = 64 << 10
+const (
+	// maxNewsBytes bounds the charters in one response. A client that lacks more asks for them.
+	maxNewsBytes = 64 << 10
+	// editionLasts is how soon a list is made anew with no change of the membership, for a conviction makes none.
+	editionLasts = 10 * time.Second
+)
 
 // A newsDesk tells append streams what their clients would otherwise poll for, each on a second connection.
 type newsDesk struct {
@@ -38,13 +42,13 @@ type edition struct {
 	madeAt     time.Time
 }
 
-// latest returns the edition for a hospital. It is made anew each second, since a conviction changes no membership.
+// latest returns the edition for a hospital.
 func (d *newsDesk) latest(hospital string) *edition {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	status, old := d.node.Status(), d.editions[hospital]
 	sameCharter := old != nil && bytes.Equal(old.list.Charter, status.Committed.Charter[:])
-	if sameCharter && old.membership == status.Membership && time.Since(old.madeAt) < api.Heartbeat {
+	if sameCharter && old.membership == status.Membership && time.Since(old.madeAt) < editionLasts {
 		return old
 	}
 	e := &edition{number: 1, list: d.statuses.listMembers(status, hospital, &api.MembersRequest{Brief: true}), membership: status.Membership, madeAt: time.Now()}
