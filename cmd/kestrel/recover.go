@@ -161,7 +161,8 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	}
 	if len(r.Outlineless) > 0 {
 		text += fmt.Sprintf("\nWHAT %v DECIDED IS UNKNOWN. Repeat any revocation, change of members, link or undo that may have been made then. "+
-			"Every earlier writer has expired, and from now on a writer's id must end in @POSITION.", r.Outlineless)
+			"Every earlier writer has expired, and from now on a writer's id must end in @POSITION. "+
+			"Unless a surviving folder has the sets of patients of those blocks, scoped reads are refused for one period of `kestrel scope`.", r.Outlineless)
 	}
 	if r.GivenUp != "" {
 		text += fmt.Sprintf("\n%d entries that are given up could still be read from the archive, and are saved with their proofs in %s, which holds patient data. "+

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/tools/cli"
 )
@@ -40,5 +41,22 @@ func TestEntriesBeyondALostSegmentKeepTheirPositions(t *testing.T) {
 			d.up()
 			wantLog()
 		})
+	}
+}
+
+// The scoped hospital gains the patient before the hole, and is owed the entry beyond it.
+func TestAScopedReadLeavesNothingOutAfterARestorePastLostOutlines(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	o := dev.Options{Dir: t.TempDir(), Acceptors: 3, Scoped: 1, Archive: "file://" + t.TempDir(), DieWithParent: true}
+	d := disaster{startClusterWith(t, o), o}
+	scoped := scopedCluster{d.cluster, d.Scoped()[0]}
+	scoped.runScoped("admitted\n", "append --key anna").exits(cli.ExitDone)
+	d.loseTheSecondOfThree("outlines", "bodies")
+	kestrel(t, "", "dev", "restore", "--declare-lost", "--dir", o.Dir).succeeds("scoped reads are refused")
+	d.up()
+	d.run("", "read --raw --timeout 1m --fresh --from 3").exits(cli.ExitDone).prints("saved\n")
+	if read := scoped.runScoped("", "read --raw --fresh --from 3"); read.code == cli.ExitDone {
+		read.prints("saved\n")
 	}
 }

@@ -361,13 +361,17 @@ func TestEntriesThatNoDiskHasAreDeclaredLost(t *testing.T) {
 }
 
 // loseTheSecondOfThree archives three entries of one writer and key, destroys every disk, and takes some kinds of the second entry's objects from both stores.
-func loseTheSecondOfThree(t *testing.T, kinds ...string) (d disaster, kept [3]ledger.Receipt) {
-	d = newDisaster(t, 3, true)
-	receipts := t.TempDir()
+func loseTheSecondOfThree(t *testing.T, kinds ...string) (disaster, [3]ledger.Receipt) {
+	d := newDisaster(t, 3, true)
+	return d, d.loseTheSecondOfThree(kinds...)
+}
+
+func (d disaster) loseTheSecondOfThree(kinds ...string) (kept [3]ledger.Receipt) {
+	t, receipts := d.t, d.t.TempDir()
 	operator := d.dial()
 	for i, order := range []string{"kept\n", "lost\n", "saved\n"} { // each gets a segment of its own
-		d.run(order, "append --key anna --writer ward@0 --first-seq "+fmt.Sprint(i+1)+" --receipts "+receipts).exits(cli.ExitDone)
-		data, err := os.ReadFile(filepath.Join(receipts, fmt.Sprintf("%d.json", i)))
+		appended := d.run(order, "append --key anna --writer ward@0 --first-seq "+fmt.Sprint(i+1)+" --receipts "+receipts).exits(cli.ExitDone)
+		data, err := os.ReadFile(filepath.Join(receipts, strings.TrimSpace(appended.stdout)+".json"))
 		check(t, errors.Join(err, json.Unmarshal(data, &kept[i])))
 		await(t, "the log has recorded that the entry is archived", func() bool {
 			status, err := operator.Status(deadline(t))
@@ -389,7 +393,7 @@ func loseTheSecondOfThree(t *testing.T, kinds ...string) (d disaster, kept [3]le
 			}
 		}
 	}
-	return d, kept
+	return kept
 }
 
 func under(store string, kinds []string) (folders []string) {

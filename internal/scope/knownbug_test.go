@@ -21,6 +21,19 @@ func TestKnownBugALogThatDiscardedBeforeItKeptTheSetsRefusesScopedReads(t *testi
 	})
 }
 
+func TestKnownBugARestorePastLostOutlinesRefusesScopedReads(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.commit(0, w.listing("north", "ann"))
+		w.commit(0)
+		w.discard()
+		w.forgot = true
+		n := w.discardingAcceptors()[0]
+		b := w.commit(0, w.listing("south", "ann"))
+		_, err := n.awaitSets().patients.Load().Owed(t.Context(), "clinic", b, positionsOf(b)) // which has never written
+		knownbug.Expect(t, err, "it lacks blocks")
+	})
+}
+
 func TestKnownBugGainingTooFastHoldsUpOrdersOnOlderPatientsToo(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		n := w.add("a", "east", false)

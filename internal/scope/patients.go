@@ -47,7 +47,7 @@ type Config struct {
 	Membership func() *state.Membership  // as of Head, or later
 	Links      func() *state.Links       // likewise; nil if the log has none
 	Recoveries func() []*ledger.Recovery // in order of era
-	// Origins lists the hospitals that have written to the log, up to some committed block.
+	// Origins lists the hospitals that have written to the log, up to some committed block. The list may have [state.AnyHospital].
 	Origins      func(context.Context) (ledger.Tip, []string, error)
 	Source       func(*state.Member) Source // is cheap
 	GainsPerHour int                        // 0 stands for the default

@@ -46,7 +46,12 @@ func (o *origins) Code(c *ledger.Codec) {
 }
 
 func (o *origins) mayHaveWritten(hospital string, by ledger.Height) bool {
-	return by > o.tip.Height || slices.Contains(o.hospitals, hospital)
+	return by > o.tip.Height || lists(o.hospitals, hospital)
+}
+
+// lists reports whether some origins have a hospital, by name or as one of those that are not known.
+func lists(origins []string, hospital string) bool {
+	return slices.Contains(origins, hospital) || slices.Contains(origins, state.AnyHospital)
 }
 
 // Run keeps the sets until ctx ends, from when they are first needed. Sets that were once begun are kept after a restart too.

@@ -148,3 +148,23 @@ func TestANewHospitalOfAnOldLogOutlastsEveryNodeThatSawItJoin(t *testing.T) {
 		})
 	}
 }
+
+// Two nodes that know no origin must not clear a hospital at one that knows that it wrote.
+func TestNodesThatHaveForgottenWhoWroteClearNoHospital(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.discards = true
+		w.commit(0, w.listing("north", "ann"))
+		w.commit(0)
+		w.discard()
+		nodes := []*node{w.add("a", "east", false).start().awaitSets()}
+		w.forgot = true
+		nodes = append(nodes, w.add("b", "west", false).start().awaitSets(), w.add("c", "south", false).start().awaitSets())
+		time.Sleep(time.Minute)
+		b := w.commit(0, w.listing("south", "ann"))
+		for _, n := range nodes {
+			if owed, err := n.patients.Load().Owed(t.Context(), "north", b, positionsOf(b)); !errors.Is(err, ErrIncomplete) {
+				t.Errorf("%s says that north is owed %v (%v)", n.self.Name, owed, err)
+			}
+		}
+	})
+}

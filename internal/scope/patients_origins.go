@@ -7,6 +7,7 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/ask"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
@@ -60,7 +61,7 @@ func (p *Patients) narrowOrigins(ctx context.Context, height ledger.Height) erro
 		}
 		speaker := c.speaker(m)
 		writers = slices.DeleteFunc(writers, func(hospital string) bool {
-			if slices.Contains(res.Writers, hospital) {
+			if hospital == state.AnyHospital || lists(res.Writers, hospital) {
 				return false
 			}
 			first := clearedBy[hospital]

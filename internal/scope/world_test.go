@@ -37,6 +37,7 @@ type world struct {
 	recoveries    []*ledger.Recovery // changed only while all nodes are stopped
 	discards      bool               // the acceptors are set to
 	keepsOutlines bool               // only the entries of discarded blocks are gone
+	forgot        bool               // a recovery has gone past lost outlines, so the state knows no origin
 	writesOff     bool               // discarded blocks lose their headers too
 
 	mu         sync.Mutex
@@ -194,6 +195,9 @@ func (w *world) currentMembership() *state.Membership {
 
 func (w *world) origins(context.Context) (_ ledger.Tip, names []string, _ error) {
 	blocks := w.all()
+	if w.forgot {
+		return blocks[len(blocks)-1].Tip(), []string{state.AnyHospital}, nil
+	}
 	for _, b := range blocks {
 		for i := range b.Packs {
 			names = append(names, b.Packs[i].Signer.Hospital)

@@ -43,6 +43,9 @@ The change `Forget` names the hash of that state, so the recovery key signs it.
 
 The test on real processes also found that a node gave no old descent to a client that had named the first round's base. After a second restore, that client could not read.
 
+[An independent check](../../checks/check-witness-and-holes.md) found that scoped reads then left entries out, and said nothing. The emptied sessions were also the list of hospitals that had written, and a hole in the sets of patients counts for no other hospital.
+The list now stands for any hospital, so those reads are refused: `TestAScopedReadLeavesNothingOutAfterARestorePastLostOutlines`. To keep the names that the other blocks show would miss a hospital that wrote only in the hole.
+
 **Cost.** No undated writer works in that log again. The plan carries every later block that the stores are not recorded to have, within its bound of 4 GiB.
 
 **Tests.** `TestARestoreGoesPastASegmentThatIsWhollyLost` and the others of its file, and on real processes `TestEntriesBeyondALostSegmentKeepTheirPositions`.

@@ -1,0 +1,1 @@
+# A check of the stores as witnesses, and of holes
