@@ -160,7 +160,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 			"for the log no longer answers for them.", run.Low, run.High)
 	}
 	if len(r.Outlineless) > 0 {
-		text += fmt.Sprintf("\nWHAT %v DECIDED IS UNKNOWN. Repeat any revocation, change of members, link or undo that may have been made then. "+
+		text += fmt.Sprintf("\nWHAT %v DECIDED IS UNKNOWN. Repeat any revocation, change of members, link or undo that may have been made then, and any later link of the same keys. "+
 			"Every earlier writer has expired, and from now on a writer's id must end in @POSITION. "+
 			"Unless a surviving folder has the sets of patients of those blocks, scoped reads are refused for one period of `kestrel scope`.", r.Outlineless)
 	}

@@ -15,11 +15,13 @@ import (
 // Invariant: such a state takes no writer from before the base for a new one, and no mark from before the base for a good one.
 // So no entry is stored twice, and no condition passes for want of an entry that was lost.
 
-// Overlook moves a state past a block that does not follow it, as far as that is safe: it takes the block's links, and those of its changes
+// Overlook moves a state past a block that does not follow it, as far as that is safe: it takes those of its links that fit the table, and those of its changes
 // that the membership allows. The state is then good only for more of the same, and for [State.Forget].
 func (s *State) Overlook(b *Block) {
 	for link, linker := range b.Links() {
-		s.Links = s.Links.with(link, linker, dayOf(b.Time))
+		if _, fits := s.Links.fits(link); fits { // it may rest on a link or an undo that is lost
+			s.Links = s.Links.with(link, linker, dayOf(b.Time))
+		}
 	}
 	at := Place{s.lineage, s.lineage.Charter(b.Charter), b.Height}
 	for i := range b.Changes {

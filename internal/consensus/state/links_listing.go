@@ -58,16 +58,11 @@ func (l *lister) judgePair(index uint64, keys []pack.Key, link Link, linker stri
 			return reason, detail
 		}
 	}
-	var fault ledger.MarkFault
-	switch a, b := link.Keys[0], link.Keys[1]; {
-	case link.Undo && slices.Contains(l.Links.Neighbours(nil, a, Latest), b): // no limit keeps a wrong link in force
+	fault, fits := l.Links.fits(link)
+	switch {
+	case !fits:
+	case link.Undo: // no limit keeps a wrong link in force
 		return 0, 0
-	case link.Undo:
-		fault = ledger.NoSuchLink
-	case slices.Contains(l.Links.Chart(nil, a, Latest), b):
-		fault = ledger.OneChart
-	case len(l.Links.Chart(l.Links.Chart(nil, a, Latest), b, Latest)) > ledger.MaxChartKeys:
-		fault = ledger.ChartTooLarge
 	case l.Links.madeBy(linker, dayOf(l.time)) >= allowed.PerDay:
 		fault = ledger.LinksUsedUp
 	case l.Links.joins >= MaxLinks:
@@ -76,6 +71,18 @@ func (l *lister) judgePair(index uint64, keys []pack.Key, link Link, linker stri
 		return 0, 0
 	}
 	return ledger.BadMark, uint64(fault)
+}
+
+// fits reports whether a record would leave the table's invariant whole: an undo has its link, and the links form trees of bounded size.
+func (t *Links) fits(link Link) (ledger.MarkFault, bool) {
+	switch a, b := link.Keys[0], link.Keys[1]; {
+	case link.Undo:
+		return ledger.NoSuchLink, slices.Contains(t.Neighbours(nil, a, Latest), b)
+	case slices.Contains(t.Chart(nil, a, Latest), b):
+		return ledger.OneChart, false
+	default:
+		return ledger.ChartTooLarge, len(t.Chart(t.Chart(nil, a, Latest), b, Latest)) <= ledger.MaxChartKeys
+	}
 }
 
 // Links returns the links and undos that took positions in the block, in order, each with its linker's name.

@@ -45,6 +45,7 @@ The test on real processes also found that a node gave no old descent to a clien
 
 [An independent check](../../checks/check-witness-and-holes.md) found that scoped reads then left entries out, and said nothing. The emptied sessions were also the list of hospitals that had written, and a hole in the sets of patients counts for no other hospital.
 The list now stands for any hospital, so those reads are refused: `TestAScopedReadLeavesNothingOutAfterARestorePastLostOutlines`. To keep the names that the other blocks show would miss a hospital that wrote only in the hole.
+It also found that the undo of a lost link went into the table, where the next lookup of either key panicked. The recovery now takes only the records that a block could have: `TestLinksBeyondAHoleStillFormTrees`.
 
 **Cost.** No undated writer works in that log again. The plan carries every later block that the stores are not recorded to have, within its bound of 4 GiB.
 
