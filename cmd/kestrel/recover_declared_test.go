@@ -147,18 +147,23 @@ func (d disaster) archived(at int, want string) func() bool {
 // archiveAroundTwoLosses declares two entries lost that the archive never had, and requires that it gets those before each.
 func archiveAroundTwoLosses(t *testing.T, declare func(disaster)) disaster {
 	t.Parallel()
-	o := dev.Options{Dir: t.TempDir(), Acceptors: 3, Spares: 1, DieWithParent: true, Archive: "file://" + t.TempDir(), Copies: 1} // a second store might get them
+	o := dev.Options{Dir: t.TempDir(), Acceptors: 3, Spares: 1, DieWithParent: true, Archive: "file://" + t.TempDir()}
 	d := disaster{startClusterWith(t, o), o}
 	d.run("archived\n", "append").exits(cli.ExitDone)
 	await(t, "the entry is archived", d.archived(0, "archived"))
 	await(t, "the log has recorded its archive", func() bool { s := d.status(); return s.Archive != nil && s.Archive.KeepFrom > 1 })
-	folder, away := strings.TrimPrefix(o.Archive, "file://"), filepath.Join(t.TempDir(), "away")
-	check(t, os.Rename(folder, away))
+	away := map[string]string{}
+	for _, folder := range []string{strings.TrimPrefix(o.Archive, "file://"), d.OwnStoreDir()} {
+		away[folder] = filepath.Join(t.TempDir(), "away")
+		check(t, os.Rename(folder, away[folder]))
+	}
 	key := d.appendAroundTwoLosses()
 	d.run("", "read --fresh --node n1").exits(cli.ExitDone)
 	check(t, d.Down())
-	check(t, os.RemoveAll(folder))
-	check(t, os.Rename(away, folder))
+	for folder, moved := range away {
+		check(t, os.RemoveAll(folder))
+		check(t, os.Rename(moved, folder))
+	}
 	d.rotPacks(key)
 	declare(d)
 	await(t, "the first sound entry is archived", d.archived(1, "first"))
