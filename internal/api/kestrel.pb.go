@@ -3431,6 +3431,165 @@ func (x *CopyIndexResponse) GetNext() []byte {
 	return nil
 }
 
+type CopyChartsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Era   uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	// The heights that are wanted, both included.
+	Low  uint64 `protobuf:"varint,2,opt,name=low,proto3" json:"low,omitempty"`
+	High uint64 `protobuf:"varint,3,opt,name=high,proto3" json:"high,omitempty"`
+	// Leave out the entries before this position.
+	From uint64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
+	// The height of a block that the caller has, at or above those.
+	Tip           uint64 `protobuf:"varint,5,opt,name=tip,proto3" json:"tip,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyChartsRequest) Reset() {
+	*x = CopyChartsRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyChartsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyChartsRequest) ProtoMessage() {}
+
+func (x *CopyChartsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyChartsRequest.ProtoReflect.Descriptor instead.
+func (*CopyChartsRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *CopyChartsRequest) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *CopyChartsRequest) GetLow() uint64 {
+	if x != nil {
+		return x.Low
+	}
+	return 0
+}
+
+func (x *CopyChartsRequest) GetHigh() uint64 {
+	if x != nil {
+		return x.High
+	}
+	return 0
+}
+
+func (x *CopyChartsRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *CopyChartsRequest) GetTip() uint64 {
+	if x != nil {
+		return x.Tip
+	}
+	return 0
+}
+
+type CopyChartsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest of those heights that the node has, up to 1,024. Both are 0 if it has none.
+	Low  uint64 `protobuf:"varint,1,opt,name=low,proto3" json:"low,omitempty"`
+	High uint64 `protobuf:"varint,2,opt,name=high,proto3" json:"high,omitempty"`
+	// One for each block, in order.
+	Selections []*Selection `protobuf:"bytes,3,rep,name=selections,proto3" json:"selections,omitempty"`
+	// If set, ask for these heights again, from the last selection's block and the position after its last entry.
+	More bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
+	// Each an encoded ledger.Header: the tip's, those that lead down from it, and those of the heights.
+	Headers       [][]byte `protobuf:"bytes,5,rep,name=headers,proto3" json:"headers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyChartsResponse) Reset() {
+	*x = CopyChartsResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyChartsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyChartsResponse) ProtoMessage() {}
+
+func (x *CopyChartsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyChartsResponse.ProtoReflect.Descriptor instead.
+func (*CopyChartsResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *CopyChartsResponse) GetLow() uint64 {
+	if x != nil {
+		return x.Low
+	}
+	return 0
+}
+
+func (x *CopyChartsResponse) GetHigh() uint64 {
+	if x != nil {
+		return x.High
+	}
+	return 0
+}
+
+func (x *CopyChartsResponse) GetSelections() []*Selection {
+	if x != nil {
+		return x.Selections
+	}
+	return nil
+}
+
+func (x *CopyChartsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *CopyChartsResponse) GetHeaders() [][]byte {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
 type IndexBucketRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Any position of the stretch.
@@ -3445,7 +3604,7 @@ type IndexBucketRequest struct {
 
 func (x *IndexBucketRequest) Reset() {
 	*x = IndexBucketRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3616,7 @@ func (x *IndexBucketRequest) String() string {
 func (*IndexBucketRequest) ProtoMessage() {}
 
 func (x *IndexBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3629,7 @@ func (x *IndexBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexBucketRequest.ProtoReflect.Descriptor instead.
 func (*IndexBucketRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *IndexBucketRequest) GetPosition() uint64 {
@@ -3504,7 +3663,7 @@ type IndexBucketResponse struct {
 
 func (x *IndexBucketResponse) Reset() {
 	*x = IndexBucketResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3675,7 @@ func (x *IndexBucketResponse) String() string {
 func (*IndexBucketResponse) ProtoMessage() {}
 
 func (x *IndexBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3688,7 @@ func (x *IndexBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexBucketResponse.ProtoReflect.Descriptor instead.
 func (*IndexBucketResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *IndexBucketResponse) GetPage() []byte {
@@ -3568,7 +3727,7 @@ type CopyPatientsRequest struct {
 
 func (x *CopyPatientsRequest) Reset() {
 	*x = CopyPatientsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3580,7 +3739,7 @@ func (x *CopyPatientsRequest) String() string {
 func (*CopyPatientsRequest) ProtoMessage() {}
 
 func (x *CopyPatientsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3593,7 +3752,7 @@ func (x *CopyPatientsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPatientsRequest.ProtoReflect.Descriptor instead.
 func (*CopyPatientsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CopyPatientsRequest) GetHeight() uint64 {
@@ -3672,7 +3831,7 @@ type CopyPatientsResponse struct {
 
 func (x *CopyPatientsResponse) Reset() {
 	*x = CopyPatientsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3684,7 +3843,7 @@ func (x *CopyPatientsResponse) String() string {
 func (*CopyPatientsResponse) ProtoMessage() {}
 
 func (x *CopyPatientsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3697,7 +3856,7 @@ func (x *CopyPatientsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPatientsResponse.ProtoReflect.Descriptor instead.
 func (*CopyPatientsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CopyPatientsResponse) GetPage() []byte {
@@ -3754,7 +3913,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3766,7 +3925,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3779,7 +3938,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReceiptRequest) GetPosition() uint64 {
@@ -3806,7 +3965,7 @@ type ReceiptResponse struct {
 
 func (x *ReceiptResponse) Reset() {
 	*x = ReceiptResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +3977,7 @@ func (x *ReceiptResponse) String() string {
 func (*ReceiptResponse) ProtoMessage() {}
 
 func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +3990,7 @@ func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReceiptResponse) GetReceipt() string {
@@ -3854,7 +4013,7 @@ type NonceProof struct {
 
 func (x *NonceProof) Reset() {
 	*x = NonceProof{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +4025,7 @@ func (x *NonceProof) String() string {
 func (*NonceProof) ProtoMessage() {}
 
 func (x *NonceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +4038,7 @@ func (x *NonceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceProof.ProtoReflect.Descriptor instead.
 func (*NonceProof) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NonceProof) GetCommit() []byte {
@@ -3911,7 +4070,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3923,7 +4082,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3936,7 +4095,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -3989,7 +4148,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4160,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4173,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -4073,7 +4232,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4085,7 +4244,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4098,7 +4257,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -4130,7 +4289,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4142,7 +4301,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4155,7 +4314,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 type GapsRequest struct {
@@ -4166,7 +4325,7 @@ type GapsRequest struct {
 
 func (x *GapsRequest) Reset() {
 	*x = GapsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4178,7 +4337,7 @@ func (x *GapsRequest) String() string {
 func (*GapsRequest) ProtoMessage() {}
 
 func (x *GapsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +4350,7 @@ func (x *GapsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapsRequest.ProtoReflect.Descriptor instead.
 func (*GapsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 type GapsResponse struct {
@@ -4208,7 +4367,7 @@ type GapsResponse struct {
 
 func (x *GapsResponse) Reset() {
 	*x = GapsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4220,7 +4379,7 @@ func (x *GapsResponse) String() string {
 func (*GapsResponse) ProtoMessage() {}
 
 func (x *GapsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4233,7 +4392,7 @@ func (x *GapsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapsResponse.ProtoReflect.Descriptor instead.
 func (*GapsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GapsResponse) GetEra() uint64 {
@@ -4268,7 +4427,7 @@ type Positions struct {
 
 func (x *Positions) Reset() {
 	*x = Positions{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4280,7 +4439,7 @@ func (x *Positions) String() string {
 func (*Positions) ProtoMessage() {}
 
 func (x *Positions) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4293,7 +4452,7 @@ func (x *Positions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Positions.ProtoReflect.Descriptor instead.
 func (*Positions) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Positions) GetFrom() uint64 {
@@ -4330,7 +4489,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4342,7 +4501,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4355,7 +4514,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -4407,7 +4566,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4419,7 +4578,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4432,7 +4591,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -4466,7 +4625,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4478,7 +4637,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4491,7 +4650,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *EvidenceRequest) GetPart() *EvidencePart {
@@ -4513,7 +4672,7 @@ type EvidencePart struct {
 
 func (x *EvidencePart) Reset() {
 	*x = EvidencePart{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4525,7 +4684,7 @@ func (x *EvidencePart) String() string {
 func (*EvidencePart) ProtoMessage() {}
 
 func (x *EvidencePart) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4538,7 +4697,7 @@ func (x *EvidencePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidencePart.ProtoReflect.Descriptor instead.
 func (*EvidencePart) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *EvidencePart) GetHeights() []*HeightRun {
@@ -4567,7 +4726,7 @@ type HeightRun struct {
 
 func (x *HeightRun) Reset() {
 	*x = HeightRun{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4579,7 +4738,7 @@ func (x *HeightRun) String() string {
 func (*HeightRun) ProtoMessage() {}
 
 func (x *HeightRun) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4592,7 +4751,7 @@ func (x *HeightRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRun.ProtoReflect.Descriptor instead.
 func (*HeightRun) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *HeightRun) GetLow() uint64 {
@@ -4621,7 +4780,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4633,7 +4792,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4646,7 +4805,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -4676,7 +4835,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4688,7 +4847,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4701,7 +4860,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -4737,7 +4896,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4749,7 +4908,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4762,7 +4921,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -4842,7 +5001,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4854,7 +5013,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4867,7 +5026,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Member) GetName() string {
@@ -4999,7 +5158,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5011,7 +5170,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5024,7 +5183,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *StatusRequest) GetOwn() bool {
@@ -5103,7 +5262,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5115,7 +5274,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5128,7 +5287,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -5368,7 +5527,7 @@ type MemberTrouble struct {
 
 func (x *MemberTrouble) Reset() {
 	*x = MemberTrouble{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5380,7 +5539,7 @@ func (x *MemberTrouble) String() string {
 func (*MemberTrouble) ProtoMessage() {}
 
 func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5393,7 +5552,7 @@ func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTrouble.ProtoReflect.Descriptor instead.
 func (*MemberTrouble) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *MemberTrouble) GetName() string {
@@ -5444,7 +5603,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5456,7 +5615,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5469,7 +5628,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -5577,7 +5736,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5589,7 +5748,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5602,7 +5761,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *StoreStatus) GetName() string {
@@ -5693,7 +5852,7 @@ type StoreAsk struct {
 
 func (x *StoreAsk) Reset() {
 	*x = StoreAsk{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5705,7 +5864,7 @@ func (x *StoreAsk) String() string {
 func (*StoreAsk) ProtoMessage() {}
 
 func (x *StoreAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5718,7 +5877,7 @@ func (x *StoreAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
 func (*StoreAsk) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StoreAsk) GetHospital() string {
@@ -5757,7 +5916,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5769,7 +5928,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5782,7 +5941,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Peer) GetName() string {
@@ -5861,7 +6020,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5873,7 +6032,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5886,7 +6045,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -5914,7 +6073,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5926,7 +6085,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5939,7 +6098,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Seat) GetName() string {
@@ -5968,7 +6127,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5980,7 +6139,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5993,7 +6152,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -6019,7 +6178,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6031,7 +6190,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6044,7 +6203,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -6078,7 +6237,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6090,7 +6249,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6103,7 +6262,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -6121,7 +6280,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6133,7 +6292,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6146,7 +6305,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
 }
 
 type ShutOutRequest struct {
@@ -6161,7 +6320,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6173,7 +6332,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6186,7 +6345,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -6213,7 +6372,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6225,7 +6384,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6238,7 +6397,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -6258,7 +6417,7 @@ type AcceptSetsRequest struct {
 
 func (x *AcceptSetsRequest) Reset() {
 	*x = AcceptSetsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6270,7 +6429,7 @@ func (x *AcceptSetsRequest) String() string {
 func (*AcceptSetsRequest) ProtoMessage() {}
 
 func (x *AcceptSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6283,7 +6442,7 @@ func (x *AcceptSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptSetsRequest.ProtoReflect.Descriptor instead.
 func (*AcceptSetsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *AcceptSetsRequest) GetHolder() string {
@@ -6301,7 +6460,7 @@ type AcceptSetsResponse struct {
 
 func (x *AcceptSetsResponse) Reset() {
 	*x = AcceptSetsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6313,7 +6472,7 @@ func (x *AcceptSetsResponse) String() string {
 func (*AcceptSetsResponse) ProtoMessage() {}
 
 func (x *AcceptSetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6326,7 +6485,7 @@ func (x *AcceptSetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptSetsResponse.ProtoReflect.Descriptor instead.
 func (*AcceptSetsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
 }
 
 type LinkersRequest struct {
@@ -6337,7 +6496,7 @@ type LinkersRequest struct {
 
 func (x *LinkersRequest) Reset() {
 	*x = LinkersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6349,7 +6508,7 @@ func (x *LinkersRequest) String() string {
 func (*LinkersRequest) ProtoMessage() {}
 
 func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6362,7 +6521,7 @@ func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersRequest.ProtoReflect.Descriptor instead.
 func (*LinkersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
 }
 
 type LinkersResponse struct {
@@ -6381,7 +6540,7 @@ type LinkersResponse struct {
 
 func (x *LinkersResponse) Reset() {
 	*x = LinkersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6393,7 +6552,7 @@ func (x *LinkersResponse) String() string {
 func (*LinkersResponse) ProtoMessage() {}
 
 func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6406,7 +6565,7 @@ func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersResponse.ProtoReflect.Descriptor instead.
 func (*LinkersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *LinkersResponse) GetAllowed() []*Linker {
@@ -6451,7 +6610,7 @@ type Linker struct {
 
 func (x *Linker) Reset() {
 	*x = Linker{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6463,7 +6622,7 @@ func (x *Linker) String() string {
 func (*Linker) ProtoMessage() {}
 
 func (x *Linker) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6476,7 +6635,7 @@ func (x *Linker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Linker.ProtoReflect.Descriptor instead.
 func (*Linker) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Linker) GetName() string {
@@ -6512,7 +6671,7 @@ type PlainLookup struct {
 
 func (x *PlainLookup) Reset() {
 	*x = PlainLookup{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6524,7 +6683,7 @@ func (x *PlainLookup) String() string {
 func (*PlainLookup) ProtoMessage() {}
 
 func (x *PlainLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6537,7 +6696,7 @@ func (x *PlainLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlainLookup.ProtoReflect.Descriptor instead.
 func (*PlainLookup) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *PlainLookup) GetName() string {
@@ -6565,7 +6724,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6577,7 +6736,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6590,7 +6749,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -6618,7 +6777,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6630,7 +6789,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6643,7 +6802,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -6692,7 +6851,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6704,7 +6863,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6717,7 +6876,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -7012,7 +7171,21 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\fR\x06values\x12\x12\n" +
-	"\x04next\x18\x04 \x01(\fR\x04next\"`\n" +
+	"\x04next\x18\x04 \x01(\fR\x04next\"q\n" +
+	"\x11CopyChartsRequest\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x10\n" +
+	"\x03low\x18\x02 \x01(\x04R\x03low\x12\x12\n" +
+	"\x04high\x18\x03 \x01(\x04R\x04high\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\x04R\x04from\x12\x10\n" +
+	"\x03tip\x18\x05 \x01(\x04R\x03tip\"\x9f\x01\n" +
+	"\x12CopyChartsResponse\x12\x10\n" +
+	"\x03low\x18\x01 \x01(\x04R\x03low\x12\x12\n" +
+	"\x04high\x18\x02 \x01(\x04R\x04high\x125\n" +
+	"\n" +
+	"selections\x18\x03 \x03(\v2\x15.kestrel.v1.SelectionR\n" +
+	"selections\x12\x12\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\x12\x18\n" +
+	"\aheaders\x18\x05 \x03(\fR\aheaders\"`\n" +
 	"\x12IndexBucketRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\fR\x06bucket\x12\x16\n" +
@@ -7306,8 +7479,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fSTAGE_COMMITTED\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_SWITCHED\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STAGE_DONE\x10\x052\xf7\n" +
-	"\n" +
+	"STAGE_DONE\x10\x052\xc4\v\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12N\n" +
 	"\vAppendBatch\x12\x1e.kestrel.v1.AppendBatchRequest\x1a\x1f.kestrel.v1.AppendBatchResponse\x12U\n" +
@@ -7318,7 +7490,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bReadPage\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse\x12?\n" +
 	"\x06Lookup\x12\x19.kestrel.v1.LookupRequest\x1a\x1a.kestrel.v1.LookupResponse\x12@\n" +
 	"\aEntries\x12\x1a.kestrel.v1.EntriesRequest\x1a\x19.kestrel.v1.ProvedEntries\x12H\n" +
-	"\tCopyIndex\x12\x1c.kestrel.v1.CopyIndexRequest\x1a\x1d.kestrel.v1.CopyIndexResponse\x12N\n" +
+	"\tCopyIndex\x12\x1c.kestrel.v1.CopyIndexRequest\x1a\x1d.kestrel.v1.CopyIndexResponse\x12K\n" +
+	"\n" +
+	"CopyCharts\x12\x1d.kestrel.v1.CopyChartsRequest\x1a\x1e.kestrel.v1.CopyChartsResponse\x12N\n" +
 	"\vIndexBucket\x12\x1e.kestrel.v1.IndexBucketRequest\x1a\x1f.kestrel.v1.IndexBucketResponse\x12Q\n" +
 	"\fCopyPatients\x12\x1f.kestrel.v1.CopyPatientsRequest\x1a .kestrel.v1.CopyPatientsResponse\x12B\n" +
 	"\aReceipt\x12\x1a.kestrel.v1.ReceiptRequest\x1a\x1b.kestrel.v1.ReceiptResponse\x129\n" +
@@ -7351,7 +7525,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -7395,54 +7569,56 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*LookupResponse)(nil),       // 39: kestrel.v1.LookupResponse
 	(*CopyIndexRequest)(nil),     // 40: kestrel.v1.CopyIndexRequest
 	(*CopyIndexResponse)(nil),    // 41: kestrel.v1.CopyIndexResponse
-	(*IndexBucketRequest)(nil),   // 42: kestrel.v1.IndexBucketRequest
-	(*IndexBucketResponse)(nil),  // 43: kestrel.v1.IndexBucketResponse
-	(*CopyPatientsRequest)(nil),  // 44: kestrel.v1.CopyPatientsRequest
-	(*CopyPatientsResponse)(nil), // 45: kestrel.v1.CopyPatientsResponse
-	(*ReceiptRequest)(nil),       // 46: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 47: kestrel.v1.ReceiptResponse
-	(*NonceProof)(nil),           // 48: kestrel.v1.NonceProof
-	(*HeadRequest)(nil),          // 49: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 50: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 51: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 52: kestrel.v1.ReportResponse
-	(*GapsRequest)(nil),          // 53: kestrel.v1.GapsRequest
-	(*GapsResponse)(nil),         // 54: kestrel.v1.GapsResponse
-	(*Positions)(nil),            // 55: kestrel.v1.Positions
-	(*LineageRequest)(nil),       // 56: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 57: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 58: kestrel.v1.EvidenceRequest
-	(*EvidencePart)(nil),         // 59: kestrel.v1.EvidencePart
-	(*HeightRun)(nil),            // 60: kestrel.v1.HeightRun
-	(*EvidenceResponse)(nil),     // 61: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 62: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 63: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 64: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 65: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 66: kestrel.v1.StatusResponse
-	(*MemberTrouble)(nil),        // 67: kestrel.v1.MemberTrouble
-	(*ArchiveStatus)(nil),        // 68: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),          // 69: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),             // 70: kestrel.v1.StoreAsk
-	(*Peer)(nil),                 // 71: kestrel.v1.Peer
-	(*Campaign)(nil),             // 72: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 73: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 74: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 75: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 76: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 77: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 78: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 79: kestrel.v1.ShutOutResponse
-	(*AcceptSetsRequest)(nil),    // 80: kestrel.v1.AcceptSetsRequest
-	(*AcceptSetsResponse)(nil),   // 81: kestrel.v1.AcceptSetsResponse
-	(*LinkersRequest)(nil),       // 82: kestrel.v1.LinkersRequest
-	(*LinkersResponse)(nil),      // 83: kestrel.v1.LinkersResponse
-	(*Linker)(nil),               // 84: kestrel.v1.Linker
-	(*PlainLookup)(nil),          // 85: kestrel.v1.PlainLookup
-	(*ActionsRequest)(nil),       // 86: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 87: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 88: kestrel.v1.Action
-	nil,                          // 89: kestrel.v1.TraceResponse.OthersEntry
+	(*CopyChartsRequest)(nil),    // 42: kestrel.v1.CopyChartsRequest
+	(*CopyChartsResponse)(nil),   // 43: kestrel.v1.CopyChartsResponse
+	(*IndexBucketRequest)(nil),   // 44: kestrel.v1.IndexBucketRequest
+	(*IndexBucketResponse)(nil),  // 45: kestrel.v1.IndexBucketResponse
+	(*CopyPatientsRequest)(nil),  // 46: kestrel.v1.CopyPatientsRequest
+	(*CopyPatientsResponse)(nil), // 47: kestrel.v1.CopyPatientsResponse
+	(*ReceiptRequest)(nil),       // 48: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),      // 49: kestrel.v1.ReceiptResponse
+	(*NonceProof)(nil),           // 50: kestrel.v1.NonceProof
+	(*HeadRequest)(nil),          // 51: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 52: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 53: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 54: kestrel.v1.ReportResponse
+	(*GapsRequest)(nil),          // 55: kestrel.v1.GapsRequest
+	(*GapsResponse)(nil),         // 56: kestrel.v1.GapsResponse
+	(*Positions)(nil),            // 57: kestrel.v1.Positions
+	(*LineageRequest)(nil),       // 58: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 59: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 60: kestrel.v1.EvidenceRequest
+	(*EvidencePart)(nil),         // 61: kestrel.v1.EvidencePart
+	(*HeightRun)(nil),            // 62: kestrel.v1.HeightRun
+	(*EvidenceResponse)(nil),     // 63: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 64: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 65: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 66: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 67: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 68: kestrel.v1.StatusResponse
+	(*MemberTrouble)(nil),        // 69: kestrel.v1.MemberTrouble
+	(*ArchiveStatus)(nil),        // 70: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),          // 71: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),             // 72: kestrel.v1.StoreAsk
+	(*Peer)(nil),                 // 73: kestrel.v1.Peer
+	(*Campaign)(nil),             // 74: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 75: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 76: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 77: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 78: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 79: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 80: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 81: kestrel.v1.ShutOutResponse
+	(*AcceptSetsRequest)(nil),    // 82: kestrel.v1.AcceptSetsRequest
+	(*AcceptSetsResponse)(nil),   // 83: kestrel.v1.AcceptSetsResponse
+	(*LinkersRequest)(nil),       // 84: kestrel.v1.LinkersRequest
+	(*LinkersResponse)(nil),      // 85: kestrel.v1.LinkersResponse
+	(*Linker)(nil),               // 86: kestrel.v1.Linker
+	(*PlainLookup)(nil),          // 87: kestrel.v1.PlainLookup
+	(*ActionsRequest)(nil),       // 88: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 89: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 90: kestrel.v1.Action
+	nil,                          // 91: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -7459,12 +7635,12 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 11: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 12: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 13: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	89, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	91, // 14: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 15: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	34, // 16: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 17: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
 	32, // 18: kestrel.v1.ReadResponse.proved:type_name -> kestrel.v1.ProvedEntries
-	48, // 19: kestrel.v1.ReadResponse.fresh:type_name -> kestrel.v1.NonceProof
+	50, // 19: kestrel.v1.ReadResponse.fresh:type_name -> kestrel.v1.NonceProof
 	29, // 20: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
 	31, // 21: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
 	33, // 22: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
@@ -7474,82 +7650,85 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	28, // 26: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
 	38, // 27: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
 	36, // 28: kestrel.v1.LookupResponse.chart:type_name -> kestrel.v1.Chart
-	2,  // 29: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	55, // 30: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
-	59, // 31: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	60, // 32: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	64, // 33: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 34: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	64, // 35: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	71, // 36: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	72, // 37: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	68, // 38: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	67, // 39: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
-	69, // 40: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	70, // 41: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	73, // 42: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 43: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	84, // 44: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
-	84, // 45: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
-	85, // 46: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
-	88, // 47: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 48: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 49: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 50: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 51: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 52: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 53: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 54: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	35, // 55: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	30, // 56: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	40, // 57: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	42, // 58: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
-	44, // 59: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	46, // 60: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	53, // 61: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
-	49, // 62: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	51, // 63: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	56, // 64: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	58, // 65: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	62, // 66: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	65, // 67: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	74, // 68: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	76, // 69: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	78, // 70: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	86, // 71: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	82, // 72: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	80, // 73: kestrel.v1.Admin.AcceptSets:input_type -> kestrel.v1.AcceptSetsRequest
-	8,  // 74: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 75: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 76: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 77: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 78: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 79: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 80: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	39, // 81: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 82: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	41, // 83: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	43, // 84: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	45, // 85: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	47, // 86: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	54, // 87: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	50, // 88: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	52, // 89: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	57, // 90: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	61, // 91: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	63, // 92: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	66, // 93: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	75, // 94: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	77, // 95: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	79, // 96: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	87, // 97: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	83, // 98: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	81, // 99: kestrel.v1.Admin.AcceptSets:output_type -> kestrel.v1.AcceptSetsResponse
-	74, // [74:100] is the sub-list for method output_type
-	48, // [48:74] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	28, // 29: kestrel.v1.CopyChartsResponse.selections:type_name -> kestrel.v1.Selection
+	2,  // 30: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	57, // 31: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
+	61, // 32: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	62, // 33: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	66, // 34: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 35: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	66, // 36: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	73, // 37: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	74, // 38: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	70, // 39: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	69, // 40: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
+	71, // 41: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	72, // 42: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	75, // 43: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 44: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	86, // 45: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	86, // 46: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	87, // 47: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	90, // 48: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 49: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 50: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 51: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 52: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 53: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 54: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 55: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	35, // 56: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	30, // 57: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	40, // 58: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	42, // 59: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
+	44, // 60: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
+	46, // 61: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	48, // 62: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	55, // 63: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	51, // 64: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	53, // 65: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	58, // 66: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	60, // 67: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	64, // 68: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	67, // 69: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	76, // 70: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	78, // 71: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	80, // 72: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	88, // 73: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	84, // 74: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	82, // 75: kestrel.v1.Admin.AcceptSets:input_type -> kestrel.v1.AcceptSetsRequest
+	8,  // 76: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 77: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 78: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 79: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 80: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 81: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 82: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	39, // 83: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 84: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	41, // 85: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	43, // 86: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
+	45, // 87: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	47, // 88: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	49, // 89: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	56, // 90: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	52, // 91: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	54, // 92: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	59, // 93: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	63, // 94: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	65, // 95: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	68, // 96: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	77, // 97: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	79, // 98: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	81, // 99: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	89, // 100: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	85, // 101: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	83, // 102: kestrel.v1.Admin.AcceptSets:output_type -> kestrel.v1.AcceptSetsResponse
+	76, // [76:103] is the sub-list for method output_type
+	49, // [49:76] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -7561,15 +7740,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[2].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[61].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[63].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[65].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   85,
+			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
