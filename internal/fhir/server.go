@@ -23,6 +23,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/bridge"
+	"example.com/kestrel/internal/container"
 	"example.com/kestrel/internal/peer/handshake"
 	"example.com/kestrel/ledger"
 )
@@ -137,7 +138,8 @@ func limitConnections() func(net.Conn, http.ConnState) {
 		}
 		_ = conn.Close()
 	}
-	strangers, idle := handshake.New(maxRequests, hangUp), handshake.New(maxRequests, hangUp)
+	room := container.Files(4, maxRequests)
+	strangers, idle := handshake.New(room, hangUp), handshake.New(room, hangUp)
 	return func(conn net.Conn, state http.ConnState) {
 		switch state {
 		case http.StateNew:

@@ -23,7 +23,7 @@ func answersTo(l *lateLog, pieces ...string) (answers []string) {
 	s := l.bridge()
 	s.Logger, s.RequireFinalCR = slog.New(slog.DiscardHandler), true
 	ours, theirs := net.Pipe()
-	go s.converse(context.Background(), theirs)
+	go s.converse(context.Background(), theirs, new(senderConn))
 	go func() {
 		defer ours.Close()
 		for _, text := range pieces {

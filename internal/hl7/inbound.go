@@ -15,8 +15,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/bridge"
+	"example.com/kestrel/internal/container"
 	"example.com/kestrel/internal/peer/handshake"
 	"example.com/kestrel/ledger"
 )
@@ -29,6 +32,8 @@ const (
 	patientSlots   = 1 << 16
 	maxChartIDs    = 256 // of 8 bytes each
 	acceptBackoff  = 100 * time.Millisecond
+
+	warnOfCrowdEvery = 10 * time.Second
 )
 
 // Inbound appends the messages that senders give it, as its client's hospital.
@@ -63,6 +68,8 @@ type server struct {
 	seed     maphash.Seed
 	slots    [patientSlots]slot
 	kept     keptLookups
+	senders  *senders
+	crowded  rate.Sometimes // for the warnings of a full bridge
 }
 
 // Serve takes messages until ctx ends, or the client meets an error that no resend can cure. It closes the listener.
@@ -85,8 +92,8 @@ func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	context.AfterFunc(serving, func() { _ = listener.Close() })
 	var connections sync.WaitGroup
-	open := make(chan struct{}, maxConnections)
-	strangers := handshake.New(maxConnections, func(conn net.Conn) { _ = conn.Close() })
+	s.senders, s.crowded.Interval = newSenders(container.Files(2, maxConnections)), warnOfCrowdEvery
+	strangers := handshake.New(container.Files(4, maxConnections), func(conn net.Conn) { _ = conn.Close() })
 	for serving.Err() == nil {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -106,12 +113,7 @@ func (in Inbound) Serve(ctx context.Context, listener net.Listener) error {
 			if isTLS && !s.admit(serving, secure, strangers) {
 				return
 			}
-			select {
-			case open <- struct{}{}:
-				s.converse(serving, conn)
-				<-open
-			default:
-			}
+			s.serveSender(serving, conn)
 		})
 	}
 	connections.Wait()
@@ -132,8 +134,34 @@ func (s *server) admit(ctx context.Context, conn *tls.Conn, strangers *handshake
 	return err == nil && stayed
 }
 
-// converse answers one connection's frames, one at a time and in order. A connection may be idle between frames for ever.
-func (s *server) converse(ctx context.Context, conn net.Conn) {
+// serveSender finds a connection a place, and answers its frames.
+func (s *server) serveSender(ctx context.Context, conn net.Conn) {
+	socket := conn
+	if secure, ok := conn.(*tls.Conn); ok { // whose Close may wait to write
+		socket = secure.NetConn()
+	}
+	place, closed := s.senders.enter(socket)
+	if place == nil {
+		host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+		s.noteCrowd("new", host, "the bridge is full, and has refused a connection")
+		return
+	}
+	defer s.senders.leave(place)
+	if closed != nil {
+		s.noteCrowd("idle", closed.host, "the bridge is full, and has closed an idle connection of the sender with the most: have it close those that it is done with")
+	}
+	s.Metrics.connections.Inc()
+	defer s.Metrics.connections.Dec()
+	s.converse(ctx, conn, place)
+}
+
+func (s *server) noteCrowd(which, host, warning string) {
+	s.Metrics.closed.WithLabelValues(which).Inc()
+	s.crowded.Do(func() { s.Logger.Warn(warning, "host", host, "limit", s.senders.room) })
+}
+
+// converse answers one connection's frames, one at a time and in order. A connection may be idle between frames until its place is needed.
+func (s *server) converse(ctx context.Context, conn net.Conn, place *senderConn) {
 	defer func() { _ = conn.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	logger := s.Logger.With("sender", conn.RemoteAddr().String())
@@ -145,7 +173,9 @@ func (s *server) converse(ctx context.Context, conn net.Conn) {
 	for r, first := bufio.NewReader(conn), true; ; first = false {
 		_ = conn.SetDeadline(time.Time{})
 		var payload []byte
+		place.markIdle()
 		broken := awaitFrame(r)
+		place.markBusy()
 		if broken == nil {
 			payload, broken = readMessage(conn, r)
 		}

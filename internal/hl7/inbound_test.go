@@ -33,7 +33,7 @@ func TestNothingOvertakesAMessageThatGotAR(t *testing.T) {
 	cancellation := strings.Replace(anOrder, "|17|", "|18|", 1) + "ORC|CA|1\r"
 	for _, frame := range []string{anOrder, batchHeader + anOrder + "BTS|1\r"} {
 		ours, theirs := net.Pipe()
-		go s.converse(t.Context(), theirs)
+		go s.converse(t.Context(), theirs, new(senderConn))
 		for range 2 { // a resend is tried
 			if ack, err := ask(ours, frame); !strings.Contains(ack, "\rMSA|AR|17|") {
 				t.Fatalf("the order is answered %q, %v", ack, err)
@@ -98,7 +98,7 @@ func TestAFrameThatStallsIsToBeSentAgain(t *testing.T) {
 	s := &server{Inbound: Inbound{Metrics: NewMetrics(), Logger: slog.New(slog.DiscardHandler)}}
 	ours, theirs := net.Pipe()
 	defer ours.Close()
-	go s.converse(t.Context(), stalledConn{theirs, io.MultiReader(strings.NewReader("\x0b"+anOrder), iotest.ErrReader(os.ErrDeadlineExceeded))})
+	go s.converse(t.Context(), stalledConn{theirs, io.MultiReader(strings.NewReader("\x0b"+anOrder), iotest.ErrReader(os.ErrDeadlineExceeded))}, new(senderConn))
 	if ack, err := readFrame(bufio.NewReader(ours), nil); !strings.Contains(string(ack), "\rMSA|AR|17|") {
 		t.Errorf("it is answered %q, %v", ack, err)
 	}

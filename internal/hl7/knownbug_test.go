@@ -40,7 +40,7 @@ func (s *server) answerToBytes(t *testing.T, sent string) string {
 	s.Logger = slog.New(slog.DiscardHandler)
 	ours, theirs := net.Pipe()
 	defer ours.Close()
-	go s.converse(t.Context(), theirs)
+	go s.converse(t.Context(), theirs, new(senderConn))
 	_, err := io.WriteString(ours, sent)
 	check(t, err)
 	ack, err := readFrame(bufio.NewReader(ours), nil)

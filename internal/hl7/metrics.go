@@ -14,10 +14,12 @@ import (
 
 // Metrics are one bridge's Prometheus metrics. They say nothing of any patient.
 type Metrics struct {
-	registry  *prometheus.Registry
-	answers   *prometheus.CounterVec
-	merges    prometheus.Counter
-	reachedAt atomic.Pointer[time.Time] // when a delivery was last in touch with the log
+	registry    *prometheus.Registry
+	answers     *prometheus.CounterVec
+	merges      prometheus.Counter
+	connections prometheus.Gauge
+	closed      *prometheus.CounterVec
+	reachedAt   atomic.Pointer[time.Time] // when a delivery was last in touch with the log
 }
 
 // NewMetrics returns the metrics for one [Inbound], one [Outbound] or both.
@@ -30,6 +32,12 @@ func NewMetrics() *Metrics {
 	}
 	m.merges = promauto.With(m.registry).NewCounter(
 		prometheus.CounterOpts{Name: "kestrel_hl7_merges_refused_total", Help: "Merges of patients, and undos, that were refused, and need a person."})
+	m.connections = promauto.With(m.registry).NewGauge(prometheus.GaugeOpts{Name: "kestrel_hl7_connections", Help: "Senders' open connections."})
+	m.closed = promauto.With(m.registry).NewCounterVec(
+		prometheus.CounterOpts{Name: "kestrel_hl7_connections_closed_total", Help: "Connections that a full bridge has closed: idle ones, or new ones."}, []string{"which"})
+	for _, which := range []string{"idle", "new"} {
+		m.closed.WithLabelValues(which)
+	}
 	return m
 }
 

@@ -27,6 +27,7 @@ type connLimiter struct {
 	barred     func(enrol.Identity) bool
 	noisy      *budget.Noisy
 	handshakes *handshake.Pending
+	files      *fileShare
 	duplexes   sync.WaitGroup // append streams that the web server would not wait for when it stops
 
 	mu     sync.Mutex
@@ -77,12 +78,12 @@ func (d *connLimiter) admit(conn net.Conn) bool {
 		id = enrol.Identity{}
 	}
 	lasts := time.Until(certificate.NotAfter)
-	place, refusal := d.places.enter(d.usages.allowance(id, connections), func() { hangUp(conn) })
+	place, refusal := d.findPlace(conn, id)
 	release := func() { d.places.leave(place) }
 	if refusal != nil {
 		noteRefusal(d.noisy, id, refusal)
 		brief := d.usages.allowance(id, turnedAway)
-		if !brief.try(1) {
+		if !d.files.take(socketOf(conn), eighthsForRefusals) || !brief.try(1) {
 			return false
 		}
 		lasts = min(lasts, turnedAwayFor)
@@ -95,6 +96,29 @@ func (d *connLimiter) admit(conn net.Conn) bool {
 		release()
 	}}
 	return true
+}
+
+// findPlace takes a place and a file for a connection, if need be from idle ones. Its error names the limit.
+func (d *connLimiter) findPlace(conn net.Conn, id enrol.Identity) (*place, error) {
+	limit := d.usages.allowance(id, connections)
+	p, err := d.places.enter(limit, func() { hangUp(conn) })
+	if err != nil {
+		return nil, err
+	}
+	eighths := int64(eighthsForClients)
+	if id.Node {
+		eighths = eighthsForNodes
+	}
+	for yields := 0; !d.files.take(socketOf(conn), eighths); yields++ {
+		idle := d.places.longestIdle(limit, ofNode)
+		if idle == nil || yields == maxYields {
+			d.places.leave(p)
+			return nil, &limitError{connections, ofFiles}
+		}
+		d.places.leave(idle)
+		idle.end()
+	}
+	return p, nil
 }
 
 // admitted reports whether a request's connection got in, and as whom. One that did not may have been read already.

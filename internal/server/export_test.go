@@ -42,6 +42,9 @@ func (c *Config) SetPlaces(conns, streams int64, yieldAfter time.Duration) {
 	c.yieldAfter = yieldAfter
 }
 
+// SetFiles sets how many sockets known callers may hold.
+func (c *Config) SetFiles(files int64) { c.files = files }
+
 // SetStallTimeout lets a test outwait it.
 func (c *Config) SetStallTimeout(d time.Duration) { c.stallTimeout = d }
 

@@ -97,6 +97,7 @@ const (
 	ofKey scope = iota
 	ofHospital
 	ofNode // the node's memory, or the share of it that one key or hospital may have
+	ofFiles
 )
 
 // A limitError is a refusal for a limit. It wraps errBusy.
@@ -121,6 +122,7 @@ func (e *limitError) Error() string {
 		ofKey:      "the key is at this node's limit on",
 		ofHospital: "the hospital is at this node's limit on",
 		ofNode:     "this node's limits.memory_bytes leaves the caller no room for more",
+		ofFiles:    "this node's limit on open files leaves no room for more",
 	}
 	return fmt.Sprintf("%v: %s %s", errBusy, whose[e.scope], resourceNames[e.resource])
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 
 	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/container"
 	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/peer/budget"
 	"example.com/kestrel/internal/peer/handshake"
@@ -71,7 +72,8 @@ func assemble(config *Config) *server {
 		places:     gate.places,
 		barred:     rights.barred,
 		noisy:      quotas.noisy,
-		handshakes: handshake.New(maxPendingHandshakes, hangUp),
+		handshakes: handshake.New(container.Files(8, maxPendingHandshakes), hangUp),
+		files:      &fileShare{room: cmp.Or(config.files, callersFiles())},
 		inside:     map[net.Conn]entrant{},
 	}
 	return &server{

@@ -80,3 +80,31 @@ func TestAConnectionTooManyIsToldWhyAndNoShutOutIsAdvised(t *testing.T) {
 		t.Errorf("the status says %q", said)
 	}
 }
+
+func TestClientsCannotTakeEveryFile(t *testing.T) {
+	const files, forClients = 16, 12
+	n := start(t, func(c *server.Config) {
+		c.SetPlaces(1024, 1024, time.Hour)
+		c.SetFiles(files)
+	})
+	north, admitted := n.system("north"), 0
+	for admitted < files && answer(north.begin(postHead("Log/Members", 0))) == http.StatusOK {
+		admitted++
+	}
+	if admitted == 0 || admitted > forClients {
+		t.Fatalf("%d connections were let in", admitted)
+	}
+	n.system("south").post("Log/Members", `{}`, http.StatusTooManyRequests, "REASON_BUSY", "limit on open files")
+	n.with(enroltest.Credentials(t, n.authority, enrol.Identity{Name: "r1", Hospital: "north", Node: true}), true).openPacks()
+}
+
+func TestAnIdleConnectionGivesUpItsFile(t *testing.T) {
+	n := start(t, func(c *server.Config) {
+		c.SetPlaces(1024, 1024, time.Nanosecond)
+		c.SetFiles(8)
+	})
+	c := n.system("north")
+	for range 24 {
+		n.eventually("one more connection gets in", func() bool { return answer(c.begin(postHead("Log/Members", 0))) == http.StatusOK })
+	}
+}

@@ -27,6 +27,7 @@ type socket struct {
 	mu      sync.Mutex
 	streams map[*countedBody]bool
 	closed  bool
+	files   *fileShare // that it counts against, or nil
 }
 
 func newSocket(conn net.Conn) *socket {
@@ -82,7 +83,12 @@ func (s *socket) change(apply func()) {
 }
 
 func (s *socket) Close() error {
-	s.change(func() { s.closed = true })
+	s.change(func() {
+		if s.files != nil {
+			s.files.used.Add(-1)
+		}
+		s.closed, s.files = true, nil
+	})
 	return s.Conn.Close()
 }
 

@@ -11,6 +11,7 @@ import json
 import logging
 import math
 import re
+import socket
 import ssl
 import threading
 import time
@@ -21,6 +22,7 @@ from enum import Enum
 from queue import SimpleQueue
 from typing import Any
 
+from . import dial
 from .encoding import Invalid, require
 from .errors import Refused, Unavailable
 from .lacked import Lacked
@@ -198,6 +200,9 @@ class Nodes:
                 return self._exchange(node, connection, method, request, seconds, own, among)
             except (ConnectionError, http.client.HTTPException):
                 pass  # the node may have closed it while it was idle
+            except TimeoutError:
+                self.close()  # a firewall that forgot this one has forgotten the others, and each would cost a timeout
+                raise
         return self._exchange(node, self._connect(node, seconds), method, request, seconds, own, among)
 
     def close(self):
@@ -210,7 +215,9 @@ class Nodes:
         tls.sslsocket_class = PacedSocket
         connection = http.client.HTTPSConnection(node.address, timeout=seconds, context=tls)
         connection.auto_open = False  # a new connection must show its certificate here
-        connection.connect()
+        with dial.connect(connection.host, connection.port, seconds) as plain:  # TLS takes the socket over
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.sock = tls.wrap_socket(plain, server_hostname=connection.host)
         subject = [pair for part in connection.sock.getpeercert()["subject"] for pair in part]
         if ("organizationalUnitName", "node") not in subject:
             connection.close()

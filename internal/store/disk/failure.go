@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+
+	"example.com/kestrel/internal/store/disk/vfs"
 )
 
 var errClosed = errors.New("the store is closed")
@@ -26,6 +28,9 @@ func (f *Failure) Note(err error) error {
 		return nil
 	}
 	explained := fmt.Errorf("the disk under %s has failed or is full; free space or replace it: %w", f.dir, err)
+	if vfs.OutOfDescriptors(err) {
+		explained = fmt.Errorf("no file can be opened under %s, though the disk may be sound; raise the limit on open files: %w", f.dir, err)
+	}
 	if f.err.CompareAndSwap(nil, &explained) {
 		f.failed <- explained
 	}

@@ -26,18 +26,22 @@ func (OS) Open(name string, flags Flags) (File, error) {
 		mode = os.O_RDWR | os.O_CREATE
 	}
 	if flags&Direct != 0 {
-		f, err := os.OpenFile(name, mode|directFlag, fileMode)
+		f, err := openFile(name, mode|directFlag)
 		if err == nil {
 			return osFile{f}, nil
 		} else if !errors.Is(err, syscall.EINVAL) {
 			return nil, err
 		}
 	}
-	f, err := os.OpenFile(name, mode, fileMode)
+	f, err := openFile(name, mode)
 	if err != nil {
 		return nil, err
 	}
 	return osFile{f}, nil
+}
+
+func openFile(name string, mode int) (*os.File, error) {
+	return withDescriptor(func() (*os.File, error) { return os.OpenFile(name, mode, fileMode) })
 }
 
 // Rename replaces to, atomically.
@@ -63,7 +67,7 @@ func (o OS) MkdirAll(dir string) error {
 
 // List returns the size of each file in dir, by name.
 func (OS) List(dir string) (map[string]int64, error) {
-	entries, err := os.ReadDir(dir)
+	entries, err := withDescriptor(func() ([]fs.DirEntry, error) { return os.ReadDir(dir) })
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +89,7 @@ func (OS) SyncDir(dir string) error {
 	if runtime.GOOS == "windows" { // which cannot, and runs only clients
 		return nil
 	}
-	f, err := os.Open(dir)
+	f, err := openFile(dir, os.O_RDONLY)
 	if err != nil {
 		return err
 	}

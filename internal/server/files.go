@@ -1,0 +1,44 @@
+package server
+
+import (
+	"math"
+	"sync/atomic"
+
+	"example.com/kestrel/internal/container"
+)
+
+// A fileShare counts the sockets of callers who have said who they are.
+//
+// Callers get half of the files that the process may open: a quarter for these sockets, or more under a high limit, an
+// eighth for handshakes here, a sixteenth for those at the peer port, and a sixteenth for the ports of probes and metrics.
+// The other half is for the disk, the index, the stores and the node's own calls.
+type fileShare struct {
+	room int64
+	used atomic.Int64
+}
+
+// How many eighths of the share may be in use when each kind of caller is let in. So clients cannot keep a node out.
+const (
+	eighthsForClients  = 6
+	eighthsForRefusals = 7
+	eighthsForNodes    = 8
+)
+
+func callersFiles() int64 {
+	const mostUnknown = 2 * maxPendingHandshakes // on all ports
+	return int64(container.Files(2, math.MaxInt32) - container.Files(4, mostUnknown))
+}
+
+// take counts a socket until it is closed, unless so many eighths of the share are in use. One goroutine at a time calls it.
+func (f *fileShare) take(s *socket, eighths int64) bool {
+	if f.used.Load() >= f.room*eighths/8 {
+		return false
+	}
+	s.change(func() {
+		if !s.closed {
+			s.files = f
+			f.used.Add(1)
+		}
+	})
+	return true
+}
