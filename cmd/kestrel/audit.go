@@ -43,6 +43,9 @@ func auditCommand() *cobra.Command {
 			"  kestrel audit --genesis genesis.json --profile auditor/profile.toml --follow --keep evidence",
 		Args: follow.checkArgs,
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if follow.on {
+				cli.Service(cmd)
+			}
 			if quick && blocks != (ranges.Range{}) {
 				return cli.Usagef("--quick joins the given commits to each source's last block, and a range could leave out either: drop --from-block and --to-block")
 			}

@@ -161,7 +161,7 @@ func (f *followFlags) sound(cmd *cobra.Command, a auditwatch.Alarm) error {
 	if a.Proof != "" {
 		text += fmt.Sprintf("\nThe proof is in %s. Anyone with genesis can check it with kestrel verify.", a.Proof)
 	}
-	err := cli.Print(cmd, map[string]any{"alarm": a}, "%s", text)
+	err := cmp.Or(cli.Print(cmd, map[string]any{"alarm": a}, "%s", text), cli.Flush(cmd))
 	if f.hook != "" { // it must run even if nobody reads the output
 		err = f.runHook(cmd, a)
 	}

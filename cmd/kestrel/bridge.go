@@ -174,7 +174,8 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 			if secure == nil {
 				return dial.Service(ctx, f.deliver)
 			}
-			return dial.TLS(ctx, dial.Service, f.deliver, secure, api.HandshakeTimeout)
+			current, _ := secure.GetConfigForClient(nil) // which never fails
+			return dial.TLS(ctx, dial.Service, f.deliver, current, api.HandshakeTimeout)
 		}
 		group.Go(func() error { return f.runDelivery(ctx, c) })
 	}

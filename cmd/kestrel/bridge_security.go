@@ -16,7 +16,6 @@ import (
 
 	bridges "example.com/kestrel/internal/bridge"
 	"example.com/kestrel/internal/enrol"
-	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/internal/tools/cli"
 )
 
@@ -25,9 +24,11 @@ type bridgeSecurity struct {
 	certificate, key, ca string
 	insecure             bool
 	localUsers           []string
+	warn                 func(error) // of files that were renewed badly
 }
 
 func (f *bridgeSecurity) addFlags(cmd *cobra.Command) {
+	f.warn = warnOfRenewal(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.certificate, "tls-cert", "", "use TLS, with the certificate in this PEM `FILE`")
 	flags.StringVar(&f.key, "tls-key", "", "the PEM `FILE` with that certificate's key")
@@ -122,33 +123,26 @@ func bridgeAddress(address string, anywhere bool) (string, error) {
 }
 
 // tlsConfig returns nil if no TLS flag is given. Both sides show certificates, because a sender writes as the hospital.
+// The settings are a listener's, and follow the files. One who dials takes them from GetConfigForClient.
 func (f *bridgeSecurity) tlsConfig() (*tls.Config, error) {
 	if f.certificate+f.key+f.ca == "" {
 		return nil, nil
 	} else if f.certificate == "" || f.key == "" || f.ca == "" {
 		return nil, cli.Usagef("--tls-cert, --tls-key and --tls-ca go together")
 	}
-	pair, err := readKeyPair(f.certificate, f.key)
+	renewed, err := tlsFiles{f.certificate, f.key, f.ca}.renew(f.warn, func(config *tls.Config, authorities []byte) error {
+		if holdsConsortiumRoot(authorities) {
+			return cli.Usagef("%s holds a consortium's root, so every hospital's keys, even revoked ones, could write as yours: give --tls-ca an authority of your own", f.ca)
+		}
+		config.ClientCAs, config.ClientAuth = config.RootCAs, tls.RequireAndVerifyClientCert
+		return nil
+	})
 	if err != nil {
 		return nil, err
-	}
-	authorities, err := textfile.Read(f.ca)
-	if err != nil {
-		return nil, err
-	}
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(authorities) {
-		return nil, cli.Usagef("%s holds no certificate", f.ca)
-	}
-	if holdsConsortiumRoot(authorities) {
-		return nil, cli.Usagef("%s holds a consortium's root, so every hospital's keys, even revoked ones, could write as yours: give --tls-ca an authority of your own", f.ca)
 	}
 	return &tls.Config{
-		Certificates: []tls.Certificate{pair},
-		RootCAs:      pool,
-		ClientCAs:    pool,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-		MinVersion:   tls.VersionTLS12,
+		MinVersion:         tls.VersionTLS12,
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return renewed.Get(), nil },
 	}, nil
 }
 

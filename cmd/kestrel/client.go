@@ -76,9 +76,9 @@ func withClient(cmd *cobra.Command, run func(c *client.Client, args []string) er
 	return withOptions(cmd, client.Options{}, run)
 }
 
-// withBridgeClient is withClient for a command whose own callers keep no evidence.
+// withBridgeClient is withClient for a service whose own callers keep no evidence.
 func withBridgeClient(cmd *cobra.Command, run func(c *client.Client, args []string) error) *cobra.Command {
-	return withOptions(cmd, client.Options{Covered: true}, run)
+	return asService(withOptions(cmd, client.Options{Covered: true}, run))
 }
 
 func withOptions(cmd *cobra.Command, options client.Options, run func(c *client.Client, args []string) error) *cobra.Command {
@@ -102,6 +102,9 @@ func withOptions(cmd *cobra.Command, options client.Options, run func(c *client.
 			}
 		}
 		flags.options.OnLineage = reportLineage(cmd)
+		if cli.IsService(cmd) {
+			flags.options.Logger = watchKept(cmd, profile)
+		}
 		c, err := client.Dial(cmd.Context(), profile, flags.options)
 		if err != nil {
 			return withExitCode(err)

@@ -58,6 +58,9 @@ The profile needs the rights to read and to write. docs/use/consumers.md has the
 	flags.BoolVar(&f.status, "status", false, "print the consumer's saved place, lag and instances, and deliver nothing")
 	once := withClient(cmd, func(c *client.Client, _ []string) error { return f.run(cmd, c) }).RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if !f.status {
+			cli.Service(cmd)
+		}
 		f.config.Name = args[0]
 		if err := errors.Join(f.config.Check(), f.sink.check(f.status)); err != nil {
 			return cli.Exit(cli.ExitUsage, err)

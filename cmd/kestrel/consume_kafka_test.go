@@ -81,7 +81,7 @@ func TestKafkaGetsEachEntryOnceWhileInstancesFail(t *testing.T) {
 		}
 	}
 	command := "consume warehouse --shards 4 " + topic.flags()
-	c.run("", command+"x").exits(cli.ExitUsage, "create the topic")
+	c.run("", command+"x").exits(cli.ExitFailed, "create the topic")
 	first, _ := c.instance(command)
 	second, _ := c.instance(command)
 	c.caughtUp("warehouse")

@@ -1,10 +1,8 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -23,6 +21,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/consumer"
 	waiting "example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/dial"
 	"example.com/kestrel/internal/sink"
 	"example.com/kestrel/internal/textfile"
 	"example.com/kestrel/internal/tools/cli"
@@ -38,15 +37,18 @@ type sinkFlags struct {
 	certificate, key, ca        string
 	insecure                    bool
 
-	// Set by check.
-	secret string
-	tls    *tls.Config // nil for none
+	warn func(error) // of files that were renewed badly
+
+	// Set by check. The functions follow the files.
+	secret func() string      // nil for none
+	tls    func() *tls.Config // nil for none
 	kafka  []kgo.Opt
 
 	reachedKafka bool
 }
 
 func (f *sinkFlags) add(cmd *cobra.Command) {
+	f.warn = warnOfRenewal(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.webhook, "webhook", "", "POST each entry to this `URL`, as JSON")
 	flags.StringSliceVar(&f.brokers, "kafka", nil, "deliver to the Kafka cluster with these `BROKERS`, each HOST:PORT")
@@ -88,10 +90,15 @@ func (f *sinkFlags) readSecret() error {
 	if f.secretFile == "" {
 		return nil
 	}
-	text, err := textfile.Read(f.secretFile)
-	f.secret = strings.TrimSpace(string(text))
-	if err == nil && (f.secret == "" || strings.ContainsFunc(f.secret, unicode.IsControl)) {
-		return fmt.Errorf("%s must hold one line of text", f.secretFile)
+	renewed, err := textfile.Renew(func(texts [][]byte) (string, error) {
+		secret := strings.TrimSpace(string(texts[0]))
+		if secret == "" || strings.ContainsFunc(secret, unicode.IsControl) {
+			return "", fmt.Errorf("%s must hold one line of text", f.secretFile)
+		}
+		return secret, nil
+	}, f.warn, f.secretFile)
+	if err == nil {
+		f.secret = renewed.Get
 	}
 	return err
 }
@@ -100,33 +107,11 @@ func (f *sinkFlags) readTLS() error {
 	if f.ca+f.certificate == "" {
 		return nil
 	}
-	f.tls = &tls.Config{MinVersion: tls.VersionTLS12}
-	if f.certificate != "" {
-		pair, err := readKeyPair(f.certificate, f.key)
-		if err != nil {
-			return err
-		}
-		f.tls.Certificates = []tls.Certificate{pair}
-	}
-	if f.ca == "" {
-		return nil
-	}
-	authorities, err := textfile.Read(f.ca)
-	f.tls.RootCAs = x509.NewCertPool()
-	if err == nil && !f.tls.RootCAs.AppendCertsFromPEM(authorities) {
-		return fmt.Errorf("%s holds no certificate", f.ca)
+	renewed, err := tlsFiles{f.certificate, f.key, f.ca}.renew(f.warn, nil)
+	if err == nil {
+		f.tls = renewed.Get
 	}
 	return err
-}
-
-func readKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
-	certificate, badCertificate := textfile.Read(certificateFile)
-	key, badKey := textfile.Read(keyFile)
-	pair, badPair := tls.X509KeyPair(certificate, key)
-	if err := cmp.Or(badCertificate, badKey, badPair); err != nil {
-		return pair, fmt.Errorf("reading %s and %s: %w", certificateFile, keyFile, err)
-	}
-	return pair, nil
 }
 
 func onThisMachine(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
@@ -152,18 +137,15 @@ func (f *sinkFlags) checkKafka() error {
 			return errors.New("--kafka takes HOST:PORT, with no user or password: give those as --kafka-user and --secret-file")
 		}
 		if f.tls == nil && !f.insecure && !onThisMachine(host) {
-			f.tls = &tls.Config{MinVersion: tls.VersionTLS12}
+			f.tls = func() *tls.Config { return &tls.Config{MinVersion: tls.VersionTLS12} }
 		}
 	}
-	f.kafka = []kgo.Opt{kgo.SeedBrokers(f.brokers...), kgo.ClientID("kestrel"), kgo.DialTLSConfig(f.tls)}
-	if f.tls == nil && !f.insecure {
-		f.kafka = append(f.kafka, kgo.Dialer((&net.Dialer{Timeout: brokerDialTimeout, Control: refuseBeyondLoopback}).DialContext))
-	}
-	login := scram.Auth{User: f.user, Pass: f.secret}
+	f.kafka = []kgo.Opt{kgo.SeedBrokers(f.brokers...), kgo.ClientID("kestrel"), kgo.Dialer(f.dialBroker)}
+	login := func(context.Context) (scram.Auth, error) { return scram.Auth{User: f.user, Pass: f.secret()}, nil }
 	mechanism := map[string]sasl.Mechanism{
-		"SCRAM-SHA-512": login.AsSha512Mechanism(),
-		"SCRAM-SHA-256": login.AsSha256Mechanism(),
-		"PLAIN":         plain.Auth{User: f.user, Pass: f.secret}.AsMechanism(),
+		"SCRAM-SHA-512": scram.Sha512(login),
+		"SCRAM-SHA-256": scram.Sha256(login),
+		"PLAIN":         plain.Plain(func(context.Context) (plain.Auth, error) { return plain.Auth{User: f.user, Pass: f.secret()}, nil }),
 	}[f.mechanism]
 	if mechanism == nil {
 		return errors.New("--kafka-sasl must be SCRAM-SHA-512, SCRAM-SHA-256 or PLAIN")
@@ -172,6 +154,17 @@ func (f *sinkFlags) checkKafka() error {
 		f.kafka = append(f.kafka, kgo.SASL(mechanism))
 	}
 	return nil
+}
+
+func (f *sinkFlags) dialBroker(ctx context.Context, _, address string) (net.Conn, error) {
+	dialer := dial.Dialer{Timeout: brokerDialTimeout, Unpinned: true}
+	if f.tls != nil {
+		return dial.TLS(ctx, dialer.Dial, address, f.tls(), brokerDialTimeout)
+	}
+	if !f.insecure {
+		dialer.Control = refuseBeyondLoopback
+	}
+	return dialer.Dial(ctx, address)
 }
 
 // refuseBeyondLoopback judges each connection that has no TLS, since a broker names the others, and itself, by any address.

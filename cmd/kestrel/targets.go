@@ -36,6 +36,9 @@ If no quorum answers, it leaves FILE as it is, and exits with 75 or, with --ever
 		if cmd.Flags().Changed("every") && (*every <= 0 || *out == "") {
 			return cli.Usagef("--every must be above 0, and needs --out")
 		}
+		if *every > 0 {
+			cli.Service(cmd)
+		}
 		return checkTargetsPath(*out)
 	}
 	return withClient(cmd, func(c *client.Client, _ []string) error {

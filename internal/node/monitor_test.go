@@ -45,5 +45,11 @@ func TestTheProbesFailWhileASyncHangs(t *testing.T) {
 		want("/readyz", http.StatusServiceUnavailable)
 		time.Sleep(10 * time.Second)
 		want("/healthz", http.StatusOK)
+
+		n.beginTurn() // which never ends
+		time.Sleep(15 * time.Second)
+		want("/healthz", http.StatusOK)
+		time.Sleep(10 * time.Second)
+		want("/healthz", http.StatusServiceUnavailable)
 	})
 }

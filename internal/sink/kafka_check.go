@@ -35,8 +35,14 @@ func (k Kafka) Check(ctx context.Context) error {
 		return fmt.Errorf("cannot connect to Kafka: %w", err)
 	}
 	for _, topic := range response.Topics {
-		if err := kerr.ErrorForCode(topic.ErrorCode); err != nil {
-			return fmt.Errorf("%w: create the topic %s, and let this user write to it: %w", client.ErrInvalid, k.Topic, err)
+		// A broker that is starting may not yet know a topic, or who may write to it. Only a bad name is beyond cure by waiting.
+		switch err := kerr.ErrorForCode(topic.ErrorCode); {
+		case errors.Is(err, kerr.InvalidTopicException):
+			return fmt.Errorf("%w: %s cannot be a topic's name: %w", client.ErrInvalid, k.Topic, err)
+		case errors.Is(err, kerr.UnknownTopicOrPartition), errors.Is(err, kerr.TopicAuthorizationFailed):
+			return fmt.Errorf("create the topic %s, and let this user write to it: %w", k.Topic, err)
+		case err != nil:
+			return fmt.Errorf("the broker cannot serve the topic %s yet: %w", k.Topic, err)
 		}
 	}
 	return k.checkCleanup(ctx, brokers)

@@ -12,10 +12,12 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"time"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/consumer"
+	"example.com/kestrel/internal/dial"
 	"example.com/kestrel/ledger"
 )
 
@@ -42,30 +44,55 @@ type Post struct {
 // A Webhook takes each entry in a POST of its own.
 type Webhook struct {
 	URL   string
-	Token string      // if set, a bearer token
-	TLS   *tls.Config // nil for the system's roots
+	Token func() string      // if set, gives the present bearer token
+	TLS   func() *tls.Config // gives the present settings, as the same pointer until they change; nil for the system's roots
 }
 
 // Opener returns the webhook's sinks, which share their connections.
 func (w Webhook) Opener() consumer.Opener {
-	web := &http.Client{
-		Transport: w.transport(),
-		Timeout:   answerTimeout,
-		// A redirect would turn the POST into a GET, whose success says nothing, or send a patient's data elsewhere.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
+	clients := &webClients{hook: w}
 	return consumer.Each(func(ctx context.Context, lease consumer.Lease, e *client.Entry) error {
 		post := &Post{ID: consumer.ID(e), Position: e.Position, Time: e.Time.UTC(), Origin: e.Origin, System: e.System, Key: e.Key, Payload: e.Payload}
 		if link, isHalf := lease.Link(e); isHalf {
 			post.Link = &link
 		}
-		return w.post(ctx, web, lease, post)
+		return w.post(ctx, clients.current(), lease, post)
 	})
+}
+
+// webClients has the client for a webhook's present TLS settings.
+type webClients struct {
+	hook Webhook
+
+	mu     sync.Mutex
+	config *tls.Config
+	web    *http.Client
+}
+
+func (c *webClients) current() *http.Client {
+	var config *tls.Config
+	if c.hook.TLS != nil {
+		config = c.hook.TLS()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.web == nil || config != c.config { // the old client's connections close once they have been idle
+		transport := c.hook.transport()
+		transport.TLSClientConfig = config.Clone()
+		c.config, c.web = config, &http.Client{
+			Transport: transport,
+			Timeout:   answerTimeout,
+			// A redirect would turn the POST into a GET, whose success says nothing, or send a patient's data elsewhere.
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		}
+	}
+	return c.web
 }
 
 func (w Webhook) transport() *http.Transport {
 	return &http.Transport{
-		Proxy: http.ProxyFromEnvironment, TLSClientConfig: w.TLS, MaxIdleConnsPerHost: consumer.MaxShards, IdleConnTimeout: answerTimeout,
+		DialContext: dial.Func(dial.Service).WithNetwork, ForceAttemptHTTP2: w.TLS == nil,
+		Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: consumer.MaxShards, IdleConnTimeout: answerTimeout,
 		// In HTTP/2 a request that times out leaves its connection in use, for all shards. Only a ping shows that it is dead.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: answerTimeout / 2, PingTimeout: answerTimeout / 2},
 	}
@@ -86,8 +113,8 @@ func (w Webhook) post(ctx context.Context, web *http.Client, lease consumer.Leas
 	request.Header.Set("Kestrel-Era", strconv.FormatUint(lease.Era, 10))
 	request.Header.Set("Kestrel-Shard", strconv.Itoa(lease.Shard))
 	request.Header.Set("Kestrel-Fence", strconv.FormatUint(lease.Fence, 10))
-	if w.Token != "" {
-		request.Header.Set("Authorization", "Bearer "+w.Token)
+	if w.Token != nil {
+		request.Header.Set("Authorization", "Bearer "+w.Token())
 	}
 	response, err := web.Do(request)
 	if failed, ok := errors.AsType[*url.Error](err); ok {

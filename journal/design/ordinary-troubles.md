@@ -11,3 +11,29 @@ Each of these was taken from other projects' bug reports, and shown on release 5
 | 1,100 idle connections at a node that may open 1,024 files | The node stopped voting, and blamed its disk | Every port's bound is a share of the limit, and together they are half. An open that finds no descriptor is repeated for 15 s | Refusing to start under a low limit: a small node works well there |
 
 A failed open loses nothing, unlike a failed sync, so it may be repeated. If the shortage lasts, the store still stops, and names the limit.
+
+## Output that no one reads
+
+A follower whose log pipe was full hung at its next line, with `/healthz` at 200, and one more restart stopped the log. A pipe whose reader had ended killed two followers at once.
+Each long-running command now calls `cli.Service`, which puts a queue of 1 MiB before both outputs.
+
+- The queue is beneath the logger, so it also covers lines of progress and the last error.
+- A line is waited for, up to 2 ms, only while the queue is empty. With no wait, a crash could lose the line that explains it.
+- Non-blocking pipes were not chosen: the flag is shared with every other process that has the pipe, and does nothing for a file on a hung disk.
+- The watcher's alarm counts as told only once it is written, so it waits for the queue, up to a second.
+- SIGHUP could have meant a stop in good order everywhere. But what rotates logs sends it to all nodes at the same hour. So it stops only a program that has a terminal.
+
+## Files that are renewed
+
+The HL7 bridge showed its expired certificate until it was restarted. `textfile.Renewed` reads the files again when they are used, at most once a second, and compares their text.
+Times of change would miss a swapped link, as in a Kubernetes secret. A certificate and its key are renamed one after the other, so a pair that does not fit leaves the old one in use.
+
+## A passing fault that exited 2
+
+The units never restart after code 2. A consumer gave it for any error of its topic, even `LEADER_NOT_AVAILABLE`. An unknown topic now gives 1 too, since a broker that is starting says the same of one that exists.
+For every service, an error of the system that waiting can cure, such as `EIO` on a profile, also gives 1.
+
+## A container's limits
+
+Setting `GOMAXPROCS` to 8 turned off Go's regard for a limit on processor time, and nothing read the limit on memory. A node now leaves a lower limit to Go, and takes seven eighths of its control group's memory at most.
+The clients' reserves do not shrink below those of 2 GiB, so a smaller container gets a warning. The eighth for socket buffers is a guess. The files of control groups are faked in the tests, and no real one was tried.

@@ -78,7 +78,7 @@ def _resolve(host: str, flags: int = 0) -> list[str]:
 def _look_up(host: str, lookup: Future[list[str]]) -> None:
     try:
         addresses = _resolve(host)
-    except Exception as error:
+    except Exception as error:  # noqa: BLE001 - those who wait for the lookup raise it
         with _lock:
             del _pending[host]
             if isinstance(error, socket.gaierror) and error.errno == socket.EAI_NONAME:

@@ -104,19 +104,23 @@ func Main(root *cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
-	return Run(ctx, root, os.Args[1:])
+	return Run(context.WithValue(ctx, stopKey{}, stop), root, os.Args[1:])
 }
 
 // Run runs one command line, reports its error, and returns its exit code.
 func Run(ctx context.Context, root *cobra.Command, args []string) int {
 	failByDefault(root)
 	root.SetArgs(args)
+	defer func() { _, _ = flush(root.OutOrStdout()), flush(root.ErrOrStderr()) }() // there is nowhere left to complain
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return ExitDone
 	}
 	root.PrintErrf("%s: %v\n", root.Name(), HidePasswords(err.Error(), args...))
 	if exit, ok := errors.AsType[exitError](err); ok {
+		if exit.code == ExitUsage && IsService(root) && mayPass(err) {
+			return ExitFailed
+		}
 		return exit.code
 	}
 	root.PrintErrf("See: %s --help\n", cmd.CommandPath())
