@@ -60,6 +60,8 @@ const (
 	LogEntriesProcedure = "/kestrel.v1.Log/Entries"
 	// LogCopyIndexProcedure is the fully-qualified name of the Log's CopyIndex RPC.
 	LogCopyIndexProcedure = "/kestrel.v1.Log/CopyIndex"
+	// LogCopyChartsProcedure is the fully-qualified name of the Log's CopyCharts RPC.
+	LogCopyChartsProcedure = "/kestrel.v1.Log/CopyCharts"
 	// LogIndexBucketProcedure is the fully-qualified name of the Log's IndexBucket RPC.
 	LogIndexBucketProcedure = "/kestrel.v1.Log/IndexBucket"
 	// LogCopyPatientsProcedure is the fully-qualified name of the Log's CopyPatients RPC.
@@ -90,6 +92,8 @@ const (
 	AdminActionsProcedure = "/kestrel.v1.Admin/Actions"
 	// AdminLinkersProcedure is the fully-qualified name of the Admin's Linkers RPC.
 	AdminLinkersProcedure = "/kestrel.v1.Admin/Linkers"
+	// AdminAcceptSetsProcedure is the fully-qualified name of the Admin's AcceptSets RPC.
+	AdminAcceptSetsProcedure = "/kestrel.v1.Admin/AcceptSets"
 )
 
 // LogClient is a client for the kestrel.v1.Log service.
@@ -130,6 +134,8 @@ type LogClient interface {
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
 	// cover the position before `until`. A node of the same hospital.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
+	// CopyCharts returns a page of the entries that the node keeps of its hospital's patients, with their proofs. A node of the same hospital.
+	CopyCharts(context.Context, *CopyChartsRequest) (*CopyChartsResponse, error)
 	// IndexBucket reads from the stores one bucket of a closed stretch of the index, with its proof. A node.
 	IndexBucket(context.Context, *IndexBucketRequest) (*IndexBucketResponse, error)
 	// CopyPatients returns a page of the hospitals' sets of patients, which hold only what outlines show. A node.
@@ -229,6 +235,12 @@ func NewLogClient(httpClient connect.HTTPClient, baseURL string, opts ...connect
 			connect.WithSchema(logMethods.ByName("CopyIndex")),
 			connect.WithClientOptions(opts...),
 		),
+		copyCharts: connect.NewClient[CopyChartsRequest, CopyChartsResponse](
+			httpClient,
+			baseURL+LogCopyChartsProcedure,
+			connect.WithSchema(logMethods.ByName("CopyCharts")),
+			connect.WithClientOptions(opts...),
+		),
 		indexBucket: connect.NewClient[IndexBucketRequest, IndexBucketResponse](
 			httpClient,
 			baseURL+LogIndexBucketProcedure,
@@ -304,6 +316,7 @@ type logClient struct {
 	lookup       *connect.Client[LookupRequest, LookupResponse]
 	entries      *connect.Client[EntriesRequest, ProvedEntries]
 	copyIndex    *connect.Client[CopyIndexRequest, CopyIndexResponse]
+	copyCharts   *connect.Client[CopyChartsRequest, CopyChartsResponse]
 	indexBucket  *connect.Client[IndexBucketRequest, IndexBucketResponse]
 	copyPatients *connect.Client[CopyPatientsRequest, CopyPatientsResponse]
 	receipt      *connect.Client[ReceiptRequest, ReceiptResponse]
@@ -392,6 +405,15 @@ func (c *logClient) Entries(ctx context.Context, req *EntriesRequest) (*ProvedEn
 // CopyIndex calls kestrel.v1.Log.CopyIndex.
 func (c *logClient) CopyIndex(ctx context.Context, req *CopyIndexRequest) (*CopyIndexResponse, error) {
 	response, err := c.copyIndex.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CopyCharts calls kestrel.v1.Log.CopyCharts.
+func (c *logClient) CopyCharts(ctx context.Context, req *CopyChartsRequest) (*CopyChartsResponse, error) {
+	response, err := c.copyCharts.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -522,6 +544,8 @@ type LogHandler interface {
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
 	// cover the position before `until`. A node of the same hospital.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
+	// CopyCharts returns a page of the entries that the node keeps of its hospital's patients, with their proofs. A node of the same hospital.
+	CopyCharts(context.Context, *CopyChartsRequest) (*CopyChartsResponse, error)
 	// IndexBucket reads from the stores one bucket of a closed stretch of the index, with its proof. A node.
 	IndexBucket(context.Context, *IndexBucketRequest) (*IndexBucketResponse, error)
 	// CopyPatients returns a page of the hospitals' sets of patients, which hold only what outlines show. A node.
@@ -617,6 +641,12 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 		connect.WithSchema(logMethods.ByName("CopyIndex")),
 		connect.WithHandlerOptions(opts...),
 	)
+	logCopyChartsHandler := connect.NewUnaryHandlerSimple(
+		LogCopyChartsProcedure,
+		svc.CopyCharts,
+		connect.WithSchema(logMethods.ByName("CopyCharts")),
+		connect.WithHandlerOptions(opts...),
+	)
 	logIndexBucketHandler := connect.NewUnaryHandlerSimple(
 		LogIndexBucketProcedure,
 		svc.IndexBucket,
@@ -699,6 +729,8 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 			logEntriesHandler.ServeHTTP(w, r)
 		case LogCopyIndexProcedure:
 			logCopyIndexHandler.ServeHTTP(w, r)
+		case LogCopyChartsProcedure:
+			logCopyChartsHandler.ServeHTTP(w, r)
 		case LogIndexBucketProcedure:
 			logIndexBucketHandler.ServeHTTP(w, r)
 		case LogCopyPatientsProcedure:
@@ -768,6 +800,10 @@ func (UnimplementedLogHandler) CopyIndex(context.Context, *CopyIndexRequest) (*C
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.CopyIndex is not implemented"))
 }
 
+func (UnimplementedLogHandler) CopyCharts(context.Context, *CopyChartsRequest) (*CopyChartsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.CopyCharts is not implemented"))
+}
+
 func (UnimplementedLogHandler) IndexBucket(context.Context, *IndexBucketRequest) (*IndexBucketResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.IndexBucket is not implemented"))
 }
@@ -827,6 +863,9 @@ type AdminClient interface {
 	Actions(context.Context, *ActionsRequest) (*ActionsResponse, error)
 	// Linkers lists the systems that may link keys, and those whose lookups at this node a link would refuse.
 	Linkers(context.Context, *LinkersRequest) (*LinkersResponse, error)
+	// AcceptSets has this node copy sets of patients that only one other hospital has, and whose outlines are gone.
+	// A node obeys only its own hospital's operators. It fails if the node waits for no such word.
+	AcceptSets(context.Context, *AcceptSetsRequest) (*AcceptSetsResponse, error)
 }
 
 // NewAdminClient constructs a client for the kestrel.v1.Admin service. By default, it uses the
@@ -870,16 +909,23 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("Linkers")),
 			connect.WithClientOptions(opts...),
 		),
+		acceptSets: connect.NewClient[AcceptSetsRequest, AcceptSetsResponse](
+			httpClient,
+			baseURL+AdminAcceptSetsProcedure,
+			connect.WithSchema(adminMethods.ByName("AcceptSets")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // adminClient implements AdminClient.
 type adminClient struct {
-	submit  *connect.Client[SubmitRequest, SubmitResponse]
-	vouch   *connect.Client[VouchRequest, VouchResponse]
-	shutOut *connect.Client[ShutOutRequest, ShutOutResponse]
-	actions *connect.Client[ActionsRequest, ActionsResponse]
-	linkers *connect.Client[LinkersRequest, LinkersResponse]
+	submit     *connect.Client[SubmitRequest, SubmitResponse]
+	vouch      *connect.Client[VouchRequest, VouchResponse]
+	shutOut    *connect.Client[ShutOutRequest, ShutOutResponse]
+	actions    *connect.Client[ActionsRequest, ActionsResponse]
+	linkers    *connect.Client[LinkersRequest, LinkersResponse]
+	acceptSets *connect.Client[AcceptSetsRequest, AcceptSetsResponse]
 }
 
 // Submit calls kestrel.v1.Admin.Submit.
@@ -923,6 +969,15 @@ func (c *adminClient) Linkers(ctx context.Context, req *LinkersRequest) (*Linker
 	return nil, err
 }
 
+// AcceptSets calls kestrel.v1.Admin.AcceptSets.
+func (c *adminClient) AcceptSets(ctx context.Context, req *AcceptSetsRequest) (*AcceptSetsResponse, error) {
+	response, err := c.acceptSets.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AdminHandler is an implementation of the kestrel.v1.Admin service.
 type AdminHandler interface {
 	// Submit hands in an operator's signed command: to replace, add or remove members, to
@@ -942,6 +997,9 @@ type AdminHandler interface {
 	Actions(context.Context, *ActionsRequest) (*ActionsResponse, error)
 	// Linkers lists the systems that may link keys, and those whose lookups at this node a link would refuse.
 	Linkers(context.Context, *LinkersRequest) (*LinkersResponse, error)
+	// AcceptSets has this node copy sets of patients that only one other hospital has, and whose outlines are gone.
+	// A node obeys only its own hospital's operators. It fails if the node waits for no such word.
+	AcceptSets(context.Context, *AcceptSetsRequest) (*AcceptSetsResponse, error)
 }
 
 // NewAdminHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -981,6 +1039,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("Linkers")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminAcceptSetsHandler := connect.NewUnaryHandlerSimple(
+		AdminAcceptSetsProcedure,
+		svc.AcceptSets,
+		connect.WithSchema(adminMethods.ByName("AcceptSets")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/kestrel.v1.Admin/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminSubmitProcedure:
@@ -993,6 +1057,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminActionsHandler.ServeHTTP(w, r)
 		case AdminLinkersProcedure:
 			adminLinkersHandler.ServeHTTP(w, r)
+		case AdminAcceptSetsProcedure:
+			adminAcceptSetsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1020,4 +1086,8 @@ func (UnimplementedAdminHandler) Actions(context.Context, *ActionsRequest) (*Act
 
 func (UnimplementedAdminHandler) Linkers(context.Context, *LinkersRequest) (*LinkersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.Linkers is not implemented"))
+}
+
+func (UnimplementedAdminHandler) AcceptSets(context.Context, *AcceptSetsRequest) (*AcceptSetsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.AcceptSets is not implemented"))
 }

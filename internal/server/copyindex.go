@@ -12,7 +12,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-var errNotOwnNode = connect.NewError(connect.CodePermissionDenied, errors.New("only a node of this node's own hospital may copy its index"))
+var errNotOwnNode = connect.NewError(connect.CodePermissionDenied, errors.New("only a node of this node's own hospital may copy its index or its charts"))
 
 var errCopiedDigests = connect.NewError(connect.CodePermissionDenied, errors.New("digests are not copied, since nothing could check them"))
 
@@ -37,6 +37,8 @@ func (f forwarder) IndexBucket(ctx context.Context, req *api.IndexBucketRequest)
 func (f forwarder) CopyPatients(ctx context.Context, req *api.CopyPatientsRequest) (*api.CopyPatientsResponse, error) {
 	if f.gatewayOnly || f.scopes == nil {
 		return nil, wire(errNoScopes)
+	} else if m := f.node.Status().Membership.Member(caller(ctx).Key); req.GetSign() && (m == nil || !m.Seated()) {
+		return nil, wire(invalid("only a seated node may have the sets of patients signed"))
 	}
 	return copyPage(ctx, f.pacer, f.scopes.CopyPatients, req)
 }

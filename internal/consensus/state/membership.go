@@ -35,6 +35,8 @@ type Membership struct {
 	// Protocol is the log's version. UpgradeAskedBy is the hospital whose operator has asked for the next, if one has.
 	Protocol       ledger.Protocol
 	UpgradeAskedBy string
+	// SwitchedAt is the time of the block that took the log to version 9, or 0 if the log began there.
+	SwitchedAt uint64
 
 	Scopes  Scopes
 	Linkers []Linker // from protocol version 9
@@ -216,6 +218,7 @@ func (r *Membership) Code(c *ledger.Codec) {
 		ledger.List(c, &r.Linkers)
 		ledger.Uint64(c, &r.DealtAt)
 		r.LastDeal.Code(c)
+		ledger.Uint64(c, &r.SwitchedAt)
 		if len(r.Stores) > MaxStores || len(r.Stores) > 0 && r.Copies == 0 {
 			c.Reject("its stores are too many, or need no copies")
 		}
