@@ -70,7 +70,8 @@ func (b *book) lookUp(life context.Context, host string) *lookup {
 func (b *book) leave(host string, l *lookup, life <-chan struct{}) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if delete(l.lives, life); len(l.lives) == 0 && b.pending[host] == l {
+	delete(l.lives, life)
+	if len(l.lives) == 0 && b.pending[host] == l {
 		delete(b.pending, host)
 		l.cancel()
 	}
