@@ -94,7 +94,7 @@ docs/use/hl7.md has the fields and the acknowledgements.`,
 	return withBridgeClient(cmd, func(c *client.Client, _ []string) error { return f.run(cmd, c) })
 }
 
-func (f *bridgeFlags) check(cmd *cobra.Command) error {
+func (f *bridgeFlags) check() error {
 	filter := &f.consumer.Filter
 	hasComma := func(name string) bool { return strings.Contains(name, ",") }
 	switch {
@@ -132,7 +132,7 @@ func (f *bridgeFlags) check(cmd *cobra.Command) error {
 }
 
 func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
-	if err := f.check(cmd); err != nil {
+	if err := f.check(); err != nil {
 		return err
 	}
 	secure, err := f.secure(&f.listen, &f.deliver, &f.metrics)
