@@ -86,7 +86,13 @@ func fingerprint(key Key, msg []byte, sig Signature) (*atomic.Pointer[Hash], Has
 	return &knownGood[int(binary.BigEndian.Uint16(h[:]))%len(knownGood)], h
 }
 
+var signaturesMade, signaturesChecked atomic.Uint64
+
+// Signatures counts those that this process has made through this package, and those that it has checked. One that it remembered as good is not checked again.
+func Signatures() (made, checked uint64) { return signaturesMade.Load(), signaturesChecked.Load() }
+
 func sign(private ed25519.PrivateKey, msg []byte) Signature {
+	signaturesMade.Add(1)
 	sig := Signature(ed25519.Sign(private, msg))
 	slot, h := fingerprint(KeyOf(private), msg, sig)
 	slot.Store(&h)
@@ -98,6 +104,7 @@ func verify(key Key, msg []byte, sig Signature) error {
 	if seen := slot.Load(); seen != nil && *seen == h {
 		return nil
 	}
+	signaturesChecked.Add(1)
 	if !ed25519.Verify(key[:], msg, sig[:]) {
 		return fmt.Errorf("%w of key %v", ErrSignature, key)
 	}

@@ -35,11 +35,12 @@ type loadRun struct {
 	retain  config.Size
 	control bool // disturb nothing
 
-	cmd     *cobra.Command
-	cluster *scratch.Cluster
-	load    *bench.Load
-	killed  []string
-	figures loadResult
+	cmd        *cobra.Command
+	cluster    *scratch.Cluster
+	load       *bench.Load
+	killed     []string
+	beforeKill func(names []string) // may be nil
+	figures    loadResult
 }
 
 // A loadStory is what one command adds to a loadRun. Its methods are called in this order.
@@ -131,6 +132,9 @@ func (r *loadRun) replace(ctx context.Context, swaps []client.Swap) error {
 func (r *loadRun) kill(names ...string) error {
 	cli.Progress(r.cmd, "killing %v", names)
 	r.cluster.CPU() // which counts a dead process as it was last seen
+	if r.beforeKill != nil {
+		r.beforeKill(names)
+	}
 	r.killed = append(r.killed, names...)
 	return r.cluster.Kill(names...)
 }

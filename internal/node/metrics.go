@@ -20,6 +20,7 @@ func (n *node) metrics() *prometheus.Registry {
 		status := n.Status()
 		n.collectOwn(to, status)
 		n.collectDisk(to)
+		collectWork(to)
 		n.collectGains(to)
 		n.collectAlarm(to, status)
 		collectVouch(to, status)
@@ -101,6 +102,17 @@ func (n *node) collectDisk(s scrape) {
 	s.gauge("disk_level", "How short of room the disk is: 0 ample, 1 dropping its cache, 2 full, 3 storing no new entries, 4 exhausted.", float64(room.Level))
 	s.gauge("disk_full_in_seconds", "About how long the disk lasts if nothing more can be dropped; 0 if what it must keep is not growing.", room.Left.Seconds())
 	s.gauge("disk_backlog_bytes", "Bytes of outlines and bodies that wait to be synced.", float64(n.store.Backlog()+n.packs.Backlog()))
+}
+
+// collectWork counts the whole process's.
+func collectWork(s scrape) {
+	disk := vfs.Counted()
+	s.counter("disk_written_bytes_total", "What this node has written to the log's files. The index of keys is not among them.", disk.WrittenBytes)
+	s.counter("disk_read_bytes_total", "What it has read from them.", disk.ReadBytes)
+	s.counter("disk_syncs_total", "Syncs of those files and their folders.", disk.Syncs)
+	made, checked := ledger.Signatures()
+	s.counter("signatures_made_total", "Signatures that this node has made, those of TLS aside.", made)
+	s.counter("signatures_checked_total", "Signatures that it has verified, those of TLS aside.", checked)
 }
 
 // collectVouch names the nodes in labels, so that an alert can give the whole command.

@@ -40,7 +40,7 @@ type Config struct {
 	// Profile returns the profile of the client whose busiest hospital is the one named.
 	Profile func(hospital string) (*client.Profile, error)
 	Node    string   // if set, the only node to use
-	Via     []string // if set, the writers' clients are tied to these nodes in turn
+	Via     []string // if set, the writers' clients are tied to these nodes in turn; "" ties one to none
 	Watch   []string // nodes at which to time delivery; by default, the reader's
 
 	// Reader, if set, is the node to which the checking reader is tied.
@@ -49,7 +49,7 @@ type Config struct {
 	WatchMarked bool
 
 	// Scoped says that the hospitals' profiles are scoped. Each hospital then reads its whole scope, and delivery is that of other hospitals' entries.
-	// Without a Share, Watch names the node of each client's hospital, and the checking reader uses FullProfile.
+	// Without a Share, Watch names the nodes of the first clients' hospitals, the other clients are not scoped, and the checking reader uses FullProfile.
 	Scoped      bool
 	FullProfile *client.Profile
 
@@ -139,8 +139,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("--checks must be 0 to %d, and --stay at least %v", maxRate, restBetweenVisits)
 	case c.Checks > 0 && c.History != nil:
 		return errors.New("--checks does not go with a history")
-	case c.Scoped && (c.History != nil || c.Share == nil && len(c.Watch) != c.Clients):
-		return errors.New("a scoped load has no history, and needs a reader for each client")
+	case c.Scoped && (c.History != nil || c.Share == nil && (len(c.Watch) == 0 || len(c.Watch) > c.Clients)):
+		return errors.New("a scoped load has no history, and needs a client for each of its readers")
 	case c.Drain <= 0:
 		return errors.New("--timeout must be above 0")
 	}

@@ -28,6 +28,7 @@ func (l *Load) follow(ctx context.Context, from ledger.Position) {
 	if share != nil && !l.config.Scoped {
 		query.Origin = HospitalName(share.Hospital)
 	}
+	unscoped := l.unscopedAccounts()
 	var blockTime time.Time
 	for e, err := range reader.Read(ctx, query) {
 		if err != nil {
@@ -42,6 +43,8 @@ func (l *Load) follow(ctx context.Context, from ledger.Position) {
 		l.checker.see(&e)
 		if share != nil && l.config.Scoped {
 			l.seeScoped(l.accounts[0], &e)
+		} else if a := unscoped[e.Origin]; a != nil && isShared(e.Key) {
+			a.wrote(&e)
 		} else if len(l.config.Watch) == 0 {
 			l.delivery.read(0, &e, l.Elapsed)
 		}

@@ -102,6 +102,29 @@ func (k *keyTale) own(yield func(ledger.Position) bool) {
 	}
 }
 
+// wrote takes the hospital's own next entry on a shared key.
+func (a *Account) wrote(e *client.Entry) {
+	k := a.Keys[e.Key]
+	if k == nil {
+		k = &keyTale{First: e.Position}
+		a.Keys[e.Key] = k
+	}
+	k.Own = binary.AppendUvarint(k.Own, uint64(e.Position-k.last))
+	k.last = e.Position
+}
+
+// unscopedAccounts returns, by hospital, those of a scoped load's clients that have no reader of their own.
+// The checking reader notes what they wrote, which the scoped hospitals are owed. They are owed nothing themselves, since their Through stays 0.
+func (l *Load) unscopedAccounts() map[string]*Account {
+	unscoped := map[string]*Account{}
+	if l.config.Scoped && l.config.Share == nil {
+		for _, a := range l.accounts[len(l.config.Watch):] {
+			unscoped[a.Hospital] = a
+		}
+	}
+	return unscoped
+}
+
 // seeScoped takes a scoped reader's next entry, and times it if it is another hospital's.
 func (l *Load) seeScoped(a *Account, e *client.Entry) {
 	a.Through = e.Position + 1
@@ -110,12 +133,7 @@ func (l *Load) seeScoped(a *Account, e *client.Entry) {
 	case isPharmacys(e.Key):
 		l.seeCheck(a, e)
 	case e.Origin == a.Hospital && isShared(e.Key):
-		if k == nil {
-			k = &keyTale{First: e.Position}
-			a.Keys[e.Key] = k
-		}
-		k.Own = binary.AppendUvarint(k.Own, uint64(e.Position-k.last))
-		k.last = e.Position
+		a.wrote(e)
 	case e.Origin == a.Hospital:
 	case k == nil:
 		l.checker.find(&l.checker.verdict.Wrong, "%s was given position %d, on %s, who is not its patient", a.Hospital, e.Position, e.Key)

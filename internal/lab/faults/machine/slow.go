@@ -21,6 +21,7 @@ const (
 
 func realMachine() node.Machine {
 	m := node.RealMachine()
+	m.FS = pacedIfAsked(m.FS)
 	if os.Getenv(SlowableVariable) == "" {
 		return m
 	}

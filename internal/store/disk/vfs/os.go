@@ -89,6 +89,7 @@ func (OS) SyncDir(dir string) error {
 	if err != nil {
 		return err
 	}
+	syncs.Add(1)
 	return errors.Join(f.Sync(), f.Close())
 }
 
@@ -101,15 +102,17 @@ func (f osFile) Size() (int64, error) { return f.Seek(0, io.SeekEnd) }
 func (f osFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
 	if errors.Is(err, syscall.EINVAL) && f.useCache() == nil {
-		return f.File.ReadAt(p, offset)
+		n, err = f.File.ReadAt(p, offset)
 	}
+	readBytes.Add(uint64(n)) //nolint:gosec // never negative
 	return n, err
 }
 
 func (f osFile) WriteAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.WriteAt(p, offset)
 	if errors.Is(err, syscall.EINVAL) && f.useCache() == nil {
-		return f.File.WriteAt(p, offset)
+		n, err = f.File.WriteAt(p, offset)
 	}
+	writtenBytes.Add(uint64(n)) //nolint:gosec // never negative
 	return n, err
 }

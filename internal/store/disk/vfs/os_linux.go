@@ -16,6 +16,7 @@ func (f osFile) useCache() error {
 
 // Sync leaves out the file's times, which would cost a second write.
 func (f osFile) Sync() error {
+	syncs.Add(1)
 	for {
 		if err := unix.Fdatasync(int(f.Fd())); err == nil {
 			return nil
