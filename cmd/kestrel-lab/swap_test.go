@@ -90,7 +90,8 @@ func TestAnInterruptedSwapFailsAndCleansUp(t *testing.T) {
 func TestSwapRejectsBadFlags(t *testing.T) {
 	for _, flags := range []string{"--rate -1", "--duration 0", "--payload x", "--writers 0", "--clients 61", "--control --kill-leader",
 		"--link -1", "--replicas 60", "--archive tape", "--stall 1h", "--stall-leader", "--thin-newcomer", "--dead 4", "--link 9 --slow-other",
-		"--excuse-reader", "--dip 5", "--link 9 --dip 10", "--fail-leader x", "--with-site"} {
+		"--excuse-reader", "--dip 5", "--link 9 --dip 10", "--fail-leader x", "--with-site",
+		"--disk -1", "--disk 100 --link 9", "--fill --rate 0", "--usual --clients 2", "--usual --pause-other", "--checks -1"} {
 		if code, _ := lab(t.Context(), t, func(string) {}, "swap "+flags); code != cli.ExitUsage {
 			t.Errorf("%s: exit code %d", flags, code)
 		}

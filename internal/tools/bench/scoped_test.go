@@ -116,3 +116,22 @@ func TestFoldedAccountsAreJudgedAsWholeOnesAre(t *testing.T) {
 		t.Errorf("with a reader that ended half way, the verdict is %+v", v)
 	}
 }
+
+func TestAScopedHospitalIsOwedAnUnscopedOnesEntries(t *testing.T) {
+	log := []client.Entry{{Entry: ledger.Entry{Origin: "north"}}, {Entry: ledger.Entry{Origin: "south"}}, {Entry: ledger.Entry{Origin: "north"}}}
+	for wrong, given := range [][]int{{0, 1, 2}, {0, 2}} {
+		l := &Load{config: Config{Scoped: true, Watch: []string{"north's"}}, checker: newChecker(0)}
+		l.accounts = []*Account{{Hospital: "north", Keys: map[string]*keyTale{}}, {Hospital: "south", Keys: map[string]*keyTale{}}}
+		for i := range log {
+			log[i].Position, log[i].Key = ledger.Position(i), sharedPrefix+"1"
+		}
+		l.unscopedAccounts()["south"].wrote(&log[1])
+		for _, i := range given {
+			l.seeScoped(l.accounts[0], &log[i])
+		}
+		var v Verdict
+		if judgeAccounts(l.accounts, &v); v.Wrong != uint64(wrong) {
+			t.Errorf("given %v, the verdict is %+v", given, v)
+		}
+	}
+}
