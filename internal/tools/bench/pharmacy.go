@@ -135,7 +135,8 @@ func (p *pharmacy) check(ctx context.Context, at *counter, v visit, due time.Dur
 			return err
 		}
 		position, _ = refusal.Winner()
-		if winner = &position; position < h.AsOf.Position {
+		winner = &position
+		if position < h.AsOf.Position {
 			p.wrong("an append on %s lost to position %d, which is before its mark %v", key, position, h.AsOf)
 		}
 		p.count(func(t *CheckTotals) { t.Conflicts++ })

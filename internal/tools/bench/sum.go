@@ -86,7 +86,8 @@ func Add(shares []*Result, planned int) *Sum {
 	}
 	slices.SortFunc(sum.Hospitals, func(a, b Hospital) int { return cmp.Compare(a.Name, b.Name) })
 	if len(checks) > 0 {
-		if sum.Checks = addChecks(checks...); len(checks) == planned && sum.failure == nil { // no share has stopped early
+		sum.Checks = addChecks(checks...)
+		if len(checks) == planned && sum.failure == nil { // no share has stopped early
 			sum.Checks.judge(&sum.Verdict)
 		}
 	}
