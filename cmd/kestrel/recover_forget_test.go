@@ -56,7 +56,8 @@ func TestAScopedReadLeavesNothingOutAfterARestorePastLostOutlines(t *testing.T) 
 	kestrel(t, "", "dev", "restore", "--declare-lost", "--dir", o.Dir).succeeds("scoped reads are refused")
 	d.up()
 	d.run("", "read --raw --timeout 1m --fresh --from 3").exits(cli.ExitDone).prints("saved\n")
-	if read := scoped.runScoped("", "read --raw --fresh --from 3"); read.code == cli.ExitDone {
+	read := kestrel(t, "", "read", "--raw", "--fresh", "--from", "3", "--profile", d.Scoped()[0].Profile)
+	if read.code == cli.ExitDone {
 		read.prints("saved\n")
 	}
 }
