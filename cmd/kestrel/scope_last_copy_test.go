@@ -23,7 +23,8 @@ func TestTheLastCopyOfTheSetsIsTakenOnASecondHospitalsWord(t *testing.T) {
 	dir := filepath.Dir(c.ProfilePath())
 	c.runScoped("admitted\n", "append --key ann").exits(0)
 	filler := make([]byte, 200_000)
-	for _, name := range []string{"n1", "n2", "n3"} {
+	check(t, c.Stop("n3")) // so that each discard takes the word of n1, which first has its sets countersigned
+	for _, name := range []string{"n1", "n2"} {
 		for ctx := deadline(t); !strings.Contains(c.run("", "read --limit 1 --node "+name).stderr, "discarded"); check(t, ctx.Err()) {
 			rand.Read(filler)
 			c.run(hex.EncodeToString(filler)+"\n", "append --key bob").exits(0)
