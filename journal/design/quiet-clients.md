@@ -27,6 +27,41 @@ What any other client spends follows from its calls (`client/tempo.go`).
 | The node sends members and charters on the append stream, and answers there the question that confirms a commit | `client/news.go`, `server/news.go` |
 | For a quiet stream, signs of life back off, and the stream outlasts a loss of the leader | `server/append_life.go` |
 
+## Measured
+
+Seven acceptors, four replicas and the clients ran as processes on loopback. Each client ordered twice a minute. Other work kept the machine at a load of 60 to 270 on 32 cores,
+and each run was made once, so trust the counts and not the times.
+
+600 clients on four cores, whose nodes pause for 2 s. The second column is the first five changes by themselves, with the nodes of `55d34d04`. The third adds the last two.
+
+| | `55d34d04` | The client alone | With the news |
+|---|--:|--:|--:|
+| longest wait | 59 s; it collapsed before the pause, and 81 still waited at the end | 2.0 s | 2.0 s |
+| dials in the 5 s with the pause | 2,313 | 32 | 0 |
+| connections 30 s later, of which about 350 are not the clients' | 2,519, after a peak of 10,599 | 1,549 | 971 |
+| the clients' cores by then | | 0.27 | 0.12 |
+| the replicas' cores | | 0.30 | 0.21 |
+
+The first five changes were not measured one by one. `TestQuietClients` gives what some of them do, on a virtual clock:
+
+| Story | Longest wait | Handshakes of one client |
+|---|--:|--:|
+| no quorum for 7 s, without the last two changes; with them | 7.8 s; 7.1 s | 3; 0 |
+| its only node is dead; silent; reaches no acceptor | 0.1 s; 6.3 s; 18.6 s | 3; 4; 4 |
+| one of two nodes is dead; silent; reaches no acceptor | 0.15 s; 0.43 s; 0.78 s | 2; 1; 1 |
+
+- **10,000 clients, no quorum for 10 s**, on all cores: the longest wait was 10.8 s, with about 900 dials in the 15 s from its start. They had started at 180 a second, which was more than the machine had cores for:
+  starts then took up to 24 s, and another client waited up to 4.7 s. That ended within 10 s of the last start. `55d34d04` was not tried at this size.
+- **600 clients, every replica killed for 10 s:** the longest wait was 0.9 s, at about six dials for each order, refused ones included.
+- **Clients of `55d34d04` with the new nodes:** 40 of them went through the pause.
+- **Busy clients**, by `kestrel-lab swap --rate 1000`, in turn. These are the worst second's p99 in ms, before and after. The differences follow the machine's load, and go both ways.
+
+| | Before | After |
+|---|---|---|
+| with two replicas, on four cores | 171, 116 | 172, 130 |
+| with none, on four cores that other tests used too | 222, 268, 202 | 381, 161, 328 |
+| with none, on all cores | 94, 130, 1,278, 1,004 | 63, 82, 485, 913 |
+
 ## What was not chosen
 
 - **Pushing signed heads unasked.** A head confirms nothing without its descent to the client's commits. The node does not know those: some come from lookups at other nodes, or from an earlier process.
