@@ -203,7 +203,7 @@ func (k *Keeper) Grants(ctx context.Context, hospital string, receipts []ledger.
 
 // MayBeOwn returns a test of whether the entry at a position, which has a given key, may be this node's own hospital's. It never waits.
 //
-// Every entry with a key is in a visit of its hospital. So the test is false only if the sets cover the position, and no visit of the hospital had begun by then.
+// Every entry with a key is in a visit of its hospital. So the test is false only if checked sets cover the position, and no visit of the hospital had begun by then.
 func (k *Keeper) MayBeOwn(key pack.KeyHash) func(ledger.Position) bool {
 	v := k.patients.view.Load()
 	var covered []extent
@@ -217,7 +217,7 @@ func (k *Keeper) MayBeOwn(key pack.KeyHash) func(ledger.Position) bool {
 		covered, visits = append(covered, e), append(visits, more...)
 	}
 	return func(p ledger.Position) bool {
-		return !slices.ContainsFunc(covered, func(e extent) bool { return e.From <= p && p < e.End }) ||
+		return p < v.unprovedBefore || !slices.ContainsFunc(covered, func(e extent) bool { return e.From <= p && p < e.End }) ||
 			slices.ContainsFunc(visits, func(v visit) bool { return v.first <= p })
 	}
 }
