@@ -25,14 +25,18 @@ func (c *reading) believedPage(ctx context.Context, asked pageRequest, asOf ledg
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	began := time.Now()
-	ask := func(ctx context.Context, n *node) (*History, error) {
-		terms := lookupTerms{0, options.Partial && (c.named(n) || time.Since(began) > partialAfter), options.User, options.Purpose, options.OwedOnly, options.ChartAt}
+	askFor := func(ctx context.Context, n *node, positions bool) (*History, error) {
+		partial := options.Partial && (c.named(n) || time.Since(began) > partialAfter)
+		terms := lookupTerms{0, partial, options.User, options.Purpose, options.OwedOnly, options.ChartAt, positions}
 		if options.OwnWord && c.trusts(n) {
 			terms.briefs = options.Briefs
 		}
 		return c.verifier.lookupPage(ctx, n, asked, asOf, terms)
 	}
+	ask := func(ctx context.Context, n *node) (*History, error) { return askFor(ctx, n, false) }
+	check := func(ctx context.Context, n *node) (*History, error) { return askFor(ctx, n, asked.origin == "") }
 	mayAnswer := func(n *node) bool { return (c.named(n) || c.hasOwnWord(n)) && c.servesReads(n) }
+	early := c.askBeside(ctx, mayAnswer, options, check)
 	first := pickAfter(ctx, c.nodes, lookupHedge, mayAnswer, ask)
 	if first.err != nil && c.ownNodeInDoubt() {
 		return nil, noting(first.err, errNoStanding)
@@ -42,7 +46,8 @@ func (c *reading) believedPage(ctx context.Context, asked pageRequest, asOf ledg
 	heard, pages := lookupPages{first}, lookupPages{first}
 	for !c.suffices(pages.panel(), options.OwnWord) {
 		dog.feed() // on a thin link, the last page may have taken all the time
-		next := pickFor(ctx, c.core, heard.panel(), ask)
+		next := c.nextPage(ctx, heard, early, check, ask)
+		early = nil
 		if next.err != nil && len(pages) < len(heard) {
 			return nil, noting(next.err, errChartsDiffer)
 		} else if next.err != nil || len(next.value.Briefs) > 0 { // the own node was only slow, and may be unable to read the entries
@@ -58,6 +63,53 @@ func (c *reading) believedPage(ctx context.Context, asked pageRequest, asOf ledg
 	}
 	c.blameDawdlers(pages)
 	return c.join(c.reachFurther(ctx, pages, ask), asOf), nil
+}
+
+// A pageAsker asks one node for the page.
+type pageAsker = func(context.Context, *node) (*History, error)
+
+// askBeside begins to ask a second hospital, if the node that will be asked first does not suffice. Otherwise it returns nil.
+// A lookup that may be refused for its scope is not begun, since the second node would record it as answered.
+func (c *reading) askBeside(ctx context.Context, mayAnswer filter, options LookupOptions, check pageAsker) <-chan answer[*History] {
+	if c.Scoped() && (options.User == "" || options.OwedOnly) {
+		return nil
+	}
+	likely := c.nodes.best(func(n *node) bool { return !n.inBackoff() && mayAnswer(n) })
+	if len(likely) == 0 || c.suffices(likely[:1], options.OwnWord) {
+		return nil
+	}
+	early := make(chan answer[*History], 1)
+	go func() { early <- pickFor(ctx, c.core, likely[:1], check) }()
+	return early
+}
+
+// nextPage returns one more node's page. That node gives only positions, unless they differ from the entries of the first page.
+// Positions have no proof, so any difference is settled by asking for the entries.
+func (c *reading) nextPage(ctx context.Context, heard lookupPages, early <-chan answer[*History], check, ask pageAsker) (next answer[*History]) {
+	if early != nil {
+		next = <-early
+	}
+	if early == nil || next.err != nil || !c.strengthens(heard.panel())(next.node) { // the first page may have come from another node than was likely
+		next = pickFor(ctx, c.core, heard.panel(), check)
+	}
+	if next.err != nil || len(next.value.positions) == 0 {
+		return next
+	} else if first := heard[0].value; bearsOut(next.value, first) {
+		same := *first
+		same.Sources, same.Entries = next.value.Sources, slices.Clip(first.Entries)
+		next.value = &same
+		return next
+	}
+	return pickFor(ctx, c.core, heard.panel(), ask)
+}
+
+// bearsOut reports whether a page of positions says of a page's range just what that page's entries do.
+func bearsOut(witness, page *History) bool {
+	if witness.CompleteFrom != page.CompleteFrom || witness.AsOf.Position < page.AsOf.Position || !witness.Chart.equal(&page.Chart) {
+		return false
+	}
+	within := slices.DeleteFunc(slices.Clone(witness.positions), func(p uint64) bool { return p >= uint64(page.AsOf.Position) })
+	return len(page.Entries) > 0 && slices.EqualFunc(within, page.Entries, func(p uint64, e Entry) bool { return p == uint64(e.Position) })
 }
 
 var errChartsDiffer = errors.New("nodes differ on which keys are linked, so one of them lies")

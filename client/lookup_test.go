@@ -32,6 +32,16 @@ func (n *fakeNode) Lookup(_ context.Context, request *api.LookupRequest) (*api.L
 	if n.onLookup != nil {
 		n.onLookup(response)
 	}
+	if request.GetPositions() && n.onPositions != nil {
+		for _, selection := range response.GetSelections() {
+			receipts, _ := api.OpenSelection(selection)
+			for i := range receipts {
+				response.Positions = append(response.Positions, uint64(receipts[i].Position))
+			}
+		}
+		response.Selections = nil
+		n.onPositions(response)
+	}
 	return response, err
 }
 

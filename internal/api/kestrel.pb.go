@@ -2785,7 +2785,11 @@ type LookupRequest struct {
 	// other keys, and the call fails with REASON_ABANDONED. Its first_position is the new value. A caller that sets selections must check for itself.
 	ChartChanged uint64 `protobuf:"varint,15,opt,name=chart_changed,json=chartChanged,proto3" json:"chart_changed,omitempty"`
 	// With links: take the chart as it was at this length of the log, if that is later than the lookup's mark.
-	ChartAt       uint64 `protobuf:"varint,16,opt,name=chart_at,json=chartAt,proto3" json:"chart_at,omitempty"`
+	ChartAt uint64 `protobuf:"varint,16,opt,name=chart_at,json=chartAt,proto3" json:"chart_at,omitempty"`
+	// With selections and no origin: let the node send positions in place of all the entries. Set it to check another node's answer.
+	Positions bool `protobuf:"varint,17,opt,name=positions,proto3" json:"positions,omitempty"`
+	// Let the node send the interim HTTP status 102, four times a second, while the lookup waits for an archive that is answering.
+	SayWorking    bool `protobuf:"varint,18,opt,name=say_working,json=sayWorking,proto3" json:"say_working,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2930,6 +2934,20 @@ func (x *LookupRequest) GetChartAt() uint64 {
 		return x.ChartAt
 	}
 	return 0
+}
+
+func (x *LookupRequest) GetPositions() bool {
+	if x != nil {
+		return x.Positions
+	}
+	return false
+}
+
+func (x *LookupRequest) GetSayWorking() bool {
+	if x != nil {
+		return x.SayWorking
+	}
+	return false
 }
 
 // A Chart is the keys that are linked together. The log keeps only their hashes: the first 16 bytes of SHA-256.
@@ -3159,7 +3177,9 @@ type LookupResponse struct {
 	// Names a block of the log that this page is of. Keep the last page's too, if you will ask for later entries.
 	LastBlock string `protobuf:"bytes,9,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
 	// Unset if the key has never been linked.
-	Chart         *Chart `protobuf:"bytes,10,opt,name=chart,proto3" json:"chart,omitempty"`
+	Chart *Chart `protobuf:"bytes,10,opt,name=chart,proto3" json:"chart,omitempty"`
+	// In order, of all the entries, if the request allowed that. The page then has no entry, selection or brief.
+	Positions     []uint64 `protobuf:"varint,11,rep,packed,name=positions,proto3" json:"positions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3260,6 +3280,13 @@ func (x *LookupResponse) GetLastBlock() string {
 func (x *LookupResponse) GetChart() *Chart {
 	if x != nil {
 		return x.Chart
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
 	}
 	return nil
 }
@@ -7108,7 +7135,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12\x16\n" +
 	"\x06system\x18\a \x01(\tR\x06system\x12'\n" +
 	"\x0funchanged_since\x18\b \x01(\tR\x0eunchangedSince\x12\x17\n" +
-	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\xc5\x03\n" +
+	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\x84\x04\n" +
 	"\rLookupRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x12\n" +
@@ -7129,7 +7156,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"afterBlock\x12\x14\n" +
 	"\x05links\x18\x0e \x01(\bR\x05links\x12#\n" +
 	"\rchart_changed\x18\x0f \x01(\x04R\fchartChanged\x12\x19\n" +
-	"\bchart_at\x18\x10 \x01(\x04R\achartAt\"b\n" +
+	"\bchart_at\x18\x10 \x01(\x04R\achartAt\x12\x1c\n" +
+	"\tpositions\x18\x11 \x01(\bR\tpositions\x12\x1f\n" +
+	"\vsay_working\x18\x12 \x01(\bR\n" +
+	"sayWorking\"b\n" +
 	"\x05Chart\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12+\n" +
 	"\x05links\x18\x02 \x03(\v2\x15.kestrel.v1.ChartLinkR\x05links\x12\x18\n" +
@@ -7143,7 +7173,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\fR\x03key\"\xe5\x02\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\"\x83\x03\n" +
 	"\x0eLookupResponse\x12+\n" +
 	"\aentries\x18\x01 \x03(\v2\x11.kestrel.v1.EntryR\aentries\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\tR\x04asOf\x12#\n" +
@@ -7158,7 +7188,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"last_block\x18\t \x01(\tR\tlastBlock\x12'\n" +
 	"\x05chart\x18\n" +
-	" \x01(\v2\x11.kestrel.v1.ChartR\x05chart\"\xa6\x01\n" +
+	" \x01(\v2\x11.kestrel.v1.ChartR\x05chart\x12\x1c\n" +
+	"\tpositions\x18\v \x03(\x04R\tpositions\"\xa6\x01\n" +
 	"\x10CopyIndexRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\bR\adigests\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +

@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +35,23 @@ func (t Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		}
 	}
 	return response, err
+}
+
+// workingLasts is how long a node's word that it is working stands. A node repeats that word four times a second.
+const workingLasts = 700 * time.Millisecond
+
+// HearWorking returns a context whose requests show the interim status 102 to each [Hedged] call that they are part of.
+func HearWorking(ctx context.Context) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(code int, _ textproto.MIMEHeader) error {
+		for _, w := range watchersOf(ctx) {
+			w.mu.Lock()
+			if code == http.StatusProcessing {
+				w.working = time.Now()
+			}
+			w.mu.Unlock()
+		}
+		return nil
+	}})
 }
 
 // An arrival is the body of one response.
@@ -76,6 +95,7 @@ func (a *arrival) state() (arriving, closed bool) {
 type watcher struct {
 	mu       sync.Mutex
 	arrivals []*arrival
+	working  time.Time // when a node last said that it was
 }
 
 type watchersKey struct{}

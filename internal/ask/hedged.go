@@ -56,6 +56,14 @@ func (h *Hedged[N, T]) Delay(usual time.Duration) time.Duration {
 	return usual
 }
 
+// Working reports whether a try is open, and a node has just said that it is working on the call: see [HearWorking].
+// Another try would only add to the load. A liar can say so for ever, so each try needs a time limit.
+func (h *Hedged[N, T]) Working() bool {
+	h.watcher.mu.Lock()
+	defer h.watcher.mu.Unlock()
+	return h.Open() > 0 && time.Since(h.watcher.working) < workingLasts
+}
+
 // Replies gives the outcomes as they come. A try stays open until its reply is passed to Settle.
 func (h *Hedged[N, T]) Replies() <-chan Reply[N, T] { return h.replies }
 

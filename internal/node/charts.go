@@ -95,3 +95,12 @@ func (n *node) keptReceipt(era uint64, hit index.Hit) *ledger.Receipt {
 	}
 	return nil
 }
+
+// isFar reports whether a block is one that the log has trimmed, and whose entries this disk lacks.
+func (n *node) isFar(height ledger.Height) bool {
+	if height >= n.Status().Membership.KeepFrom {
+		return false
+	}
+	held, _ := n.keeper.Arrived()
+	return !held.Has(height)
+}

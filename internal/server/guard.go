@@ -241,6 +241,7 @@ func (s *gate) handle(mux *http.ServeMux, w *timedWriter, r *http.Request) error
 		}
 	}
 	w.answers = s.quotas.allowance(ctx, answerBytes)
+	callOf(ctx).sayWorking = w.sayWorking
 	mux.ServeHTTP(w, r)
 	if w.withheld != nil { // the web server would send 200 and no bytes, which in protobuf is an answer
 		clear(w.Header())
@@ -337,6 +338,12 @@ func (w *timedWriter) begin() {
 func (w *timedWriter) WriteHeader(status int) {
 	w.begin()
 	w.ResponseWriter.WriteHeader(status)
+}
+
+// sayWorking sends an interim status, which does not begin the answer.
+func (w *timedWriter) sayWorking() {
+	_ = w.control.SetWriteDeadline(time.Now().Add(w.timeout)) // if it fails, so will the answer
+	w.ResponseWriter.WriteHeader(http.StatusProcessing)
 }
 
 func (w *timedWriter) Write(p []byte) (int, error) {

@@ -24,6 +24,7 @@ type host struct {
 	index        Index
 	scopes       Scopes
 	held         Held
+	isFar        func(ledger.Height) bool
 	charts       Charts
 	prover       pack.Prover
 	node         Node
@@ -49,6 +50,7 @@ func newHost(config *Config) *host {
 		scopes:       config.Scopes,
 		held:         config.Held,
 		charts:       config.Charts,
+		isFar:        config.IsFar,
 		node:         config.Node,
 		forkDetector: config.ForkDetector,
 		upstream:     newUpstream(config),

@@ -23,6 +23,8 @@ const clientHeader = "Kestrel-Client"
 
 // A call says whose a request is.
 type call struct {
+	sayWorking func() // only before the answer begins
+
 	caller  enrol.Identity
 	sender  enrol.Identity // the caller, or the node that passed its call on
 	path    string         // what it calls

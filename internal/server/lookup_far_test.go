@@ -1,0 +1,64 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestFarLookupsKeepTheirRateUnderTwiceTheLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const takes, seconds = 400 * time.Millisecond, 60
+		const canServe = int64(maxFarLookups * seconds * time.Second / takes)
+		var q farLookups
+		var served, refusedLate atomic.Int64
+		var lookups sync.WaitGroup
+		ctx := context.WithValue(t.Context(), callKey{}, new(call))
+		for range 2 * canServe {
+			time.Sleep(takes / maxFarLookups / 2)
+			lookups.Go(func() {
+				began := time.Now()
+				leave, err := q.enter(ctx, false)
+				if waited := time.Since(began); waited > 2*farQueueTime || err != nil && !errors.Is(err, errBusy) {
+					t.Errorf("a lookup waited for %v, and got %v", waited, err)
+				} else if err != nil && waited > 0 {
+					refusedLate.Add(1)
+				}
+				if err == nil {
+					time.Sleep(takes)
+					served.Add(1)
+					leave()
+				}
+			})
+		}
+		lookups.Wait()
+		if served.Load() < canServe || refusedLate.Load() > canServe/10 || q.reading != 0 {
+			t.Errorf("it served %d of a possible %d, refused %d only after a wait, and has %d places taken", served.Load(), canServe, refusedLate.Load(), q.reading)
+		}
+	})
+}
+
+func TestALookupSaysThatItIsWorkingOnlyWhileTheArchiveAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q farLookups
+		var said atomic.Int64
+		leave, err := q.enter(context.WithValue(t.Context(), callKey{}, &call{sayWorking: func() { said.Add(1) }}), true)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer leave()
+		time.Sleep(time.Minute + time.Millisecond)
+		if said.Load() != 0 {
+			t.Error("it is working though no read has ended")
+		}
+		q.noteRead()
+		time.Sleep(time.Minute)
+		if got := said.Load(); got != int64(workingWithin/workingEvery) {
+			t.Errorf("it said so %d times for one read", got)
+		}
+	})
+}
