@@ -76,8 +76,8 @@ type Keeper struct {
 
 // KeeperUse is a keeper's figures, as of about a second ago.
 type KeeperUse struct {
-	Bytes, Backlog int64         // on the disk; on the way there
-	WholeFrom      ledger.Height // where the latest unbroken run of kept blocks begins, or 0
+	Bytes, Backlog int64      // on the disk; on the way there
+	Whole          disk.Range // the latest unbroken run of kept blocks
 }
 
 // NewKeeper does no I/O.

@@ -246,7 +246,7 @@ func (f *stocker) tend(ctx context.Context) {
 		_ = f.store.DropBelow(floor) // a failure ends the store
 		use := KeeperUse{Bytes: f.store.Bytes(), Backlog: f.store.Backlog()}
 		if whole := f.store.Coverage().Whole; len(whole) > 0 {
-			use.WholeFrom = whole[len(whole)-1].Low
+			use.Whole = whole[len(whole)-1]
 		}
 		f.use.Store(&use)
 		if use.Backlog > 0 && time.Since(flushedAt) > saveEvery {

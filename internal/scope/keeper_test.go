@@ -356,7 +356,7 @@ func TestAKeeperGivesUpWhatTheLogHasAndMakesRoom(t *testing.T) {
 	l.change(func() { l.gaps = disk.Ranges{{Low: 4, High: 4}} })
 	k.wantGiven(2, 3, big)
 	l.change(func() { l.gaps = disk.Ranges{{Low: 1, High: 3}} })
-	k.await("what is discarded has left the store", func() bool { return k.Use().WholeFrom == 4 })
+	k.await("what is discarded has left the store", func() bool { return k.Use().Whole.Low == 4 })
 	l.change(func() { l.gaps = nil })
 	k.wantGiven(5, big)
 
