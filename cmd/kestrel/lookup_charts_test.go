@@ -23,7 +23,7 @@ func TestAHospitalLooksUpItsPatientsWhileTheArchiveIsAway(t *testing.T) {
 	scoped := c.Scoped()[0]
 	node, err := c.Node(scoped.Node)
 	check(t, err)
-	as := func(stdin, line string) result {
+	as := func(stdin, line string) outcome {
 		return kestrel(t, stdin, append(strings.Fields(line), "--profile", scoped.Profile, "--timeout", "1m")...).exits(0)
 	}
 	c.run("STRANGER\n", "append --key bob").exits(0)

@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// So many lookups read blocks that have left this disk at once. More would only share the same stores and processors.
+	// At most so many lookups at once read blocks that have left this disk.
+	// All nodes share the stores, so each halves its places when a lookup's reads take farReadTime, and adds one when they take half of that.
+	// Otherwise the reads would outlast their callers, and all that the stores gave would be thrown away.
 	maxFarLookups = 8
+	farReadTime   = time.Second
 	// Others wait in order. A lookup is refused at once while the first in line has waited for farQueueTime, and once it has waited for twice that.
 	// So each that is let in can still end within the Go client's limit on one attempt.
 	farQueueTime = time.Second
@@ -29,6 +32,7 @@ type farLookups struct {
 
 	mu      sync.Mutex
 	reading int
+	extra   int       // places besides the one that there always is
 	line    list.List // of *farWaiter
 }
 
@@ -49,8 +53,9 @@ func (q *farLookups) enter(ctx context.Context, mayTell bool) (leave func(), _ e
 		quiet()
 		return nil, err
 	}
+	began := time.Now()
 	return func() {
-		q.release()
+		q.release(time.Since(began))
 		quiet()
 	}, nil
 }
@@ -80,7 +85,7 @@ func (q *farLookups) tell(say func()) (quiet func()) {
 func (q *farLookups) await(ctx context.Context) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.reading < maxFarLookups {
+	if q.reading <= q.extra {
 		q.reading++
 		return nil
 	} else if first := q.line.Front(); first != nil && time.Since(first.Value.(*farWaiter).since) >= farQueueTime {
@@ -104,13 +109,16 @@ func (q *farLookups) await(ctx context.Context) error {
 	}
 }
 
-// release hands a place to the first in line.
-func (q *farLookups) release() {
+// release frees a place that was held for some time, and hands the free places to the first in line.
+func (q *farLookups) release(held time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if first := q.line.Front(); first != nil {
-		close(q.line.Remove(first).(*farWaiter).turn)
-	} else {
-		q.reading--
+	if held >= farReadTime {
+		q.extra /= 2
+	} else if held <= farReadTime/2 {
+		q.extra = min(q.extra+1, maxFarLookups-1)
+	}
+	for q.reading--; q.reading <= q.extra && q.line.Len() > 0; q.reading++ {
+		close(q.line.Remove(q.line.Front()).(*farWaiter).turn)
 	}
 }

@@ -36,7 +36,7 @@ func TestFarLookupsKeepTheirRateUnderTwiceTheLoad(t *testing.T) {
 			})
 		}
 		lookups.Wait()
-		if served.Load() < canServe || refusedLate.Load() > canServe/10 || q.reading != 0 {
+		if served.Load() < canServe*9/10 || refusedLate.Load() > canServe/10 || q.reading != 0 {
 			t.Errorf("it served %d of a possible %d, refused %d only after a wait, and has %d places taken", served.Load(), canServe, refusedLate.Load(), q.reading)
 		}
 	})
@@ -59,6 +59,42 @@ func TestALookupSaysThatItIsWorkingOnlyWhileTheArchiveAnswers(t *testing.T) {
 		time.Sleep(time.Minute)
 		if got := said.Load(); got != int64(workingWithin/workingEvery) {
 			t.Errorf("it said so %d times for one read", got)
+		}
+	})
+}
+
+// Each of eight nodes is offered all the load, and a caller gives up after five seconds.
+func TestNodesThatShareASlowStoreWasteNoneOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requests, each, seconds = 50, 5 * time.Millisecond, 60
+		const canServe = int64(seconds * time.Second / each / requests)
+		var nodes [8]farLookups
+		var inTime atomic.Int64
+		var lookups sync.WaitGroup
+		store := make(chan struct{}, 1)
+		for i := range 16 * canServe {
+			time.Sleep(requests * each / 16)
+			lookups.Go(func() {
+				ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), callKey{}, new(call)), 5*time.Second)
+				defer cancel()
+				leave, err := nodes[i%8].enter(ctx, false)
+				if err != nil {
+					return
+				}
+				defer leave()
+				for j := 0; j < requests && ctx.Err() == nil; j++ {
+					store <- struct{}{}
+					time.Sleep(each)
+					<-store
+				}
+				if ctx.Err() == nil {
+					inTime.Add(1)
+				}
+			})
+		}
+		lookups.Wait()
+		if inTime.Load() < canServe*9/10 {
+			t.Errorf("%d of a possible %d lookups were answered in time", inTime.Load(), canServe)
 		}
 	})
 }
