@@ -5,6 +5,7 @@ import (
 	"net"
 
 	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/container"
 	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/peer/budget"
 	"example.com/kestrel/internal/peer/handshake"
@@ -47,9 +48,10 @@ func assemble(config *Config) *server {
 	heads := &headServer{host: host, activity: activity, quotas: quotas, commits: commits, freshness: freshness, addAnchor: config.AddAnchor}
 	reads := &readServer{host: host, activity: activity, quotas: quotas, commits: commits, pacer: pacer, freshness: freshness}
 	lookups := &lookupServer{host: host, quotas: quotas, pacer: pacer, freshness: freshness, reads: reads}
+	statuses := &statusServer{host: host, activity: activity, freshness: freshness, archive: config.Archive, unanswered: config.Unanswered}
 	appends := &appendServer{host: host, activity: activity, quotas: quotas, commits: commits, rights: rights, freshness: freshness}
 	appends.packer = appends.newPacker(config)
-	statuses := &statusServer{host: host, activity: activity, freshness: freshness, archive: config.Archive, unanswered: config.Unanswered}
+	appends.news = &newsDesk{host: host, quotas: quotas, heads: heads, statuses: statuses, editions: map[string]*edition{}}
 	admin := &adminServer{
 		host: host, activity: activity, quotas: quotas, commits: commits, rights: rights, freshness: freshness,
 		evidence: config.Evidence, exports: make(chan struct{}, maxExports),
@@ -71,7 +73,8 @@ func assemble(config *Config) *server {
 		places:     gate.places,
 		barred:     rights.barred,
 		noisy:      quotas.noisy,
-		handshakes: handshake.New(maxPendingHandshakes, hangUp),
+		handshakes: handshake.New(container.Files(8, maxPendingHandshakes), hangUp),
+		files:      &fileShare{room: cmp.Or(config.files, callersFiles())},
 		inside:     map[net.Conn]entrant{},
 	}
 	return &server{
