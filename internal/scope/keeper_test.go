@@ -169,14 +169,14 @@ func (k *keeping) await(what string, holds func() bool) {
 	}
 }
 
-// awaitWhole waits until the store has all the blocks from a height.
-func (k *keeping) awaitWhole(from ledger.Height) {
+// awaitWhole waits until the store has all the blocks.
+func (k *keeping) awaitWhole() {
 	k.t.Helper()
 	k.await("the store is whole", func() bool {
 		k.mu.RLock()
 		defer k.mu.RUnlock()
 		head, _ := k.log.head()
-		return k.store != nil && k.store.Coverage().Tip == *head && len(k.store.Coverage().Whole.Holes(disk.Range{Low: from, High: head.Height})) == 0
+		return k.store != nil && k.store.Coverage().Tip == *head && len(k.store.Coverage().Whole.Holes(disk.Range{Low: 1, High: head.Height})) == 0
 	})
 }
 
@@ -218,10 +218,10 @@ func TestAKeeperKeepsJustWhatItsHospitalIsOwedThoughTheBlocksGo(t *testing.T) {
 	t.Parallel()
 	l, files := wards(), pebblevfs.NewMem()
 	k := l.keeper(t, files)
-	k.awaitWhole(1)
+	k.awaitWhole()
 	later := l.write("south", 1, "dee", "cy")
 	l.write("north", 1, "")
-	k.awaitWhole(1)
+	k.awaitWhole()
 	k.wantGiven(2, 3, 5, later+1)
 
 	ann := k.Receipts(0, 4, []ledger.Position{5})
@@ -234,7 +234,7 @@ func TestAKeeperKeepsJustWhatItsHospitalIsOwedThoughTheBlocksGo(t *testing.T) {
 	k.stop()
 	l.change(func() { l.droppedBelow = l.log.Head().Height })
 	k = l.keeper(t, files)
-	k.awaitWhole(1)
+	k.awaitWhole()
 	k.wantGiven(2, 3, 5, later+1)
 }
 
@@ -250,7 +250,7 @@ func copiedWards(t *testing.T, blocks, size int) (l *signedLog, old *keeping, ke
 	}
 	old = l.keeper(t, pebblevfs.NewMem())
 	l.change(func() { l.log.Add(state.Controls{}) })
-	old.awaitWhole(1)
+	old.awaitWhole()
 	l.change(func() { l.droppedBelow = l.log.Head().Height })
 	return l, old, kept
 }
@@ -259,11 +259,11 @@ func TestANewKeeperCopiesChartsThoughNoNodeHasTheirHeaders(t *testing.T) {
 	t.Parallel()
 	l, old, kept := copiedWards(t, chartPageBlocks+10, 900_000)
 	second := l.keeper(t, pebblevfs.NewMem(), NewKeeper(nil, KeeperConfig{}), old)
-	second.awaitWhole(1)
+	second.awaitWhole()
 	second.wantGiven(kept...)
 	old.stop()
 	third := l.keeper(t, pebblevfs.NewMem(), second)
-	third.awaitWhole(1)
+	third.awaitWhole()
 	third.wantGiven(kept...)
 }
 
@@ -312,7 +312,7 @@ func TestAKeeperTakesNoFalseCopy(t *testing.T) {
 			k.await("it has asked again", func() bool { return lies.Load() > 1 })
 			k.wantGiven()
 			mended.Store(true)
-			k.awaitWhole(1)
+			k.awaitWhole()
 			k.wantGiven(kept...)
 		})
 	}
@@ -325,7 +325,7 @@ func TestAKeeperDropsJustWhatARestoreHasGivenUp(t *testing.T) {
 	lost := l.write("north", 1, "ann")
 	l.write("north", 1, "ann")
 	k := l.keeper(t, files)
-	k.awaitWhole(1)
+	k.awaitWhole()
 	k.wantGiven(2, 3, 5, lost, lost+1)
 	k.stop()
 
@@ -343,7 +343,7 @@ func TestAKeeperDropsJustWhatARestoreHasGivenUp(t *testing.T) {
 		t.Error("a reader in the earlier era is given an entry")
 	}
 	l.unreadable.Store(false)
-	k.awaitWhole(1)
+	k.awaitWhole()
 	k.wantGiven(2, 3, 5, again)
 }
 
@@ -352,7 +352,7 @@ func TestAKeeperGivesUpWhatTheLogHasAndMakesRoom(t *testing.T) {
 	l := wards()
 	k := l.keeper(t, pebblevfs.NewMem())
 	big := l.write("north", 900_000, "ann")
-	k.awaitWhole(1)
+	k.awaitWhole()
 	l.change(func() { l.gaps = disk.Ranges{{Low: 4, High: 4}} })
 	k.wantGiven(2, 3, big)
 	l.change(func() { l.gaps = disk.Ranges{{Low: 1, High: 3}} })
