@@ -41,7 +41,7 @@ func init() {
 			story:  "discarded", breaks: complete,
 		},
 		"sets-are-not-copied": {
-			change: change{"scope/patients_copy.go", "if height > v.high ||", "if PLANTED || height > v.high ||"},
+			change: change{"scope/patients_copy.go", "if height > v.high ||", "if PLANTED { return &api.CopyPatientsResponse{Lacks: true}, nil } else if height > v.high ||"},
 			story:  "discarded", breaks: complete,
 		},
 	})
