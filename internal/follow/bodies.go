@@ -33,8 +33,10 @@ const liveBlocks = 512
 // packStore is the node's pack store.
 type packStore interface {
 	Put(p *ledger.Pack, synced func())
+	PutHistory(p *ledger.Pack, synced func())
 	Holds(packstore.Key) bool
 	Read(keys []packstore.Key, maxBytes int) ([][]byte, error)
+	ReadHistory(keys []packstore.Key, maxBytes int) ([][]byte, error)
 	MarkWhole(*ledger.Block) bool
 	Whole() disk.Ranges
 	Backlog() int

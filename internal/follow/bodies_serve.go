@@ -216,7 +216,11 @@ func (s *bodyServer) lookUp(q *queue, jobs []job) (answers []bodyAnswer) {
 	for i := range jobs {
 		keys[i] = jobs[i].Key
 	}
-	bodies, err := s.config.Packs.Read(keys, replyBytes)
+	read := s.config.Packs.Read
+	if q.class == history {
+		read = s.config.Packs.ReadHistory
+	}
+	bodies, err := read(keys, replyBytes)
 	released := s.config.View().Released
 	if err != nil || released {
 		bodies = make([][]byte, len(jobs)) // the store reports its own failure

@@ -258,7 +258,11 @@ func (f *scheduler) finish(w *want, body []byte) {
 	delete(f.wants, w.key.ID)
 	f.missing[w.class] -= w.bytes
 	if body != nil && w.keep && f.config.Room.TakeCommitted(len(body)) {
-		f.config.Packs.Put(&ledger.Pack{PackHeader: w.pack, Body: body}, nil)
+		put := f.config.Packs.Put
+		if w.class == history {
+			put = f.config.Packs.PutHistory
+		}
+		put(&ledger.Pack{PackHeader: w.pack, Body: body}, nil)
 	}
 	for _, then := range w.waiters {
 		then(body)

@@ -69,6 +69,8 @@ type member struct {
 	bodies map[ledger.Hash][]byte
 	whole  disk.Ranges
 
+	historyPuts, historyReads atomic.Int64
+
 	in, out        link
 	sent, received float64 // bytes of bodies
 	worstLag       time.Duration

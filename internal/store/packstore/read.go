@@ -71,8 +71,17 @@ func (s *Store) Body(h *ledger.PackHeader) ([]byte, error) {
 // Read is Body for many packs, with nil for each that is missing. It stops after the
 // body that reaches maxBytes, so it may answer only the first keys. It reads neighbours together.
 func (s *Store) Read(keys []Key, maxBytes int) ([][]byte, error) {
+	return s.read(keys, maxBytes, false)
+}
+
+// ReadHistory is Read for bodies that no append waits for. It stands aside while new bodies queue for the disk.
+func (s *Store) ReadHistory(keys []Key, maxBytes int) ([][]byte, error) {
+	return s.read(keys, maxBytes, true)
+}
+
+func (s *Store) read(keys []Key, maxBytes int, yields bool) ([][]byte, error) {
 	bodies := make([][]byte, len(keys))
-	n := 0
+	n, diskBytes := 0, 0
 	wanted := map[*segment][]read{}
 	for ; n < len(keys) && (n == 0 || maxBytes > 0); n++ {
 		k := keys[n]
@@ -84,7 +93,11 @@ func (s *Store) Read(keys []Key, maxBytes int) ([][]byte, error) {
 		} else if g != nil {
 			wanted[g] = append(wanted[g], read{indexRow{k.ID, at}, &bodies[n]})
 			maxBytes -= int(at.Length)
+			diskBytes += int(at.Length)
 		}
+	}
+	if yields {
+		s.standAside(diskBytes)
 	}
 	for g, reads := range wanted {
 		slices.SortFunc(reads, func(a, b read) int { return cmp.Compare(a.Offset, b.Offset) })

@@ -1,0 +1,24 @@
+# History yields the disk to appends
+
+## The problem
+
+Copies of history yielded the link to appends, but the disk only in part. This was found by reading the code, after runs on disks with little to spare.
+
+- The pack store chose a journal by a pack's last height. A committed pack of the last few thousand blocks could still be listed by that measure, so it went to the live journal, ahead of the packs that votes wait for.
+  A restock put up to 32 MiB there at once.
+- Reads for a newcomer never stood aside.
+- The fill journal stood aside only behind 4 MiB of new bodies, and still wrote up to 20 MiB/s.
+
+## The choices
+
+A caller that copies history says so, with `PutHistory` or `ReadHistory`. Both wait while over 1 MiB of new bodies wait, for at most the time that their bytes take at 4 MiB/s, which is history's floor on the link.
+The fill journal syncs in steps of 512 KiB, where it was 1 MiB. The cost is twice the syncs for a byte of history, on an idle disk too.
+
+A prototype differed in two ways, and neither was kept.
+
+- It held back every read from the disk. That includes a body that a vote waits for, and the archiver's reads, which must outrun the log. Now only another node's asks for history wait.
+- It always stood aside. But bodies that are fetched for a reader are put with no regard to the backlog, and at 96 MiB an acceptor stops voting. Writes no longer stand aside once 48 MiB of history waits.
+
+## What was checked
+
+Tests on a fake clock hold the journal that a pack goes to, the floor, the bound, and which fetches yield. No time was measured. The prototype's trial was not conclusive, since its bad runs were each a machine's first.
