@@ -29,9 +29,9 @@ func (l *leader) hasRoomForBarriers() bool {
 	case level >= headroom.Exhausted:
 		return false
 	case level == headroom.Closed:
-		return l.ran >= l.proposedAt+closedBarrierGap
+		return l.ran >= l.pace.proposedAt+closedBarrierGap
 	case level == headroom.Full:
-		return l.ran >= l.proposedAt+fullBarrierGap
+		return l.ran >= l.pace.proposedAt+fullBarrierGap
 	default:
 		return true
 	}
