@@ -26,6 +26,7 @@ func (n *node) packerConfig() packer.Config {
 	config := packer.Config{
 		Uplink:      route.Uplink{OneCopy: n.config.OneCopy, BytesPerSecond: link / 100 * copiesPercent, LinkBytesPerSecond: link},
 		WindowBytes: min(max(link/windowsPerSecond, leastWindowBytes), maxWindowBytes),
+		ShortTimers: n.config.ShortTimers,
 		Meter:       &n.waits,
 		Advance:     n.advance,
 		Milestone:   n.index.Milestone,

@@ -25,7 +25,8 @@ type holder struct {
 	listed   recentSet
 
 	unsaid []ledger.Hash
-	says   pace.Bucket // keeps its messages sayEvery apart
+	says   pace.Bucket // keeps its messages sayGap apart
+	sayGap time.Duration
 }
 
 // A peer is what another acceptor has said that it holds.
@@ -95,7 +96,7 @@ func (m *Mempool) sayHeld() {
 	if len(m.unsaid) == 0 || m.says.Debt(m.now) > 0 {
 		return
 	}
-	m.says.Charge(m.now, sayEvery, sayBurst*sayEvery)
+	m.says.Charge(m.now, m.sayGap, sayBurst*m.sayGap)
 	for ids := range slices.Chunk(m.unsaid, maxHeldIDs) {
 		m.send(&Held{Incarnation: m.seat.Incarnation, Packs: ids}, m.view.Listeners...)
 	}

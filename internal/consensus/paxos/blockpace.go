@@ -13,7 +13,7 @@ const (
 	blockEvery    = 10 * time.Millisecond
 	leastBlockGap = 4 * time.Millisecond
 	burstBlocks   = 4
-	// Under load they keep busyBlockGap instead, unless they are full. A block of busyEntries shows load.
+	// Under load they keep busyBlockGap instead, unless they are full or timers are short. A block of busyEntries shows load.
 	busyBlockGap = 8 * time.Millisecond
 	busyEntries  = 256
 	// While certificates are slow to come, more blocks would only lengthen a queue. So there are about blocksPerWait
@@ -24,6 +24,7 @@ const (
 
 // A blockPace says when a leader's next block may leave.
 type blockPace struct {
+	short      bool // see [Config.ShortTimers]
 	proposedAt time.Duration
 	full       bool        // the last block had no room for more
 	gaps       pace.Bucket // keeps blocks leastBlockGap apart
@@ -33,7 +34,7 @@ type blockPace struct {
 func (p *blockPace) note(now time.Duration, b *state.Block) {
 	p.proposedAt, p.full = now, b.Full()
 	gap := leastBlockGap
-	if b.Count >= busyEntries && !p.full {
+	if b.Count >= busyEntries && !p.full && !p.short {
 		gap = busyBlockGap
 	}
 	p.gaps.Charge(now, gap, burstBlocks*leastBlockGap)

@@ -54,3 +54,9 @@ func TestTheWaitComesBackWithTheFirstBlockThatHasRoom(t *testing.T) {
 		t.Errorf("after a block with room, the next waits until %v", at)
 	}
 }
+
+func TestShortTimersMakeMoreBlocksWithinTheSameBound(t *testing.T) {
+	if blocks := blocksInASecond(blockPace{short: true}, busyBlock(1), time.Millisecond); blocks != 250 {
+		t.Errorf("a second has %d blocks", blocks)
+	}
+}

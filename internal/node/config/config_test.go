@@ -18,6 +18,7 @@ func TestEverySettingSurvivesTheFile(t *testing.T) {
 	f := sample()
 	f.Genesis, f.Root, f.Certificate, f.Key, f.Enrolment, f.DataDir = "g", "r", "c", "k", "e", "/odd \"name\"\\\n"
 	f.Replica, f.ReplaceAfter = true, 0
+	f.Link.ShortTimers = true
 	f.Peer.Seeds, f.Metrics.Listen = []string{"a:1", "[::1]:2"}, "127.0.0.1:7402"
 	f.History.RetainBytes, f.History.RetainAge = 3<<30+1, Age(72*time.Hour)
 	f.History.Archive, f.History.Discard = "s3://bucket/log", true

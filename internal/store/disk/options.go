@@ -18,6 +18,9 @@ type Options struct {
 	BlankBytes   int64  // of files to write in advance, if the folder is new
 	FS           vfs.FS // nil for the machine's
 
+	// ShortTimers has a busy pack store sync more often. It is the node's setting short_timers.
+	ShortTimers bool
+
 	// ReadOnly opens a folder that must exist, and changes nothing in it. Only the store's reads and Close may be used.
 	ReadOnly bool
 }

@@ -90,3 +90,20 @@ func TestOnlyABusyStoreKeepsItsSyncsApart(t *testing.T) {
 		}
 	})
 }
+
+func TestShortTimersKeepSyncsLessFarApart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := must(Open(testDir, Options{FS: vfs.NewMem(), ShortTimers: true}))
+		defer s.Close()
+		var syncs atomic.Int64
+		s.AfterSync(func() { syncs.Add(1) })
+		for n := 1; n <= 300; n++ {
+			s.Put(packOf(n), func() {})
+			time.Sleep(shortSyncEvery / 10)
+		}
+		time.Sleep(time.Second)
+		if n := syncs.Load(); n < 30 || n > 30+syncBurst+1 {
+			t.Errorf("300 puts took %d syncs", n)
+		}
+	})
+}

@@ -22,6 +22,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/kestrel/internal/priority"
 	"example.com/kestrel/internal/store/disk"
@@ -46,6 +47,7 @@ type Store struct {
 	writers [disk.Journals]*writer
 
 	readOnly  bool
+	syncGap   time.Duration
 	afterSync atomic.Pointer[func()]
 
 	// mu is never held across I/O, so that Put and Listed never block.
@@ -84,6 +86,10 @@ func Open(dataDir string, o Options) (*Store, error) {
 		folder: f, pool: disk.NewPool(f, o.SegmentBytes), logger: o.Logger, bulk: o.Bulk, readOnly: o.ReadOnly,
 		buckets: map[bucket][]*segment{}, pending: map[ledger.Hash]*put{},
 		failure: disk.NewFailure(f.Dir), closing: make(chan struct{}),
+	}
+	s.syncGap = syncEvery
+	if o.ShortTimers {
+		s.syncGap = shortSyncEvery
 	}
 	s.close = sync.OnceValue(s.shutDown)
 	err := s.load()
