@@ -15,7 +15,7 @@ func (c *Client) SurveyForAliases(ctx context.Context) int {
 	for _, address := range c.nodes.seeds {
 		from := c.newLink(ctx, address, "")
 		if _, err := c.discovery.askMembers(ctx, from); err == nil {
-			c.nodes.noteAlias(address, from.peer.Load().Key)
+			c.nodes.noteAlias(address, from.pin.Peer().Key)
 		}
 	}
 	c.nodes.mu.Lock()
@@ -40,3 +40,6 @@ func (c *Client) HangLineageFolder() (undo func()) {
 func (c *Client) ReadWithNoTimeout(ctx context.Context, query Query) iter.Seq2[Entry, error] {
 	return c.reading.read(ctx, query, func(Landmark) {}, 0)
 }
+
+// IsQuiet reports whether the client is neither busy nor new.
+func (c *Client) IsQuiet() bool { return c.tempo.patience() > 0 }
