@@ -61,7 +61,7 @@ var fixes = []fix{
 	},
 	{
 		"archived-is-not-discarded", commands, "TestAnAcceptorThatLosesTheArchivesAddressCallsNothingDiscarded", "have been discarded",
-		edit(history+"gone.go", "case h.archive == nil && membership.HasArchive():", "case false:"),
+		edit(history+"gone.go", "expiredBelow := membership.Custody.ExpiredBelow", "expiredBelow := membership.Custody.ExpiredBelow\nif h.archive == nil {\nexpiredBelow = membership.KeepFrom\n}"),
 	},
 	{
 		"whole-frames", commands, "TestBridgeNeverTakesPartOfAnOrder", "MSA|AA|m1",
