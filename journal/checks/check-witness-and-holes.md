@@ -30,6 +30,9 @@ The claim is that an honest node has committed the block 256 below a certified o
 | A restore past a hole from the second store alone, beside links and a scoped node | Old marks were refused, lookups were incomplete, `orphans` named the positions, and the wiped store was filled |
 | The same, with only the scoped node's disk left | Its outlines closed the hole, and its reads were whole |
 
+Of 23 reproductions of earlier bugs in storage, recovery and membership, 22 no longer show. Two of those first needed `copies 1`.
+The other loses objects from a log's only store just before the nodes drop them. It shows with and without its trigger, an old `lost=`, and is the limit of `copies 1`.
+
 Not tried: objects under `index/`, which take a far longer log; a buried block on real processes; a restore past a hole in a log that discards.
 
 ## The tests that changed
