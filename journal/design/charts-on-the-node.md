@@ -21,8 +21,50 @@ And once [digests were no longer copied](index-roots.md), a new node's HL7 bridg
 | a restore cuts the store by a binary search of its headers | deleting it, as the index is | a year of entries would come back only from the archive |
 | the visits show that a position is not the hospital's own | copying each pack's placement | a bridge looks up its own hospital's entries of a patient who was elsewhere first. Placements of every pack are most of an outline |
 
+## The rest of a lookup
+
+- **The second hospital gives only positions**, and is asked at the same time. With the charts alone it still read the archive for every entry.
+  Positions have no proof, so if they differ from the first node's entries the client asks for entries, as before. They are not signed: the client has them from that node over its own connection.
+- **A node says "working"** with HTTP's interim status 102, so the call stays unary and older callers see nothing. It says so only while some read of the archive has lately ended, so a node whose store hangs is silent, and is passed over.
+- **A node says "busy"** once its line for the archive is a second long. Lookups that need no archive never enter that line.
+- **A reader remembers the names of sound segments**, and runs 32 searches for small objects at once, where it ran four.
+
+A fixed eight places at each node failed. A busy node's callers went on to the other seven, all shared one store, and every lookup then outlasted its caller's 5 s. For 50 s none was answered.
+So a node now halves its places when a lookup's reads take a second.
+
+## Measured
+
+Three acceptors, a replica, MinIO and the clients shared four cores of a machine with a load of 110 to 190. Each ran once, so trust the processor times and the bytes more than the rates.
+Each lookup is fresh and asks two hospitals, and its entries of 1 KB have left the disks. Times are ms of processor for one lookup: at the replica, at the acceptors and at the client.
+
+| | 10 entries of a patient | 100 | 10 of a stranger |
+|---|---|---|---|
+| `55d34d04` | 10/s; 28, 54, 21; 3.75 MB from the store | under 1/s; 750, 1,245, 400; 133 MB | 25/s; 12, 18, 9; 1.05 MB |
+| with charts | 84/s; 3.7, 13, 5.3; 1.26 MB | 14/s; 16, 80, 27; 8.8 MB | 56/s; 10, 12, 6; 0.86 MB |
+| and positions, "working" and a fixed line | 1,148/s; 1.0, 0.7, 1.2; none | 213/s; 5.8, 3.1, 6.7; 0.02 MB | 100/s; 7.8, 4.7, 3.8; 0.40 MB |
+| and names, more searches and places that adapt, beside a second cluster | 632/s; 1.2, 1.1, 1.4; 0.01 MB | 99/s; 6.4, 3.8, 7.0; 0.04 MB | 43/s; 9.6, 7.5, 5.1; 0.62 MB |
+
+The goals of 5,000 and 500 a second are missed: they allow 0.8 and 8 ms for all three together. A third of the replica's time is the store's three seeks for each entry, which records in the order of keys would save.
+
+With the store 20 ms away, seven acceptors, and strangers with ten entries, 740 lookups were offered: 2 a second, 20 for 30 s, and 2 again.
+
+| | Answered | Median; longest, at 20 a second | For each lookup |
+|---|--:|---|---|
+| `55d34d04` | 41 | none answered after the first 10 s | |
+| positions, a fixed line and more searches; it shared its cores with the run above | 74 | the same | |
+| and names, and places that adapt | 737 | 120; 310 ms | 25 requests, 2.2 MB |
+
+The last two changes were not timed apart, and the last run had the cores to itself. That log has few segments, so every name was soon known. Nor did 20 a second overload the node, so only a model has tested the line at twice its rate.
+
+On the append path, at 12,000 entries a second of which a sixtieth were the replica's hospital's, the replica took 17.4, 19.3 and 20.4 µs for each entry of the log, against 17.3, 17.5 and 20.4 before.
+Beside the acceptors' time in the same runs that is about a tenth more, or 0.2 cores at the peak by arithmetic. It was not run at the peak, nor with many patients in common.
+
 ## What is left
 
+- Beyond the index's retention, finding positions still reads the stores, at both nodes: two ranged reads for each stretch with a visit.
+- A stranger's archived entry takes three requests, and a listing if the reader has not met its segment since it started. One ranged read needs a stored table of each block's object and offset.
+- A client still connects to the second hospital itself. For its own node to fetch the positions, they must be signed.
+- Entries that were archived before a node began its charts stay there, unless it serves an HL7 bridge.
 - That a copy leaves nothing out is the other node's word. An entry that it hides is read from the log.
 - Headers cost 2 GB a day at 100 blocks a second, however few entries the hospital has.
 - A scoped node has each recent entry twice, until its retention passes it.
@@ -30,3 +72,4 @@ And once [digests were no longer copied](index-roots.md), a new node's HL7 bridg
 ## The tests
 
 `TestOrdersFlowWhileTheArchiveIsAway` wipes a node with the store away. `internal/scope/keeper_test.go` has dropped headers, six lies, a restore, gaps, a lack of room and the period.
+`TestAHospitalLooksUpItsPatientsWhileTheArchiveIsAway`, `TestPositionsLetNoOneHospitalFalsifyALookup` and `TestNodesThatShareASlowStoreWasteNoneOfIt` cover the lookup.
