@@ -68,10 +68,10 @@ func TestBuriedBlocksAreReadThoughNoDescentReachesThem(t *testing.T) {
 	})
 }
 
-func TestLimitTheLastBlocksBeforeASegmentThatIsLostWithItsSpineCannotBeProved(t *testing.T) {
+func TestKnownBugTheLastBlocksBeforeASegmentThatIsLostWithItsSpineCannotBeProved(t *testing.T) {
 	simulate(t, holedLog, func(c *historyCluster) {
 		_, err := c.start(0, c.holed()).follow(521, holedLog).Read(c.Context(), 251, 1)
-		knownbug.ExpectLimit(c.T, err, errUnlinked.Error())
+		knownbug.Expect(c.T, err, errUnlinked.Error())
 	})
 }
 

@@ -144,7 +144,7 @@ func TestLimitAnOrphanWithOnlyNewTimesIsTakenForANewMessage(t *testing.T) {
 }
 
 // Without some bound, a restored log would refuse for ever each change by CA and NW that has waited in a queue.
-func TestLimitAnOrphanFromAWeekIntoTheNewEraIsTakenForANewMessage(t *testing.T) {
+func TestKnownBugAnOrphanFromAWeekIntoTheNewEraIsTakenForANewMessage(t *testing.T) {
 	s := new(restoredLog).bridge()
 	late := func(id int, spec string) string {
 		return strings.Replace(writtenAt(id, spec), "20270104", "20270113", 1)
@@ -155,7 +155,7 @@ func TestLimitAnOrphanFromAWeekIntoTheNewEraIsTakenForANewMessage(t *testing.T) 
 	if s.statuses(t, late(3, "0900 ORC|NW|7")) == "AA" {
 		broken = errors.New("the order is after its cancellation")
 	}
-	knownbug.ExpectLimit(t, broken, "after its cancellation")
+	knownbug.Expect(t, broken, "after its cancellation")
 }
 
 func TestOnARestoredLogAChangeDoesNotWaitForTheArchive(t *testing.T) {

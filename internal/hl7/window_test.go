@@ -79,14 +79,14 @@ func TestAMessageThatIsOlderThanTheIndexIsNotTried(t *testing.T) {
 }
 
 // Only a log that discards, or that outgrew its index before protocol version 9, has a short index.
-func TestLimitAResendWithNoOldTimeIsStoredAgainBeyondAShortIndex(t *testing.T) {
+func TestKnownBugAResendWithNoOldTimeIsStoredAgainBeyondAShortIndex(t *testing.T) {
 	l, s, _ := beyondTheIndex(t)
 	s.statuses(t, stampedLater(anOrder))
-	var beyond error
+	var broken error
 	if n := l.copies(anOrder); n != 1 {
-		beyond = fmt.Errorf("the order is in the log %d times", n)
+		broken = fmt.Errorf("the order is in the log %d times", n)
 	}
-	knownbug.ExpectLimit(t, beyond, "2 times")
+	knownbug.Expect(t, broken, "2 times")
 }
 
 // Some senders change an order by cancelling it and placing its number again.

@@ -94,12 +94,12 @@ func TestARevocationAfterAHoleIsKept(t *testing.T) {
 	}
 }
 
-func TestLimitARestoreDoesNotKnowWhatALostOutlineDecided(t *testing.T) {
-	var beyond error
+func TestKnownBugARestoreDoesNotKnowWhatALostOutlineDecided(t *testing.T) {
+	var broken error
 	if !revokedAfterLosing(t, 11) {
-		beyond = errors.New("the key is good again")
+		broken = errors.New("the key is good again")
 	}
-	knownbug.ExpectLimit(t, beyond, "good again")
+	knownbug.Expect(t, broken, "good again")
 }
 
 func TestOnlyTheStateThatTheRecoveryKeySignedIsTaken(t *testing.T) {

@@ -176,7 +176,7 @@ func TestLimitWithNoStoreAnEarlierGroupOfDiskImagesForksTheLog(t *testing.T) {
 	knownbug.Expect(t, s.founderGoesOnAlone(), "certified a round alone")
 }
 
-func TestLimitWithNoStoreCopiesFromBeforeTheFirstStartForkTheLog(t *testing.T) {
+func TestKnownBugWithNoStoreCopiesFromBeforeTheFirstStartForkTheLog(t *testing.T) {
 	s := beginWith(t, dev.Options{Acceptors: 1, Spares: 2}, 100)
 	s.restoreUnstarted()
 	knownbug.Expect(t, s.founderGoesOnAlone(), "certified a round alone")

@@ -63,7 +63,7 @@ A spine is copied by itself only where its segment is lost, so no listing grows 
 
 ## What is left
 
-If the spine is lost too, a block in the last 256 before the gap may have no way down, and nor can the rest of its own segment be served: `TestLimitTheLastBlocksBeforeASegmentThatIsLostWithItsSpineCannotBeProved`.
+If the spine is lost too, a block in the last 256 before the gap may have no way down, and nor can the rest of its own segment be served: `TestKnownBugTheLastBlocksBeforeASegmentThatIsLostWithItsSpineCannotBeProved`.
 `kestrel archive read --unlinked` prints them. A scoped node reads no store, so it has the spines by way of its peers, and takes no block for buried.
 A certificate alone does not show that a block is in the log, since a lying leader can have one certified and then leave it out.
 No reader of the archive can tell. Let a lying leader have two blocks certified at one height, below the gap and in its round, and let the archive be left with only the first.

@@ -20,6 +20,6 @@ Another hospital's digest gains one byte, which those bridges never read. A new 
 **Cost.** On a restored log, a message about an order that the patient has already costs a lookup, for good. A new order number costs none, where it did for 15 hours after each start.
 
 **Left.** A message with the very time of its cancellation needs that entry, for the time of its append. Digests that 55d34d04 made have neither addition.
-A site that goes on in the old era for over a week is a limit; a bridge that started later than that did cover it.
+A site that goes on in the old era for over a week is still open; a bridge that started later than that did cover it.
 
 **Tests.** `TestOnARestoredLogEveryBridgeJudgesAMessageAlike`, `TestOnARestoredLogAChangeDoesNotWaitForTheArchive`, `TestAReplyThatNamesAnotherHospitalsOrderNeedsNoEntry`, `FuzzAStoredDigestKeepsItsWord`.

@@ -35,4 +35,4 @@ Otherwise it answers `AR` or 503, and a sender who has looked can go on with a m
 ## What is left
 
 Some engines stamp a resend again, and a resource need have no time. Such a resend has the bytes of a new request. One whose time is ahead of the log's clock, or is only a date, passes for that much longer.
-The cure is [an index that reaches back for ever](../../design/index-in-the-stores.md). Where a log's index is still short, `TestLimitAResendWithNoOldTimeIsStoredAgainBeyondAShortIndex` shows it.
+The cure is [an index that reaches back for ever](../../design/index-in-the-stores.md). Where a log's index is still short, `TestKnownBugAResendWithNoOldTimeIsStoredAgainBeyondAShortIndex` shows it.

@@ -54,4 +54,4 @@ It also found that the undo of a lost link went into the table, where the next l
 ## What is left
 
 No restore can work out the true state. Take two logs, in one of which the lost block revokes a key or seats a node, and in the other does not.
-What survives of the two differs only in hashes and signatures, so to tell them apart is to invert SHA-256: `TestLimitARestoreDoesNotKnowWhatALostOutlineDecided`. To go back before the hole would lose that revocation too.
+What survives of the two differs only in hashes and signatures, so to tell them apart is to invert SHA-256: `TestKnownBugARestoreDoesNotKnowWhatALostOutlineDecided`. To go back before the hole would lose that revocation too.
