@@ -166,7 +166,7 @@ func (r *Reader) slotAt(ctx context.Context, h ledger.Height, depth Depth) (*slo
 		}
 		r.cache.remove(s)
 	}
-	p, err := r.Find(ctx, h, depth)
+	p, err := r.findByHint(ctx, h, depth)
 	if err != nil {
 		return nil, err
 	}
