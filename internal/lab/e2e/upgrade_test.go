@@ -114,8 +114,13 @@ func (u *upgrade) awaitLogged(name, words string) {
 	})
 }
 
-func hearsNewHeartbeats(status *client.Status) bool {
-	return slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.Contains(problem, "gives its uptime") })
+// heardNewHeartbeats reports whether any of the nodes has ever decoded the next version's field.
+func (u *upgrade) heardNewHeartbeats(names ...string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		log, err := os.ReadFile(u.node(name).LogFile)
+		u.must(err)
+		return strings.Contains(string(log), "a peer gives its uptime")
+	})
 }
 
 // n1 to n3 are acceptors, n4 and n5 spares, and n6 and n7 replicas. One load runs from the first step to the last.
@@ -138,7 +143,8 @@ func TestAnUpgradeRollsAndRollsBackUntilTheSwitch(t *testing.T) {
 	u.install(u.next, "n3", "n4", "n6")
 	u.wantOutput(cli.ExitUsage, "would stop following the log: n5, n7", north...)
 	u.wantOutput(0, "Not yet switched", append(north, "--leave-behind")...)
-	if status := u.awaitStatus(func(status *client.Status) bool { return status.Healthy }); hearsNewHeartbeats(status) || status.Protocol != u.old.protocol {
+	status := u.awaitStatus(func(status *client.Status) bool { return status.Healthy })
+	if u.heardNewHeartbeats("n1", "n2", "n3", "n4", "n6") || status.Protocol != u.old.protocol {
 		t.Fatalf("the new version is in use before the switch: %+v", status)
 	}
 	u.install(u.old, "n1", "n2", "n3", "n4", "n6")
@@ -147,7 +153,7 @@ func TestAnUpgradeRollsAndRollsBackUntilTheSwitch(t *testing.T) {
 	// The switch brings the new message and the new rule.
 	u.install(u.next, "n1", "n2", "n3", "n4", "n6")
 	u.wantOutput(0, "The log is at protocol version "+to, south...)
-	u.awaitStatus(hearsNewHeartbeats)
+	u.awaitStatus(func(status *client.Status) bool { return u.heardNewHeartbeats(status.Leader) })
 	if _, err := u.cluster.Operator.Add(u.ctx, []string{"n5"}, nil); !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), "in pairs") {
 		t.Fatalf("adding one acceptor ended with %v, and the new rule forbids it", err)
 	}

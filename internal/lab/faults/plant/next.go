@@ -10,13 +10,13 @@ const NextVersion = "v0.0.0-next"
 var next = []Edit{
 	{"ledger/protocol.go", "LatestProtocol Protocol = 9", "LatestProtocol Protocol = 10"},
 
-	// A message: heartbeats end in the sender's uptime. The status shows that the leader has heard it.
+	// A message: heartbeats end in the sender's uptime. A node that hears it says so in its log.
 	{"internal/consensus/paxos/message.go", "type Heartbeat struct {", "type Heartbeat struct {\nUptime uint64"},
 	{"internal/consensus/paxos/wire.go", "Code: logRoom.Code},", `Code: logRoom.Code},
 		ledger.Field{Tag: 200, Sent: p.Uptime > 0, Code: func(c *ledger.Codec) {
 			ledger.Uint64(c, &p.Uptime)
 			if c.Decoding() {
-				p.Problems = append(p.Problems, "gives its uptime")
+				println("a peer gives its uptime")
 			}
 		}},`},
 	{"internal/consensus/paxos/heartbeat.go", "func (v *view) ownHeartbeat() *Heartbeat {", `func (v *view) ownHeartbeat() *Heartbeat {
