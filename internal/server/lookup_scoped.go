@@ -50,12 +50,16 @@ func (s *lookupServer) admitLookup(ctx context.Context, req *api.LookupRequest) 
 
 // treats reports whether a key is known to be a patient of the caller's hospital now.
 func (s *lookupServer) treats(ctx context.Context, key string) bool {
+	return s.treatsHash(ctx, pack.HashKey(key))
+}
+
+func (s *lookupServer) treatsHash(ctx context.Context, key pack.KeyHash) bool {
 	if s.scopes == nil {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupTime)
 	defer cancel()
-	treats, err := s.scopes.Treats(ctx, caller(ctx).Hospital, pack.HashKey(key))
+	treats, err := s.scopes.Treats(ctx, caller(ctx).Hospital, key)
 	return treats && err == nil
 }
 
