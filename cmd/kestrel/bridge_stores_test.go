@@ -83,6 +83,11 @@ func TestAScopedHospitalsResendGetsAAWhileOneOfTwoStoresIsAway(t *testing.T) {
 	c.awaitDigestsAs(scoped.Profile, scoped.Node, "SECRET-ann", 1)
 	c.takeArchiveAway(folders[0])
 	block(t, folders[0])
+	own, err := c.Node(scoped.Node)
+	check(t, errors.Join(err, c.Stop(scoped.Node)))
+	check(t, os.RemoveAll(filepath.Join(own.DataDir, chartstore.Folder))) // so that only a store has the first copy
+	check(t, c.Start(deadline(t), scoped.Node))
+	c.awaitDigestsAs(scoped.Profile, scoped.Node, "SECRET-ann", 1)
 
 	c.inbound(scoped.Profile).answers(first, "\rMSA|AA|m1|already", "\rZKR|1|")
 }
