@@ -23,18 +23,20 @@ type memberFollower struct {
 	*discovery
 	evidence *evidenceKeeper
 
-	askedAt    time.Time
-	standingAt time.Time                   // when an acceptor was last asked
-	failing    bool                        // the last answer did not come, or was not up to date
-	troubled   bool                        // a call has asked for news since then
-	retry      pace.Backoff[time.Duration] // a quiet client's pause, while it is troubled or in doubt
-	surveyAt   time.Time                   // the earliest for the next
-	surveys    pace.Backoff[time.Duration]
+	askedAt  time.Time
+	visitAt  time.Time                   // when a quiet client is next to ask an acceptor
+	visits   pace.Backoff[time.Duration] // the pause after a visit that was of no use
+	failing  bool                        // the last answer did not come, or was not up to date
+	troubled bool                        // a call has asked for news since then
+	retry    pace.Backoff[time.Duration] // a quiet client's pause, while it is troubled or in doubt
+	surveyAt time.Time                   // the earliest for the next
+	surveys  pace.Backoff[time.Duration]
 }
 
 func newMemberFollower(d *discovery, evidence *evidenceKeeper) *memberFollower {
 	return &memberFollower{
-		discovery: d, evidence: evidence, askedAt: time.Now(), standingAt: time.Now(),
+		discovery: d, evidence: evidence, askedAt: time.Now(),
+		visitAt: time.Now().Add(d.tempo.spread(standingEvery)), visits: pace.NewBackoff(refreshEvery, slowestRoutine),
 		retry: pace.NewBackoff(refreshEvery, slowestRoutine), surveys: pace.NewBackoff(refreshEvery, slowestRoutine),
 	}
 }
@@ -48,7 +50,7 @@ func (f *memberFollower) run() {
 		}
 		if f.tempo.busy() {
 			f.failing = !f.refresh(f.nodes.inTurn(turn, f.ownNodeInDoubt()))
-			f.standingAt = f.askedAt
+			f.visitAt = f.askedAt.Add(f.tempo.spread(standingEvery))
 		} else {
 			f.refreshQuietly(turn)
 		}
@@ -94,7 +96,7 @@ func (f *memberFollower) awaitTurn() bool {
 }
 
 func (f *memberFollower) pause() time.Duration {
-	routine := min(f.tempo.routine(f.askedAt), f.standingAt.Add(f.tempo.spread(standingEvery)).Sub(f.askedAt))
+	routine := min(f.tempo.routine(f.askedAt), f.visitAt.Sub(f.askedAt))
 	if f.troubled || f.unsettled() {
 		return min(routine, f.tempo.spread(f.retry.Wait()))
 	}
@@ -113,7 +115,7 @@ func (f *memberFollower) doubted() []*node {
 
 // refreshQuietly asks the nearest node, unless the stream has news. On some turns it asks an acceptor, for its head as well, and then hangs up.
 func (f *memberFollower) refreshQuietly(turn int) {
-	if !f.ownNodeInDoubt() && time.Since(f.standingAt) < f.tempo.spread(standingEvery) {
+	if !f.ownNodeInDoubt() && time.Now().Before(f.visitAt) {
 		if f.hasNews() && !f.troubled {
 			f.failing = false
 			return
@@ -122,12 +124,27 @@ func (f *memberFollower) refreshQuietly(turn int) {
 			return
 		}
 	}
-	f.standingAt = f.askedAt
 	n := f.nodes.inTurn(turn, true)
 	f.failing = !f.refresh(n)
+	f.planVisit(!f.failing && f.speaksForOthers(n))
 	if !f.failing {
 		f.evidence.compareAt(n)
 		n.link().transport.CloseIdleConnections()
+	}
+}
+
+// speaksForOthers reports whether a node would say that the client's own is revoked, or is all that the client may ask.
+func (f *memberFollower) speaksForOthers(n *node) bool {
+	return n.info.Enrolment.Hospital != f.credentials.Hospital || f.options.Node != "" || f.nodes.enoughHospitals() == 1
+}
+
+// planVisit sets the time of the next visit to an acceptor. One that was due, and of no use, is soon made again.
+func (f *memberFollower) planVisit(useful bool) {
+	if useful {
+		f.visits.Reset()
+		f.visitAt = f.askedAt.Add(f.tempo.spread(standingEvery))
+	} else if !time.Now().Before(f.visitAt) {
+		f.visitAt = time.Now().Add(f.tempo.spread(f.visits.Next()))
 	}
 }
 

@@ -31,9 +31,19 @@ func (a *appender) streamLimits(sent time.Duration) (silence, stall time.Duratio
 		silence = max(silence, missedSigns*api.QuietLifeInterval(sent))
 	}
 	if present == nil || len(c.nodes.best(func(n *node) bool { return n != present && c.ownNode(n) })) == 0 {
-		return max(silence, patience), max(moveTimeout, slowPatiences*patience)
+		silence, stall = max(silence, patience), max(moveTimeout, slowPatiences*patience)
+		if !c.bearsWith(a.longestWait()) {
+			stall = moveTimeout
+		}
+		return silence, stall
 	}
 	return silence, siblingAfter
+}
+
+// bearsWith reports whether the client still has patience for nodes that are alive, when its oldest entry has waited so long.
+// The hospital's nodes share that time. If each stream had its own, two that answer nothing would keep an entry for ever.
+func (c *sender) bearsWith(waited time.Duration) bool {
+	return waited < slowPatiences*c.tempo.patience()
 }
 
 // mayYetServe reports whether a node of the client's hospital has done nothing worse than to be late. It is a filter.
