@@ -209,6 +209,14 @@ func TestQuietClients(t *testing.T) {
 			}
 			want(c, wards, 25*time.Second, 6)
 		}},
+		{"find the newcomers when their node dies after a replacement", 1, func(c *cluster, wards []*ward) {
+			leader, followers := c.roles()
+			c.replace(leader, followers[0])
+			for _, m := range []*member{leader, followers[0], followers[1], followers[2], followers[3], c.hospitals[0].member} {
+				m.Crash()
+			}
+			want(c, wards, 45*time.Second, 2*acceptors)
+		}},
 		{"lose one of two nodes", 2, func(c *cluster, wards []*ward) {
 			c.nodeOf(wards[0]).Crash()
 			want(c, wards, time.Second, 2)
