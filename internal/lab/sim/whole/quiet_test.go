@@ -2,6 +2,7 @@ package whole
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -17,10 +18,14 @@ import (
 	"example.com/kestrel/internal/enrol/enroltest"
 	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/lab/slowtest"
+	"example.com/kestrel/ledger"
 )
 
 // quietAfter is how long a new client must have been idle to count as quiet, with all its commits confirmed.
 const quietAfter = 10 * time.Second
+
+// wardsRecoveryKey can restore the log of withWards.
+var wardsRecoveryKey = enrol.NewKey()
 
 // A ward is a client that seldom orders, and counts what its connections cost the nodes.
 type ward struct {
@@ -60,6 +65,7 @@ func withWards(t *testing.T, nodes int, tell func(*cluster, []*ward)) {
 		ctx, stop := context.WithCancel(context.Background())
 		c := &cluster{story: story{layout: layout{link: linkRate, noArchive: true, shares: make([]int, nodes)}}, t: t, ctx: ctx, rng: rand.New(rand.NewPCG(1, 0))}
 		c.adjust = func(c *cluster) {
+			c.genesis.Recovery = ledger.KeyOf(wardsRecoveryKey)
 			for _, h := range c.hospitals {
 				h.config.Credentials = enroltest.Credentials(t, c.authority, enrol.Identity{Name: h.Name, Hospital: "at-h1", Node: true})
 			}
@@ -216,6 +222,23 @@ func TestQuietClients(t *testing.T) {
 				m.Crash()
 			}
 			want(c, wards, 45*time.Second, 2*acceptors)
+		}},
+		{"hear of a restore at their next order", 1, func(c *cluster, wards []*ward) {
+			for _, m := range c.seats {
+				m.stop()
+			}
+			c.enterEra(wardsRecoveryKey)
+			for _, m := range c.seats {
+				c.run(m)
+			}
+			time.Sleep(quietAfter)
+			for _, w := range wards {
+				ctx, cancel := context.WithTimeout(c.ctx, 45*time.Second)
+				if _, err := w.writer.Append(ctx, "", []byte("order")); !errors.Is(err, client.ErrNewEra) {
+					c.t.Errorf("an order ended in %v", err)
+				}
+				cancel()
+			}
 		}},
 		{"lose one of two nodes", 2, func(c *cluster, wards []*ward) {
 			c.nodeOf(wards[0]).Crash()
