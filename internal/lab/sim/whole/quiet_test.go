@@ -2,6 +2,7 @@ package whole
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -17,10 +18,14 @@ import (
 	"example.com/kestrel/internal/enrol/enroltest"
 	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/lab/slowtest"
+	"example.com/kestrel/ledger"
 )
 
 // quietAfter is how long a new client must have been idle to count as quiet, with all its commits confirmed.
 const quietAfter = 10 * time.Second
+
+// wardsRecoveryKey can restore the log of withWards.
+var wardsRecoveryKey = enrol.NewKey()
 
 // A ward is a client that seldom orders, and counts what its connections cost the nodes.
 type ward struct {
@@ -60,6 +65,7 @@ func withWards(t *testing.T, nodes int, tell func(*cluster, []*ward)) {
 		ctx, stop := context.WithCancel(context.Background())
 		c := &cluster{story: story{layout: layout{link: linkRate, noArchive: true, shares: make([]int, nodes)}}, t: t, ctx: ctx, rng: rand.New(rand.NewPCG(1, 0))}
 		c.adjust = func(c *cluster) {
+			c.genesis.Recovery = ledger.KeyOf(wardsRecoveryKey)
 			for _, h := range c.hospitals {
 				h.config.Credentials = enroltest.Credentials(t, c.authority, enrol.Identity{Name: h.Name, Hospital: "at-h1", Node: true})
 			}
@@ -201,13 +207,38 @@ func TestQuietClients(t *testing.T) {
 		}},
 		{"sign for themselves when their node stays silent", 1, func(c *cluster, wards []*ward) {
 			pause(time.Minute, c.hospitals[0].member)
-			want(c, wards, 10*time.Second, 5)
+			want(c, wards, 8*time.Second, 5)
 		}},
 		{"sign for themselves when their node reaches no acceptor", 1, func(c *cluster, wards []*ward) {
 			for _, m := range c.seats {
 				c.network.Path(c.hospitals[0].Machine, m.Machine).Stall(time.Minute)
 			}
-			want(c, wards, 25*time.Second, 6)
+			want(c, wards, 21*time.Second, 6)
+		}},
+		{"find the newcomers when their node dies after a replacement", 1, func(c *cluster, wards []*ward) {
+			leader, followers := c.roles()
+			c.replace(leader, followers[0])
+			for _, m := range []*member{leader, followers[0], followers[1], followers[2], followers[3], c.hospitals[0].member} {
+				m.Crash()
+			}
+			want(c, wards, 45*time.Second, 2*acceptors)
+		}},
+		{"hear of a restore at their next order", 1, func(c *cluster, wards []*ward) {
+			for _, m := range c.seats {
+				m.stop()
+			}
+			c.enterEra(wardsRecoveryKey)
+			for _, m := range c.seats {
+				c.run(m)
+			}
+			time.Sleep(quietAfter)
+			for _, w := range wards {
+				ctx, cancel := context.WithTimeout(c.ctx, 45*time.Second)
+				if _, err := w.writer.Append(ctx, "", []byte("order")); !errors.Is(err, client.ErrNewEra) {
+					c.t.Errorf("an order ended in %v", err)
+				}
+				cancel()
+			}
 		}},
 		{"lose one of two nodes", 2, func(c *cluster, wards []*ward) {
 			c.nodeOf(wards[0]).Crash()
