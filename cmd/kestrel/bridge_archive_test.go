@@ -45,6 +45,16 @@ func (c cluster) awaitDigestsAs(profilePath, node, key string, count int) {
 	}
 }
 
+// awaitStoredDigest waits until a node needs neither its charts nor the entry, to give the digest at a position.
+func (c cluster) awaitStoredDigest(name string, position float64) {
+	c.t.Helper()
+	node, err := c.Node(name)
+	check(c.t, err)
+	await(c.t, name+" has stored the digest", func() bool {
+		return c.metric(node, "digests_next_position") > position && c.metric(node, "digests_from_position") <= position
+	})
+}
+
 // takeArchiveAway first appends until no node holds any of the blocks so far.
 func (c cluster) takeArchiveAway(archive string) {
 	nodes, err := c.Nodes()
@@ -171,6 +181,7 @@ func TestAResendGetsARWhileItsFirstCopyIsOutOfReach(t *testing.T) {
 	first := hl7Message("RDE^O11", "m1", "ann", "ORC|NW|1")
 	wantAck(t, c.inbound(c.ProfilePath()).insist(first), "\rZKR|0|")
 	c.awaitDigests("SECRET-ann", 1)
+	c.awaitStoredDigest("n1", 0)
 	n1, err := c.Node("n1")
 	check(t, err)
 	height := c.metric(n1, "committed_height")

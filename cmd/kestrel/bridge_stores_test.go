@@ -38,6 +38,7 @@ func TestAnOldResendGetsAAWhileOneOfTwoStoresIsAway(t *testing.T) {
 			first := hl7Message("RDE^O11", "m1", "ann", "ORC|NW|1")
 			wantAck(t, c.inbound(c.ProfilePath()).insist(first), "\rZKR|0|")
 			c.awaitDigests("SECRET-ann", 1)
+			c.awaitStoredDigest("n1", 0)
 			restart := func(withNoStore bool) {
 				n1, err := c.Node("n1")
 				check(t, errors.Join(err, c.Stop("n1")))
@@ -81,6 +82,7 @@ func TestAScopedHospitalsResendGetsAAWhileOneOfTwoStoresIsAway(t *testing.T) {
 	first := hl7Message("RDE^O11", "m1", "ann", "ORC|CA|1")
 	wantAck(t, c.inbound(scoped.Profile).insist(first), "\rZKR|1|")
 	c.awaitDigestsAs(scoped.Profile, scoped.Node, "SECRET-ann", 1)
+	c.awaitStoredDigest(scoped.Node, 1)
 	c.takeArchiveAway(folders[0])
 	block(t, folders[0])
 	own, err := c.Node(scoped.Node)

@@ -111,6 +111,14 @@ func (x *Index) Briefs(era uint64, hits []Hit) (briefs []Brief) {
 	return briefs
 }
 
+// Digested returns the positions that the table of digests covers. It is cheap.
+func (x *Index) Digested() (from, end ledger.Position) {
+	if x.digests == nil {
+		return 0, 0
+	}
+	return x.digests.Covered()
+}
+
 // WantsDigestsOf reports whether digests are kept, and of entries as old as those just before a position. It is cheap.
 func (x *Index) WantsDigestsOf(end ledger.Position) bool {
 	head, _ := x.config.Head()
