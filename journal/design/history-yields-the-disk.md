@@ -21,4 +21,8 @@ A prototype differed in two ways, and neither was kept.
 
 ## What was checked
 
-Tests on a fake clock hold the journal that a pack goes to, the floor, the bound, and which fetches yield. No time was measured. The prototype's trial was not conclusive, since its bad runs were each a machine's first.
+Tests on a fake clock hold the journal that a pack goes to, the floor, the bound, and which fetches yield. The prototype's trial was not conclusive, since its bad runs were each a machine's first.
+
+`d219b25b` took turns with itself less this change, at 120,000 appends a second, with a replacement, no archive and each acceptor's disk held to 175 MB/s.
+The worst seconds were 117, 94 and 96 ms, against 131, 106 and 110. The windows were 0.917, 0.919 and 0.911, against 0.899, 0.904 and 0.914, so the target of 0.92 is just missed.
+The untimed first run without it fell 4.7 s behind, and was again the machine's first.

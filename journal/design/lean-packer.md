@@ -28,4 +28,9 @@ From `BenchmarkChains` (10,000 writers, 3,000 requests of 300 entries) and `Benc
 | … live heap, MB | 10.8 | 7.3 |
 | allocations to decode a request | 311 | 25 |
 
-The benchmarks cover these parts alone, and not a whole node. No time was measured.
+The benchmarks cover these parts alone, and not a whole node.
+
+## Time
+
+`7c164ea3` took turns with its parent, with one client's 120,000 appends a second at one replica, a second replica, two stores and no replacement. The host was short of processors, so both fell seconds behind.
+The nodes took 153, 152 and 154 µs for an append, against 171, 169 and 171. The worst seconds were 3.5, 3.2 and 3.9 s, against 5.4, 4.9 and 5.1.
