@@ -139,16 +139,18 @@ func refillCappedStore(c *cluster) {
 	main.Processor.Set(Speed{BytesPerSecond: storeRate})
 	time.Sleep(12 * time.Second)
 	judgeMain, owed := c.watchLag(mostLag, main), c.now()
-	defer judgeMain()
 	c.wipe(second)
 	wiped := c.trimmed()
 	c.await(archived, "the uploads to catch up", func() bool { return c.trimmed().High > wiped.High && c.storeStatus(second).LagSeconds < 5 })
 	c.capStores()
-	defer c.watchLag(mostLag, second)()
+	judgeSecond := c.watchLag(mostLag, second)
 	began := c.now()
 	c.awaitFor(mostForEachSecond*owed, archived, "the store to be filled", func() bool { return c.storeStatus(second).LackingBlocks == 0 })
 	c.t.Logf("%v of the log took %v", owed, c.now()-began)
-	second.judgeHas(wiped)
+	time.Sleep(20 * time.Second) // whatever follows a filling counts too
+	judgeMain()
+	judgeSecond()
+	second.judgeHas(wiped) // the inspector yields to no upload, so its reading is no part of the lag
 }
 
 // One store is wiped when no node has the oldest blocks. Once it is full again, two hospitals add a third and drop the first.
