@@ -61,8 +61,9 @@ Filling now goes on at the foot of each tooth, with no rests. A task begins with
 | **under 4 s, and a lot is cut where the deal began** | 34 | 62, and all in 74 | 7.0 |
 
 The story once failed with a lag of 10.07 s. Six more runs had 8.9 to 9.8, and two slower paces of the filling changed nothing: a rest after each step gave 8.8 to 10.1 in ten runs, and with 3.5 s too, 9.0 to 9.7 in six.
-In the traces every peak came after the filling had ended, while the story's own inspector read the store back through the capped link. In the two that were read whole, the lag was under 7 s until then.
-So the story now watches for 20 s after the filling, and inspects the store only then.
+In the traces every peak came after the filling had ended, while the story's own inspector read the store back through the capped link. In those six the lag was at most 6.7 to 7.3 s until then.
+So the story now watches for 20 s after the filling, and inspects the store only then. Fourteen runs had 6.3 to 7.6 s in the wiped store, and 6.3 to 8.8 in the other.
+An independent check found it as strict about the filling. It no longer shows the lag beside a reader that is no node.
 
 The story caps the wiped store only once its uploads have caught up, which on that link takes four times the outage. The steps and the window were not measured apart, and none of this was tried at the peak's scale.
 The slow start costs an ample link little: in the seeded simulator a new store got 543 lots in its first 30 s, with two readers for each, where it had got 736 with one.
