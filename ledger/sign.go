@@ -37,12 +37,16 @@ const (
 	kindNodeInfo     Kind = 21
 	kindAccess       Kind = 24
 	kindSets         Kind = 25
+	kindFeedRoot     Kind = 26
 
 	kindGenesis Kind = 32
 	kindGroup   Kind = 33
 	kindHeader  Kind = 34
 	kindCharter Kind = 35
 	kindPackID  Kind = 36
+
+	kindFeedPositions Kind = 37
+	kindFeedTally     Kind = 38
 )
 
 // prefix starts every message: the project's name and the format's version.
