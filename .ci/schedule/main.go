@@ -29,6 +29,7 @@ import (
 var (
 	tools    = flag.String("tools", "", "the `folder` that .ci/build has filled")
 	only     = flag.String("only", "", "run only the jobs whose names match this `pattern`")
+	changed  = flag.Bool("changed", false, "run only the linters, and the jobs of the packages that have changed since this branch left main")
 	listOnly = flag.Bool("list", false, "print the jobs, and run none")
 	// Off, since the clusters' slack then goes unused, which is reckoned to cost five minutes on 32 cores. Turn it on to
 	// learn whether the simulator has a part in a test's failure. See journal/design/ci-schedule.md.
@@ -78,7 +79,7 @@ func run() error {
 	return err
 }
 
-// chooseJobs returns the jobs that -only asks for, with their times and weights.
+// chooseJobs returns the jobs that -only and -changed ask for, with their times and weights.
 func chooseJobs(ctx context.Context, cores int) ([]*job, error) {
 	pattern, err := regexp.Compile(*only)
 	if err != nil {
@@ -101,6 +102,13 @@ func chooseJobs(ctx context.Context, cores int) ([]*job, error) {
 		return nil, err
 	}
 	jobs := slices.DeleteFunc(p.jobs, func(j *job) bool { return !pattern.MatchString(j.name) })
+	if *changed {
+		files, err := changedFiles(ctx)
+		if err != nil {
+			return nil, err
+		}
+		jobs = jobsFor(files, jobs)
+	}
 	if len(jobs) == 0 {
 		return nil, fmt.Errorf("no job matches %q: -list prints their names", *only)
 	}
