@@ -41,6 +41,9 @@ type Status struct {
 
 	Room Room `json:"room"`
 
+	// Sites is those that have a seat or serve a hospital, in order of name.
+	Sites []Site `json:"sites"`
+
 	// ProfileCharter is the round whose groups this client began with, or nil if those were the founders.
 	// The keys of most of those acceptors, if they have left since, could feign a quorum while no honest node answers.
 	ProfileCharter *ProfileCharter `json:"profile_charter,omitempty"`
@@ -61,6 +64,17 @@ type Status struct {
 	NextPosition ledger.Position `json:"next_position"`
 	Height       ledger.Height   `json:"height"`
 	Round        string          `json:"round"`
+}
+
+// A Site is where some members run, and what its loss would cost now. A member that names no site is at one of its hospital's name.
+type Site struct {
+	Name        string `json:"name"`
+	Acceptors   int    `json:"acceptors"`
+	Matchmakers int    `json:"matchmakers"`
+
+	LossStopsLog   bool     `json:"loss_stops_log"`
+	ToleratesAfter int      `json:"tolerates_after"` // how many more members could then fail
+	Unserved       []string `json:"unserved"`        // the hospitals that would then have no node
 }
 
 // Room says how most acceptors' disks stand.

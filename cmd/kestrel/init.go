@@ -54,7 +54,7 @@ func nodeInitCommand() *cobra.Command {
 	// These set node.toml's switches. [config.File] says of each what it gains, why it is off, when to turn it on, and which journal entry has it.
 	flags.BoolVar(&f.Replica, "replica", false, "follow and serve the log, instead of waiting as a spare")
 	flags.BoolVar(&f.GatewayOnly, "gateway-only", false, "hold no log: only pass clients' calls on to an acceptor")
-	flags.StringVar(&f.Site, "site", "", "where the node runs; replicas prefer parents of their own site (default: its hospital)")
+	flags.StringVar(&f.Site, "site", "", "where the node runs; no site gets a majority, and replicas prefer parents of their own (default: its hospital)")
 	flags.Var(&f.History.RetainBytes, "retain", "how much of the log to keep on this disk, such as 2TB (default all)")
 	flags.Var(&f.History.RetainAge, "retain-age", "for how long to keep entries on this disk, such as 30d (default for ever)")
 	stores := &storesFlag{main: &f.History.Archive, others: &f.History.Stores}

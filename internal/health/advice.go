@@ -91,7 +91,7 @@ func (p *plan) advise(m admin.Member) string {
 	case spare != "":
 		return fmt.Sprintf("replace it: kestrel member replace %s=%s", m.Name, spare)
 	case len(p.spares) > 0:
-		return "enrol and start another hospital's spare to replace it: each that is up would give its hospital most of the seats."
+		return "enrol and start another hospital's spare to replace it: each that is up would give its hospital or its site most of the seats."
 	}
 	return "enrol and start a spare to replace it."
 }

@@ -57,6 +57,7 @@ func (v *Verdict) Describe() *admin.Status {
 	if s.Tolerates != nil {
 		status.Tolerates = int(s.GetTolerates())
 	}
+	status.Sites = describeSites(status)
 	status.Advice, status.Working = advise(status, v)
 	return status
 }

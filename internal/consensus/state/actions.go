@@ -156,6 +156,7 @@ const (
 	tooManyStores
 	onlyCopy
 	tooManyLinkers
+	siteMajority
 )
 
 var sentences = map[reason]string{
@@ -186,7 +187,7 @@ var sentences = map[reason]string{
 
 	askedSince: "an operator of @ has asked for something else since this was asked for: look at the status, and ask again",
 	noHeir:     "no member is known to have the roles of @: give it a seat with kestrel member replace, or kestrel member add",
-	entangled:  "if only that were undone, one hospital would have a majority. To undo the changes that count on it too: kestrel member replace @",
+	entangled:  "if only that were undone, one hospital or one site would have a majority. To undo the changes that count on it too: kestrel member replace @",
 
 	noStores:      "the log lists no stores yet: it takes the first from the settings that most acceptors share, so set history.archive in their node.toml",
 	tooFewStores:  "too few stores would be left for @ copies, and nodes could free no disk: first run kestrel archive add, or kestrel archive copies",
@@ -194,6 +195,9 @@ var sentences = map[reason]string{
 	onlyCopy:      "some blocks are in no store but @: bring it back until they are copied, or write those blocks off first",
 
 	tooManyLinkers: "at most @ systems may link: bar one first",
+
+	siteMajority: "the site @ would have a majority of the acceptors or of the matchmakers, and its loss would stop the log: " +
+		"give the seat to a node at another site, or first replace one of that site's members with such a node",
 }
 
 func refuse(why reason, subject string) Refusal { return Refusal{why, clip(subject)} }

@@ -48,6 +48,9 @@ func (r *Membership) cancel(old *Member, at Place) Refusal {
 	for _, newcomer := range undone {
 		swaps = append(swaps, newcomer.Name()+"="+r.NameOf(newcomer.Successor))
 		if newcomer.gaveWayTo(nil) { // it was added, so no swap undoes that
+			if r.Protocol >= ledger.Protocol9 && newcomer.Enrolment.Hospital != old.Enrolment.Hospital && newcomer.Location() == old.Location() {
+				return refuse(siteMajority, newcomer.Location())
+			}
 			return refuse(majority, newcomer.Enrolment.Hospital)
 		}
 	}

@@ -80,13 +80,13 @@ func (r *Membership) CheckDeed(d Deed, at Place) error {
 }
 
 // Heals reports whether a failed member's roles may go to a spare. Losing one
-// hospital must not come to cost a quorum where it did not before.
+// hospital or one site must not come to cost a quorum where it did not before.
 func (r *Membership) Heals(failed, spare ledger.Key) bool {
 	old, newcomer := r.Member(failed), r.Member(spare)
 	if old == nil || !old.HasRole() {
 		return false
 	}
-	if newcomer == nil || !newcomer.Spare() || r.LacksArchive(newcomer) || r.Outdated(newcomer) {
+	if newcomer == nil || !newcomer.Spare() || r.LacksArchive(newcomer) || r.Outdated(newcomer) || !r.keepsSites(old, newcomer) {
 		return false
 	}
 	at := newcomer.Enrolment.Hospital

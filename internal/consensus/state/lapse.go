@@ -34,7 +34,7 @@ func (r *Membership) checkWithout(newcomer ledger.Key, before *Membership, at Pl
 	if r.lacksSuccessors(at.Charter) {
 		return fmt.Errorf("without %s a leaver would have no successor", r.NameOf(newcomer))
 	}
-	for _, refusal := range []Refusal{r.checkSizes(at.Lineage.Genesis().Policy), r.checkHospitals(before), r.checkQuorums(at.Charter)} {
+	for _, refusal := range []Refusal{r.checkSizes(at.Lineage.Genesis().Policy), r.checkHospitals(before), r.checkSites(before.placement(at.Charter)), r.checkQuorums(at.Charter)} {
 		if refusal.Refused() {
 			return errors.New(refusal.String())
 		}
@@ -71,9 +71,10 @@ func (r *Membership) leaverThatCountsOn(newcomer ledger.Key, at Place) *Member {
 }
 
 // giveBack takes a newcomer's roles, for a leaver unless that is nil. From protocol version 8 it goes on to the unseated newcomers
-// that counted on the change, since their hospital would otherwise have a majority. It returns all that lose their roles, in order.
+// that counted on the change, since their hospital or their site would otherwise have a majority. It returns all that lose their roles, in order.
 func (r *Membership) giveBack(newcomer, leaver *Member, at Place) (undone []*Member) {
 	before := []string{r.dominant(IsAcceptor), r.dominant(IsMatchmaker)}
+	placed := r.placement(at.Charter)
 	for newcomer != nil {
 		if leaver != nil {
 			r.handOver(newcomer, leaver, Withdrawing, at.Height)
@@ -83,13 +84,15 @@ func (r *Membership) giveBack(newcomer, leaver *Member, at Place) (undone []*Mem
 		undone = append(undone, newcomer)
 		newcomer = nil
 		for i, role := range roles {
-			hospital := r.dominant(role)
-			surplus := r.Keys(func(m *Member) bool { return role(m) && m.Enrolment.Hospital == hospital && m.Unseated(at.Charter) })
-			if r.Protocol >= ledger.Protocol8 && hospital != before[i] && len(r.Keys(role)) > 1 {
-				if j := slices.IndexFunc(surplus, func(key ledger.Key) bool { return r.Member(key).Changed < at.Height }); j >= 0 {
-					newcomer = r.Member(surplus[j])
-					leaver = r.leaverOf(newcomer, at.Charter)
-				}
+			hospital, site := r.dominant(role), r.gainingSite(i, placed)
+			gains := r.Protocol >= ledger.Protocol8 && hospital != before[i] && len(r.Keys(role)) > 1
+			surplus := r.Keys(func(m *Member) bool {
+				crowds := gains && m.Enrolment.Hospital == hospital || site != "" && m.Location() == site
+				return role(m) && crowds && m.Unseated(at.Charter) && m.Changed < at.Height
+			})
+			if len(surplus) > 0 {
+				newcomer = r.Member(surplus[0])
+				leaver = r.leaverOf(newcomer, at.Charter)
 			}
 		}
 	}

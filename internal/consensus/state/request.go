@@ -55,7 +55,7 @@ func (r *Membership) decide(change *Change, at Place) error {
 	trial.Members = slices.Clone(r.Members)
 	action.Refusal = trial.obey(order, request, at)
 	if !action.Refusal.Refused() {
-		action.Refusal = trial.checkHospitals(r)
+		action.Refusal = cmp.Or(trial.checkHospitals(r), trial.checkSites(r.placement(at.Charter)))
 	}
 	if !action.Refusal.Refused() {
 		*r = trial
