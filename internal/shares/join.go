@@ -29,7 +29,8 @@ func Join(holds string, paths []string) ([]byte, Label, error) {
 		}
 	}
 	some, strays := ofOneSplit(sound)
-	if faults = append(faults, strays...); len(faults) > 0 {
+	faults = append(faults, strays...)
+	if len(faults) > 0 {
 		return nil, Label{}, errors.Join(faults...)
 	}
 	if first := some[0]; len(some) < first.Need {
@@ -53,7 +54,8 @@ func ofOneSplit(all []held) (some []Share, strays []error) {
 	var usual held
 	count := map[string]int{}
 	for _, h := range all {
-		if count[h.Fingerprint]++; count[h.Fingerprint] > count[usual.Fingerprint] {
+		count[h.Fingerprint]++
+		if count[h.Fingerprint] > count[usual.Fingerprint] {
 			usual = h
 		}
 	}
