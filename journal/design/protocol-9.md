@@ -21,6 +21,7 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | Late records of access | version 2 of a batch. See [the records](../bugs/scopes/bug-records-were-dropped-for-room.md) |
 | Countersigned sets of patients | `Membership.SwitchedAt`, and the signed kind 25, which no block holds. See [the design](countersigned-sets.md) |
 | The lift | a block of a log below 8 may name 8. See [the floor](the-floor.md) |
+| [Sites](drains.md#sites) | no field: a rule on each member's node info, and one more refusal |
 | Forgetting | the change `Forget`, and two numbers at the end of the state. See [the journal](../bugs/recovery/bug-lost-outline-stops-a-restore.md#going-on-past-the-hole) |
 
 A disowned era and a revocation's note needed no field: the first is a later era, and the second an admin request that no block can hold.
@@ -52,5 +53,5 @@ No field is added before its rule, since an unused field would have to be kept f
 
 | For | Where |
 |---|---|
-| Sites, drains, shared limits, `outlines off`, the removal of a hospital | the membership, by asks of two hospitals |
+| Shared limits, `outlines off`, the removal of a hospital | the membership, by asks of two hospitals |
 | The archive's public key, and log keys | the membership, and a deed |
