@@ -16,7 +16,7 @@ func consortiumCommand() *cobra.Command {
 	dir := new(string)
 	cmd := cli.Group("consortium", "Hold the root key: enrol nodes and clients, and begin the log",
 		foundCommand(dir), inviteCommand(dir), enrolCommand(dir), listCommand(dir), hostsCommand(dir),
-		genesisCommand(dir), anchorCommand(dir), signRecoveryCommand(dir))
+		genesisCommand(dir), anchorCommand(dir), signRecoveryCommand(dir), splitCommand(dir))
 	for _, child := range cmd.Commands() {
 		child.Flags().StringVar(dir, "dir", "", "the consortium's folder")
 		cli.Require(child, "dir")
@@ -26,23 +26,29 @@ func consortiumCommand() *cobra.Command {
 
 func foundCommand(dir *string) *cobra.Command {
 	var name string
+	var founding setup.Founding
 	cmd := &cobra.Command{
 		Use:   "found --dir DIR --name NAME",
-		Short: "Make a consortium's root key and recovery key",
+		Short: "Make a consortium's root key, and the shares of its recovery key",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			c, err := setup.Found(*dir, name)
+			c, err := founding.Found(*dir, name)
 			if err != nil {
 				return setupError(err)
 			}
+			dealt, err := readDealt(filepath.Join(*dir, setup.SharesDir))
+			if err != nil {
+				return err
+			}
 			key := c.RootKey()
-			return cli.Print(cmd, map[string]any{"root": key},
-				"Founded %s, with root key %x.\nBack %s up and keep it off the nodes: whoever holds it can enrol anyone.\n"+
-					"Move %s offline, to two safe places: it alone can begin a new era, and cannot be replaced.\n"+
-					"Next, describe the nodes and clients in a file, and run `kestrel consortium invite`.", name, key[:], *dir, filepath.Join(*dir, setup.RecoveryKeyFile))
+			return cli.Print(cmd, map[string]any{"root": key, "shares": dealt},
+				"Founded %s, with root key %x.\n%s\nOnly the recovery key can begin a new era, and it cannot be replaced.\n"+
+					"Then back %s up, and keep it off the nodes: whoever holds the root key can enrol anyone.\n"+
+					"Next, describe the nodes and clients in a file, and run `kestrel consortium invite`.", name, key[:], handOut(dealt), *dir)
 		},
 	}
 	cmd.Flags().StringVar(&name, "name", "", "the consortium's name")
+	custodyFlags(cmd, &founding.Custody)
 	cli.Require(cmd, "name")
 	return cmd
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -84,9 +83,7 @@ func invite(cmd *cobra.Command, dir, listen, path string, names []string) error 
 }
 
 func warnOfRecoveryKey(cmd *cobra.Command, dir string) {
-	path := filepath.Join(dir, setup.RecoveryKeyFile)
-	_, err := os.Stat(path)
-	if err == nil {
+	for _, path := range setup.KeysLeftIn(dir) {
 		cli.Progress(cmd, "warning: %s is still on this machine: move it offline", path)
 	}
 }

@@ -17,6 +17,7 @@ func rootCommand() *cobra.Command {
 		demoCommand(), devCommand(), benchCommand(),
 		// Setting up.
 		consortiumCommand(), joinCommand(),
+		cli.Group("share", "Keep a share of a key", checkShareCommand()),
 		cli.Group("node", "Set up and run a node", nodeInitCommand(), nodeRunCommand(), drawSeatCommand(), applyRecoveryCommand()),
 		cli.Group("profile", "Set up a client", profileInitCommand()),
 		// Using the log.

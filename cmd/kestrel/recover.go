@@ -29,7 +29,7 @@ func signRecoveryCommand(dir *string) *cobra.Command {
 	var proof, profile string
 	var losses *lossFlags
 	cmd := &cobra.Command{
-		Use:   "recover --dir DIR --key FILE [--keep DATA,...] [--archive URL]... [--evidence SOURCE,...] --nodes NAME=SEAT,...",
+		Use:   "recover --dir DIR --shares FILE,... [--keep DATA,...] [--archive URL]... [--evidence SOURCE,...] --nodes NAME=SEAT,...",
 		Short: "The last resort: sign that the log goes on in a new era, from what is left of it",
 		Long: `Sign that the log goes on from the last block that survives whole in some nodes'
 data folders and the archive, with the named nodes as its acceptors and
@@ -66,7 +66,7 @@ See "The last resort" in docs/operate/runbook.md.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&r.KeyFile, "key", "", "the recovery key's `FILE` (default: where found left it)")
+	keySourceFlags(cmd, &r.KeySource)
 	flags.StringSliceVar(&r.Folders, "keep", nil, "the `DATA` folders, or copies, of stopped nodes on the branch to keep")
 	flags.StringArrayVar(&r.Stores, "archive", nil, "the `URL` of a store that holds that branch; repeat it for each, so that what one lacks comes from another")
 	flags.StringSliceVar(&r.Nodes, "nodes", nil, "the next acceptors and matchmakers, each as the `NAME=SEAT` from kestrel node draw-seat; a dry run needs only names")

@@ -18,7 +18,7 @@ import (
 
 const (
 	rootKeyFile = "root-key.pem"
-	// RecoveryKeyFile is where the recovery key is made. It is to be moved offline.
+	// RecoveryKeyFile holds a recovery key that is not split, as a trial's is not.
 	RecoveryKeyFile    = "recovery-key.pem"
 	recoveryPublicFile = "recovery-public.json"
 	issuedDir          = "issued"
@@ -30,38 +30,6 @@ type Consortium struct {
 	dir       string
 	authority *enrol.Authority
 	cache     issuedCache
-}
-
-// Found makes a consortium's root key and recovery key.
-func Found(dir, name string) (*Consortium, error) {
-	if name == "" {
-		return nil, inputf("a consortium needs a name")
-	}
-	lock, err := lockFolder(dir)
-	if err != nil {
-		return nil, err
-	}
-	defer lock.Close()
-	for _, name := range []string{rootKeyFile, RecoveryKeyFile, recoveryPublicFile, rootFile} { // either private key may be kept elsewhere
-		if err := refuseToOverwrite(filepath.Join(dir, name)); err != nil {
-			return nil, err
-		}
-	}
-	authority, err := enrol.NewAuthority(name, enrol.NewKey())
-	if err != nil {
-		return nil, err
-	}
-	recoveryKey := enrol.NewKey()
-	err = writeFiles(dir,
-		file{RecoveryKeyFile, enrol.EncodeKey(recoveryKey), secret},
-		jsonFile(recoveryPublicFile, ledger.KeyOf(recoveryKey)),
-		file{rootFile, enrol.EncodeCertificate(authority.Root), public},
-		file{scopedFile, []byte(scopedText), public},
-		file{rootKeyFile, enrol.EncodeKey(authority.PrivateKey), secret})
-	if err != nil {
-		return nil, err
-	}
-	return &Consortium{dir: dir, authority: authority}, nil
 }
 
 // Open reads a consortium's folder.

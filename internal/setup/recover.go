@@ -27,7 +27,8 @@ const recoveryFile = "recovery-%d"
 
 // A Restoration is a request for a new era.
 type Restoration struct {
-	KeyFile  string            // of the recovery key; empty means where Found left it
+	KeySource // of the recovery key
+
 	Folders  []string          // of stopped nodes on the branch to keep
 	Stores   []string          // the URLs of the archive's
 	Evidence recovery.Evidence // from receipts, clients' kept folders and the like
@@ -105,12 +106,17 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	case c.authority.PrivateKey == nil && !r.NewRoot:
 		return nil, inputf("%s cannot be read: restore it, or ask for a new root key", filepath.Join(c.dir, rootKeyFile))
 	}
+	var key ed25519.PrivateKey
 	if !r.DryRun {
 		lock, err := lockFolder(c.dir) // or two runs could each take the next era's number
 		if err != nil {
 			return nil, err
 		}
 		defer lock.Close()
+		key, err = c.openRecoveryKey(r.KeySource, genesis.Recovery) // before a search that may take hours
+		if err != nil {
+			return nil, err
+		}
 	}
 	eras, err := c.signedEras(genesis)
 	if err != nil {
@@ -198,7 +204,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		restored.removeSaved()
 		return nil, fmt.Errorf("nothing is signed, since the entries that would be given up could not be saved: %w", err)
 	}
-	if restored.Plan, err = c.signEra(genesis, eras, draft, ancestors, r, revokedAgain(restored.Revoked)); err != nil {
+	if restored.Plan, err = c.signEra(key, genesis, eras, draft, ancestors, r, revokedAgain(restored.Revoked)); err != nil {
 		if restored.Plan == nil {
 			restored.removeSaved()
 		}
@@ -277,13 +283,7 @@ func (c *Consortium) probe(ctx context.Context, r Restoration, members []state.M
 }
 
 // signEra signs the draft and writes it down, with any new root key.
-func (c *Consortium) signEra(genesis *ledger.Genesis, eras signedEras, draft *recovery.Draft, ancestors []ledger.Hash, r Restoration, revoked []ledger.Key) (*recovery.Plan, error) {
-	key, err := enrol.ReadKey(cmp.Or(r.KeyFile, filepath.Join(c.dir, RecoveryKeyFile)))
-	if err != nil {
-		return nil, inputf("the recovery key: %w", err)
-	} else if ledger.KeyOf(key) != genesis.Recovery {
-		return nil, inputf("that is not the recovery key that genesis names")
-	}
+func (c *Consortium) signEra(key ed25519.PrivateKey, genesis *ledger.Genesis, eras signedEras, draft *recovery.Draft, ancestors []ledger.Hash, r Restoration, revoked []ledger.Key) (*recovery.Plan, error) {
 	root := c.authority.PrivateKey
 	if r.NewRoot {
 		root = enrol.NewKey()

@@ -1,0 +1,71 @@
+package setup
+
+import (
+	"path/filepath"
+
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/ledger"
+)
+
+// A Founding says how a new consortium keeps its keys.
+type Founding struct {
+	Custody
+	// WholeRecoveryKey leaves the recovery key in RecoveryKeyFile. That suits only a trial, whose every key is on one machine.
+	WholeRecoveryKey bool
+}
+
+// Found makes the consortium of a trial.
+func Found(dir, name string) (*Consortium, error) {
+	return Founding{WholeRecoveryKey: true}.Found(dir, name)
+}
+
+// Found makes a consortium's root key, and the shares of its recovery key.
+func (f Founding) Found(dir, name string) (*Consortium, error) {
+	if name == "" {
+		return nil, inputf("a consortium needs a name")
+	}
+	authority, err := enrol.NewAuthority(name, enrol.NewKey())
+	if err != nil {
+		return nil, err
+	}
+	recoveryKey := enrol.NewKey()
+	files := []file{
+		jsonFile(recoveryPublicFile, ledger.KeyOf(recoveryKey)),
+		{rootFile, enrol.EncodeCertificate(authority.Root), public},
+		{scopedFile, []byte(scopedText), public},
+		{rootKeyFile, enrol.EncodeKey(authority.PrivateKey), secret},
+	}
+	var dealt []file
+	if f.WholeRecoveryKey {
+		files = append([]file{{RecoveryKeyFile, enrol.EncodeKey(recoveryKey), secret}}, files...)
+	} else {
+		dealt, err = f.dealRecoveryKey(name, recoveryKey)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := writeNewConsortium(dir, dealt, files); err != nil {
+		return nil, err
+	}
+	return &Consortium{dir: dir, authority: authority}, nil
+}
+
+// writeNewConsortium writes the shares first, so that no folder can be used whose recovery key was not saved.
+func writeNewConsortium(dir string, dealt, files []file) error {
+	lock, err := lockFolder(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	for _, name := range []string{rootKeyFile, RecoveryKeyFile, recoveryPublicFile, rootFile, SharesDir} { // any private key may be kept elsewhere
+		if err := refuseToOverwrite(filepath.Join(dir, name)); err != nil {
+			return err
+		}
+	}
+	if len(dealt) > 0 {
+		if err := writeFiles(filepath.Join(dir, SharesDir), dealt...); err != nil {
+			return err
+		}
+	}
+	return writeFiles(dir, files...)
+}
