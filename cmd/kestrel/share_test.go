@@ -54,7 +54,7 @@ func TestALogThatSplitsItsKeyIsRecoveredWithoutTwoOfTheShares(t *testing.T) {
 	d.consortium("split", "--key", whole, "--custodians", "a,b,c,d,e", "--out", dir).exits(cli.ExitDone)
 	check(t, os.Remove(whole))
 	run("consortium found --dir DIR/other --name Other").exits(cli.ExitDone)
-	run("share check DIR/a.recovery.share --genesis "+d.GenesisPath()).exits(cli.ExitDone)
+	run("share check DIR/a.recovery.share --genesis " + d.GenesisPath()).exits(cli.ExitDone)
 	run("share check DIR/other/shares/custodian-1.recovery.share --genesis "+d.GenesisPath()).exits(cli.ExitFailed, `"Other"`)
 
 	d.strike("n2")

@@ -36,6 +36,9 @@ const (
 	maxSecretBytes = 4096
 )
 
+// field is used only for its scalars, and no point is made or shown.
+var field = group.Ristretto255 //nolint:staticcheck // it is deprecated for its discrete logarithms, on which Shamir's scheme does not rest
+
 // A custodian's name becomes part of a file's name.
 var custodianName = regexp.MustCompile(`^[\pL\pN][\pL\pN._-]{0,49}$`)
 
@@ -102,7 +105,7 @@ func Split(secret []byte, label Label, custodians []string, need int) ([]Share, 
 	if len(secret) > maxSecretBytes {
 		return nil, fmt.Errorf("a secret may have %d bytes, not %d", maxSecretBytes, len(secret))
 	}
-	scalar := group.Ristretto255.RandomScalar(rand.Reader)
+	scalar := field.RandomScalar(rand.Reader)
 	box, err := boxOf(scalar, label)
 	if err != nil {
 		return nil, err
@@ -159,7 +162,7 @@ var errDamaged = errors.New("the share is damaged")
 func open(some []Share) ([]byte, error) {
 	points := make([]secretsharing.Share, len(some))
 	for i, s := range some {
-		points[i] = secretsharing.Share{ID: group.Ristretto255.NewScalar().SetUint64(uint64(s.Number)), Value: group.Ristretto255.NewScalar()}
+		points[i] = secretsharing.Share{ID: field.NewScalar().SetUint64(uint64(s.Number)), Value: field.NewScalar()}
 		if err := points[i].Value.UnmarshalBinary(s.Value); err != nil {
 			return nil, err
 		}
