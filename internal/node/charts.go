@@ -22,7 +22,7 @@ const chartsPerDisk = 2
 func (n *node) newKeeper() *scope.Keeper {
 	config := scope.KeeperConfig{
 		FS: vfs.Default, Dir: filepath.Join(n.config.DataDir, chartstore.Folder), Lineage: n.lineage, Chain: n.replicator.History, Bulk: &n.copying,
-		Wanted: n.wantsCharts(), Arrived: n.bodiesArrived, Prove: n.proveFromLog, ReadsBack: n.index.WantsDigestsOf, Excess: n.chartsExcess(),
+		Wanted: n.wantsCharts(), Arrived: n.bodiesArrived, Prove: n.proveFromLog, ReadsBack: n.index.WantsDigestsOf, Excess: n.chartsExcess(), Roomy: n.chartsRoomy(),
 		Sources: func() (sources []scope.ChartSource) {
 			for _, sibling := range n.siblings() {
 				sources = append(sources, sibling)
@@ -86,6 +86,13 @@ func (n *node) chartsExcess() func(bytes int64) int64 {
 		}
 		return excess
 	}
+}
+
+// chartsRoomy lets the charts grow backwards up to seven eighths of their part of the disk.
+func (n *node) chartsRoomy() func(bytes int64) bool {
+	folder := n.dataFolder()
+	_, size := folder.FS.Space(folder.Dir)
+	return func(bytes int64) bool { return n.gauge.Roomy() && (size == 0 || bytes < size/chartsPerDisk/8*7) }
 }
 
 // keptReceipt is [index.Config.Kept].

@@ -59,6 +59,8 @@ type KeeperConfig struct {
 	Sources   func() []ChartSource
 	// Excess returns how many bytes should go, of a store that takes so many. Nothing is added while it would be positive for an empty store.
 	Excess func(bytes int64) int64
+	// Roomy reports whether a store of so many bytes may grow backwards. That ends well before Excess begins, so no block is fetched only to be shed.
+	Roomy func(bytes int64) bool
 }
 
 // A Keeper keeps, in a [chartstore.Store], the entries that its node's hospital is owed, for the scope's period and whatever the

@@ -1,6 +1,7 @@
 package scope
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -207,11 +208,15 @@ func (f *stocker) sweep(ctx context.Context) {
 	}
 }
 
-// holes returns the blocks that are left to the sweep.
+// holes returns the blocks that are left to the sweep. Those below the lowest that is kept wait for room.
 func (f *stocker) holes() disk.Ranges {
 	c := f.store.Coverage()
+	low := max(c.Floor, 1)
+	if !f.Roomy(f.Use().Bytes) {
+		low = max(low, cmp.Or(f.store.First(), &c.Tip).Height)
+	}
 	gaps, _ := f.Chain.GivenUp()
-	return c.Whole.Union(gaps).Holes(disk.Range{Low: max(c.Floor, 1), High: min(max(ledger.Height(f.next.Load()), 1)-1, c.Tip.Height)})
+	return c.Whole.Union(gaps).Holes(disk.Range{Low: low, High: min(max(ledger.Height(f.next.Load()), 1)-1, c.Tip.Height)})
 }
 
 // fillFromDisk takes one step, and reports whether it has added anything. So do copyAny and readBack.
@@ -231,7 +236,14 @@ func (f *stocker) readBack(ctx context.Context, holes disk.Ranges) bool {
 	if above == nil {
 		above = &f.store.Coverage().Tip
 	}
-	return f.ReadsBack(above.First) && f.fill(ctx, hole.Top(sweepBlocks)) == nil
+	if !f.ReadsBack(above.First) {
+		shed := holes.Within(f.store.Coverage().Shed)
+		if len(shed) == 0 {
+			return false
+		}
+		hole = shed[len(shed)-1]
+	}
+	return f.fill(ctx, hole.Top(sweepBlocks)) == nil
 }
 
 // tend drops the entries that have had their time or that the disk has no room for, and bounds what a power loss undoes.
@@ -239,11 +251,10 @@ func (f *stocker) tend(ctx context.Context) {
 	flushedAt := time.Now()
 	for await.Sleep(ctx, await.Aligned(pace.SlowestRetry)) {
 		_, floor := f.Chain.GivenUp()
-		floor = max(floor, f.expiredBelow())
+		_ = f.store.DropBelow(max(floor, f.expiredBelow())) // a failure ends the store
 		if excess := f.Excess(f.store.Bytes()); excess > 0 {
-			floor = max(floor, f.store.FloorToFree(excess))
+			_ = f.store.Shed(f.store.FloorToFree(excess))
 		}
-		_ = f.store.DropBelow(floor) // a failure ends the store
 		use := KeeperUse{Bytes: f.store.Bytes(), Backlog: f.store.Backlog()}
 		if whole := f.store.Coverage().Whole; len(whole) > 0 {
 			use.Whole = whole[len(whole)-1]

@@ -110,10 +110,12 @@ func (l *signedLog) head() (*ledger.Header, <-chan struct{}) {
 // A keeping is a node of the hospital north.
 type keeping struct {
 	*Keeper
-	t      *testing.T
-	log    *signedLog
-	excess atomic.Int64
-	stop   func()
+	t       *testing.T
+	log     *signedLog
+	excess  atomic.Int64
+	cramped atomic.Bool
+	offDisk atomic.Bool // the node has no block on its disk
+	stop    func()
 }
 
 func (l *signedLog) keeper(t *testing.T, files pebblevfs.FS, sources ...ChartSource) *keeping {
@@ -135,9 +137,13 @@ func (l *signedLog) keeper(t *testing.T, files pebblevfs.FS, sources ...ChartSou
 		FS: files, Dir: "charts", Lineage: l.log.Lineage, Chain: l,
 		Wanted: func(context.Context) bool { return true }, ReadsBack: func(ledger.Position) bool { return false },
 		Sources: func() []ChartSource { return sources }, Excess: func(int64) int64 { return k.excess.Load() },
+		Roomy: func(int64) bool { return k.excess.Load() == 0 && !k.cramped.Load() },
 		Arrived: func() (disk.Ranges, ledger.Height) {
 			l.mu.Lock()
 			defer l.mu.Unlock()
+			if k.offDisk.Load() {
+				return nil, l.log.Head().Height
+			}
 			return disk.Ranges{{Low: max(l.droppedBelow, 1), High: l.log.Head().Height}}, l.log.Head().Height
 		},
 		Prove: func(_ context.Context, b *ledger.Block, positions []ledger.Position) ([]pack.Proved, error) {

@@ -7,7 +7,7 @@ Someone who wrote none of it read [the store of charts](../design/charts-on-the-
 | What | How it was shown | Outcome |
 |---|---|---|
 | A scoped key got a stranger's positions after a link was undone. It named its own patient, as of a mark at which the link stood, and the node tested only the named key. There was no refusal, no charge and no record out of scope | `TestAnUndoneLinkGivesAScopedKeyNoPositionsOfAStranger` | mended: the hospital must treat every key of the chart |
-| Charts that went for want of room never come back, since the store's floor does not fall. Another program that fills the disk for a moment can so cost a node all its charts | `TestKnownBugChartsThatMadeRoomNeverComeBack` | open. A floor that simply fell would have a node at its limit of half the disk copy and drop for ever |
+| Charts that went for want of room never come back, since the store's floor does not fall. Another program that fills the disk for a moment can so cost a node all its charts | `TestChartsThatMadeRoomComeBackOnceThereIsPlenty` | fixed. A floor that simply fell would have a node at its limit of half the disk copy and drop for ever, so the store grows backwards only while it is well short of both limits |
 | A scoped key gets the positions of its own patient's entries from before its care, with no user, and the record is of a lookup in scope | the first of those tests | now stated. Outlines tell as much |
 | A scoped hospital's resend could be answered from the charts in the test of one store away, which then needed no second store | reading | `TestAScopedHospitalsResendGetsAAWhileOneOfTwoStoresIsAway` now deletes them |
 

@@ -59,6 +59,19 @@ The last two changes were not timed apart, and the last run had the cores to its
 On the append path, at 12,000 entries a second of which a sixtieth were the replica's hospital's, the replica took 17.4, 19.3 and 20.4 µs for each entry of the log, against 17.3, 17.5 and 20.4 before.
 Beside the acceptors' time in the same runs that is about a tenth more, or 0.2 cores at the peak by arithmetic. It was not run at the peak, nor with many patients in common.
 
+## Writing each record once
+
+[On machines](roots-and-witness-on-machines.md#what-it-costs) the store took a hospital's node from 0.64 to 1.04 cores. The coverage had one fixed key, which was in every flush, so each file overlapped the one before.
+It now lies just behind the highest block, and the last record of the store is the one that counts. A new tip alone is not written.
+
+| `BenchmarkFollowingTheLog`, a million entries of 1 KB, three runs each in turn | Bytes written again, for each | Processor for an entry |
+|---|--:|--:|
+| a fixed key | 2.2, 2.3, 2.3 | 25.2, 25.6, 25.6 µs |
+| behind the highest block, with files moved out of level 0 one at a time | 0 | 15.4, 14.2, 15.0 µs |
+
+With no overlap a quiet store would keep a file for each flush, which is three million a year. So a small flush is followed by the same coverage again, and Pebble joins those files.
+A file of its own for the coverage was not built: a cut and its new tip must be saved together.
+
 ## What is left
 
 - Beyond the index's retention, finding positions still reads the stores, at both nodes: two ranged reads for each stretch with a visit.

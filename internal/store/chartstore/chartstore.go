@@ -9,16 +9,16 @@
 //	kind 1, at position 0:              a commit that begins with the block
 //	kind 2, at a pack's first position: the pack's placement
 //	kind 3, at an entry's position:     the entry's offset from that, its index in the pack, its path, and the entry
+//	kind 4, at the highest position:    the coverage, as of when this was the highest block; only the last record of the store counts
 //
+// A coverage at one fixed key would be in every flush. Each file would then overlap the one before, and be written again.
 // Blocks with no chosen entry have their headers here too. Those link the rest to the log once nodes have dropped their evidence.
 package chartstore
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -49,14 +49,12 @@ const (
 	closeTimeout    = 2 * time.Second // for the last flush
 )
 
-// coverageKey sorts after every record, so that a file of new records overlaps no file of old ones.
-var coverageKey = []byte{0xff}
-
 // A Coverage says which chain the store is of, and how far it has been filled. It is written together with the records.
 type Coverage struct {
 	Log   ledger.Hash
 	Tip   ledger.Header // every block in the store is this one, or an ancestor of it
 	Floor ledger.Height // no lower block is kept
+	Shed  disk.Range    // blocks that have gone for want of room, and are worth reading again from anywhere
 	Whole disk.Ranges   // the blocks that need no more filling; no answer rests on this
 }
 
@@ -64,6 +62,8 @@ func (v *Coverage) Code(c *ledger.Codec) {
 	v.Log.Code(c)
 	v.Tip.Code(c)
 	ledger.Uint64(c, &v.Floor)
+	ledger.Uint64(c, &v.Shed.Low)
+	ledger.Uint64(c, &v.Shed.High)
 	v.Whole.Code(c)
 }
 
@@ -77,6 +77,7 @@ type Block struct {
 type Store struct {
 	db        *derived.DB
 	writing   sync.Mutex
+	top       ledger.Height // of the saved coverage; no record is higher. Guarded by writing.
 	coverage  atomic.Pointer[Coverage]
 	unflushed atomic.Int64 // bytes put since the last call of Flush
 }
@@ -85,24 +86,28 @@ type Store struct {
 func Open(fs vfs.FS, dir string) (*Store, error) {
 	options := &pebble.Options{
 		CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: unflushedTables, MaxOpenFiles: maxOpenFiles,
-		L0CompactionThreshold: 4, L0StopWritesThreshold: 24,
+		L0CompactionThreshold: 1, L0StopWritesThreshold: 24, // a file that leaves level 0 alone is moved, not written again
 	}
 	options.TargetFileSizes[0] = fileBytes
+	options.Experimental.MultiLevelCompactionHeuristic = pebble.NoMultiLevel{}
 	options.Levels[0].BlockSize = blockBytes
 	db, err := derived.Open(fs, dir, options)
 	if err != nil {
 		return nil, err
 	}
-	c := new(Coverage)
-	value, closer, err := db.Get(coverageKey)
-	if err == nil {
-		err = cmp.Or(ledger.Unmarshal(bytes.Clone(value), c), closer.Close())
-	}
-	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+	s, c := &Store{db: db}, new(Coverage)
+	if !s.read(func(r *reader) (err error) {
+		s.top, err = r.lastCoverage(c)
+		return err
+	}) {
 		_ = db.Close()
-		return nil, err
+		return nil, s.cause(nil)
 	}
-	s := &Store{db: db}
+	lowest := Top
+	if first := s.First(); first != nil {
+		lowest = first.Height
+	}
+	c.Whole = c.Whole.Without(disk.Range{High: max(lowest, 1) - 1}) // files may have gone before the coverage that says so was flushed
 	s.coverage.Store(c)
 	return s, nil
 }
@@ -122,12 +127,17 @@ func (s *Store) Close() {
 
 // Flush starts to make every write so far durable. The channel is closed once they are, and is nil if the store has failed.
 func (s *Store) Flush() <-chan struct{} {
-	if s.db.Failed.Err() != nil {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.save(s.Coverage(), s.db.NewBatch()) != nil {
 		return nil
 	}
-	s.unflushed.Store(0)
+	small := s.unflushed.Load() < memTableBytes
 	flushed, err := s.db.AsyncFlush()
-	_ = s.check(err) // the channel is then nil
+	if s.check(err) == nil && small { // the next file then overlaps this one, so a quiet store's files are joined
+		_ = s.save(s.Coverage(), s.db.NewBatch()) // a failure ends the store
+	}
+	s.unflushed.Store(0)
 	return flushed
 }
 
@@ -148,55 +158,61 @@ func (s *Store) Bytes() int64 { return int64(s.db.Metrics().DiskSpaceUsage()) } 
 // Backlog returns at most how many bytes are on their way to the disk. It is cheap.
 func (s *Store) Backlog() int64 { return min(s.unflushed.Load(), unflushedTables*memTableBytes) }
 
-// write makes one batch, with the change to the coverage that goes with it.
-func (s *Store) write(change func(*Coverage, *pebble.Batch) error) error {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	if err := s.check(nil); err != nil {
-		return err
-	}
-	batch := s.db.NewBatch()
-	defer batch.Close()
+// edit returns a copy of the coverage, to be changed and saved. The caller holds the lock for writing.
+func (s *Store) edit() *Coverage {
 	c := *s.Coverage()
 	c.Whole = slices.Clone(c.Whole)
-	err := change(&c, batch)
-	c.Whole = c.Whole.Without(disk.Range{Low: 0, High: max(c.Floor, 1) - 1})
-	if err = cmp.Or(err, batch.Set(coverageKey, ledger.Marshal(&c), nil)); err == nil {
-		s.unflushed.Add(int64(batch.Len()))
-		err = batch.Commit(pebble.NoSync)
+	return &c
+}
+
+// save commits and closes a batch, with the coverage that goes with it. The caller holds the lock for writing.
+func (s *Store) save(c *Coverage, batch *pebble.Batch) error {
+	defer batch.Close()
+	if err := s.check(batch.Set(keyOf(s.top, math.MaxUint64, coverageRecord), ledger.Marshal(c), nil)); err != nil {
+		return err
 	}
+	s.unflushed.Add(int64(batch.Len()))
+	err := batch.Commit(pebble.NoSync)
 	if err == nil {
-		s.coverage.Store(&c)
+		s.coverage.Store(c)
 	}
 	return s.check(err)
 }
 
 // Put adds blocks that the tip descends from, and notes that some heights are whole. An entry may be put twice.
 func (s *Store) Put(blocks []Block, whole disk.Range) error {
-	return s.write(func(c *Coverage, batch *pebble.Batch) error {
-		w := recordWriter{batch: batch}
-		for i := range blocks {
-			if blocks[i].Header.Height >= c.Floor {
-				w.addBlock(&blocks[i])
-			}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	c, w := s.edit(), recordWriter{batch: s.db.NewBatch()}
+	for i := range blocks {
+		if height := blocks[i].Header.Height; height >= c.Floor {
+			w.addBlock(&blocks[i])
+			s.top = max(s.top, height)
 		}
-		c.Whole = c.Whole.With(whole)
-		return w.err
-	})
+	}
+	c.Whole = c.Whole.With(whole).Without(disk.Range{High: max(c.Floor, 1) - 1})
+	_ = s.check(w.err) // save then refuses
+	return s.save(c, w.batch)
 }
 
 // Attach names a new tip, which must descend from every block up to the kept height. The blocks above that height are dropped.
 func (s *Store) Attach(log ledger.Hash, tip *ledger.Header, kept ledger.Height) error {
-	return s.write(func(c *Coverage, batch *pebble.Batch) error {
-		cuts := kept < c.Tip.Height
-		c.Log, c.Tip = log, *tip
-		if !cuts {
-			return nil
-		}
-		c.Floor = min(c.Floor, tip.Height+1)
-		c.Whole = c.Whole.Without(disk.Range{Low: kept + 1, High: Top})
-		return batch.DeleteRange(keyOf(kept+1, 0, headerRecord), coverageKey, nil)
-	})
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	c := s.edit()
+	cuts := kept < c.Tip.Height
+	c.Log, c.Tip = log, *tip
+	if !cuts { // the saved tip still descends from every block, and the next batch saves this one
+		s.coverage.Store(c)
+		return s.check(nil)
+	}
+	c.Floor = min(c.Floor, tip.Height+1)
+	c.Whole = c.Whole.Without(disk.Range{Low: kept + 1, High: Top})
+	c.Shed.High = min(c.Shed.High, kept)
+	s.top = min(s.top, kept)
+	batch := s.db.NewBatch()
+	_ = s.check(batch.DeleteRange(keyOf(kept+1, 0, headerRecord), keyOf(Top, 0, headerRecord), nil)) // save then refuses
+	return s.save(c, batch)
 }
 
 // DropBelow raises the floor, and frees the files below it.
@@ -204,15 +220,36 @@ func (s *Store) DropBelow(floor ledger.Height) error {
 	if floor <= s.Coverage().Floor {
 		return nil
 	}
-	err := s.write(func(c *Coverage, _ *pebble.Batch) error {
-		c.Floor = max(c.Floor, floor)
-		return nil
+	return s.free(floor, func(c *Coverage) { c.Floor = max(c.Floor, floor) })
+}
+
+// Shed frees the files below a height. It leaves the floor, so those blocks may be put again.
+func (s *Store) Shed(below ledger.Height) error {
+	first := s.First()
+	if first == nil || first.Height >= below {
+		return s.cause(nil)
+	}
+	return s.free(below, func(c *Coverage) {
+		if c.Shed.High == 0 || first.Height < c.Shed.Low {
+			c.Shed.Low = first.Height
+		}
+		c.Shed.High = max(c.Shed.High, below-1)
 	})
-	if err != nil {
+}
+
+// free removes the blocks below a height, and saves a change to the coverage.
+func (s *Store) free(below ledger.Height, change func(*Coverage)) error {
+	defer s.Flush() // no file goes until what was written before it is on the disk
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	c := s.edit()
+	change(c)
+	c.Whole = c.Whole.Without(disk.Range{High: below - 1})
+	s.top = max(s.top, below)
+	if err := s.save(c, s.db.NewBatch()); err != nil {
 		return err
 	}
-	defer s.Flush() // no file goes until what was written before it is on the disk
-	return s.check(s.db.Excise(context.Background(), pebble.KeyRange{Start: keyOf(0, 0, headerRecord), End: keyOf(floor, 0, headerRecord)}))
+	return s.check(s.db.Excise(context.Background(), pebble.KeyRange{Start: keyOf(0, 0, headerRecord), End: keyOf(below, 0, headerRecord)}))
 }
 
 // FloorToFree returns the lowest floor that would free so many bytes, or else the height above the tip.
@@ -264,6 +301,7 @@ const (
 	commitRecord
 	placementRecord
 	entryRecord
+	coverageRecord
 )
 
 const keyBytes = 17

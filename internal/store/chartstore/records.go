@@ -68,7 +68,7 @@ func (s *Store) read(use func(*reader) error) bool {
 	if s.db.Failed.Err() != nil {
 		return false
 	}
-	records, err := s.db.NewIter(&pebble.IterOptions{UpperBound: coverageKey})
+	records, err := s.db.NewIter(nil)
 	if err == nil {
 		err = use(&reader{records: records})
 		err = cmp.Or(records.Close(), err)
@@ -89,6 +89,18 @@ func (r *reader) at() (ledger.Height, ledger.Position, recordKind) {
 	var key [keyBytes]byte
 	copy(key[:], r.records.Key())
 	return ledger.Height(binary.BigEndian.Uint64(key[:])), ledger.Position(binary.BigEndian.Uint64(key[8:])), recordKind(key[keyBytes-1])
+}
+
+// lastCoverage decodes the store's last record, if it has any, and returns that record's height.
+func (r *reader) lastCoverage(c *Coverage) (ledger.Height, error) {
+	if !r.records.Last() {
+		return 0, nil
+	}
+	height, _, kind := r.at()
+	if kind != coverageRecord {
+		return 0, errMalformed
+	}
+	return height, ledger.Unmarshal(bytes.Clone(r.records.Value()), c)
 }
 
 // receipt completes an entry's record.
@@ -146,11 +158,13 @@ func (s *Store) First() *ledger.Header { return s.headerFrom(0) }
 // headerFrom returns the lowest header at or above a height, or nil. Every block in the store begins with its header.
 func (s *Store) headerFrom(height ledger.Height) (header *ledger.Header) {
 	ok := s.read(func(r *reader) error {
-		if !r.records.SeekGE(keyOf(height, 0, headerRecord)) {
-			return nil
+		for found := r.records.SeekGE(keyOf(height, 0, headerRecord)); found; found = r.records.Next() {
+			if _, _, kind := r.at(); kind == headerRecord {
+				header = new(ledger.Header)
+				return ledger.Unmarshal(r.records.Value(), header)
+			}
 		}
-		header = new(ledger.Header)
-		return ledger.Unmarshal(r.records.Value(), header)
+		return nil
 	})
 	if !ok {
 		return nil

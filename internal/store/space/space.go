@@ -61,6 +61,7 @@ type Gauge struct {
 	// What may still be written before the next measurement.
 	forNew, forCommitted atomic.Int64
 	deficit              atomic.Int64
+	cramped              atomic.Bool
 	room                 atomic.Pointer[headroom.Room]
 
 	mu       sync.Mutex // orders measurements
@@ -95,6 +96,7 @@ func (g *Gauge) Measure(now time.Time) (spare int64) {
 	g.forNew.Store(available - reserve*3/4)
 	g.forCommitted.Store(free - reserve/2)
 	g.deficit.Store(max(0, 2*reserve-available))
+	g.cramped.Store(available+use.Cache < 3*reserve)
 	left := g.forecast.add(now, use.Held+use.Owed-use.Cache, available+use.Cache-reserve)
 	g.room.Store(&headroom.Room{Level: level, Left: left})
 	return available - 2*reserve
@@ -131,6 +133,9 @@ func (g *Gauge) Deficit() int64 {
 	}
 	return g.deficit.Load()
 }
+
+// Roomy reports whether the disk, less its cache, is a whole reserve away from Short. It is cheap.
+func (g *Gauge) Roomy() bool { return g == nil || !g.cramped.Load() }
 
 // TakeNew reports whether the body of a pack that no block lists yet may be stored, and if so counts it. It is cheap.
 func (g *Gauge) TakeNew(bytes int) bool {
