@@ -1,0 +1,85 @@
+// Package feed works out, in one pass over the log, which entries each hospital is owed, and has the acceptors sign the result.
+package feed
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/ledger"
+)
+
+// ErrNotHeld reports blocks whose lists this node does not have. Another full node may.
+var ErrNotHeld = errors.New("this node lacks the feeds' lists of those blocks")
+
+// A Source is what a full node knows of the feeds. It is safe for concurrent use, and nothing that it returns may be changed.
+// The first call of Newest or Next wakes the feeds, on every full node.
+type Source interface {
+	// Newest returns the newest witnessed tick, or nil, and a channel that is closed once there is another.
+	Newest() (*Tick, <-chan struct{})
+	// Next waits for a witnessed tick above a height. That is the last block of the epoch of after+1 if the epoch is over, and else the newest.
+	// So no step crosses the end of an epoch. It returns [ErrNotHeld] if the node lacks the list of block after+1.
+	Next(ctx context.Context, after ledger.Height) (*Tick, error)
+	// Owed returns what a hospital is owed of the blocks above after, up to through, which is at most a tick's height.
+	// That has its own entries too. Blocks that owe it nothing are left out.
+	Owed(hospital string, after, through ledger.Height) ([]Owed, error)
+}
+
+// Owed is what one hospital is owed of one block.
+type Owed struct {
+	Height    ledger.Height
+	Positions []ledger.Position // ascending
+}
+
+// A Tally is one hospital's.
+type Tally struct {
+	Hospital string
+	ledger.FeedTally
+}
+
+// Code codes the tally.
+func (t *Tally) Code(c *ledger.Codec) {
+	c.String(&t.Hospital)
+	t.FeedTally.Code(c)
+}
+
+// A Tick is a block whose root is signed, with every hospital's tally at that block.
+type Tick struct {
+	ledger.WitnessedFeed
+	Header ledger.Header
+
+	tallies []Tally // in order of name; none is zero
+	tree    ledger.FeedTree
+}
+
+// NewTick returns a tick with no signatures. It keeps the tallies, which are in order of name, and of which none is zero.
+// The root's header, height, era and tree are filled in.
+func NewTick(header *ledger.Header, root ledger.FeedRoot, tallies []Tally) *Tick {
+	root.Header, root.Height, root.Era = header.Hash(), header.Height, header.Round.Generation.Era()
+	leaves := make([]ledger.FeedLeaf, len(tallies))
+	for i, t := range tallies {
+		leaves[i] = t.Leaf(root.Header, t.Hospital)
+	}
+	tree := ledger.NewFeedTree(leaves)
+	root.Leaves, root.Tree = tree.Root()
+	return &Tick{ledger.WitnessedFeed{Root: root}, *header, tallies, tree}
+}
+
+// Tally returns the sum of what a hospital is owed, from the start of the tick's epoch.
+func (t *Tick) Tally(hospital string) ledger.FeedTally {
+	if i, ok := slices.BinarySearchFunc(t.tallies, hospital, byHospital); ok {
+		return t.tallies[i].FeedTally
+	}
+	return ledger.FeedTally{}
+}
+
+func byHospital(t Tally, name string) int { return strings.Compare(t.Hospital, name) }
+
+// Prove returns the proof that the root has the hospital's tally.
+func (t *Tick) Prove(hospital string) ledger.FeedProof { return t.tree.Prove(hospital) }
+
+// EpochEnd returns the last block of the epoch that a block is in.
+func EpochEnd(h ledger.Height) ledger.Height {
+	return ledger.Height(ledger.FeedEpochOf(h)+1) * ledger.FeedEpoch
+}
