@@ -65,7 +65,8 @@ func (l *Lineage) FeedSigners(h *Header, out func(Key) bool) (FeedSigners, error
 		if c.Recovery != nil || c.Base.Height == 0 || c.Base.Time+FeedLeaverMillis < h.Time {
 			break
 		}
-		if c = l.Charter(c.Base.Charter); c == nil {
+		c = l.Charter(c.Base.Charter)
+		if c == nil {
 			break
 		}
 		for _, node := range c.Acceptors.Nodes() {
@@ -125,7 +126,8 @@ func (l *Lineage) CheckFeed(h *Header, w *WitnessedFeed, out func(Key) bool) err
 		} else if err := w.Root.Verify(l.id, s.Node, s.Signature); err != nil {
 			return fmt.Errorf("the feed's root of block %d: %w", h.Height, err)
 		}
-		if signed = append(signed, s.Node); signers.Count(signed) >= signers.Needed {
+		signed = append(signed, s.Node)
+		if signers.Count(signed) >= signers.Needed {
 			return nil
 		}
 	}
