@@ -40,11 +40,14 @@ const (
 	VerbWaiveStore    Verb = "waive the store"             // NAME
 	VerbCopies        Verb = "set the number of copies to" // NUMBER
 	VerbLinker        Verb = "set the daily links of"      // HOSPITAL/SYSTEM NUMBER
+	VerbSeal          Verb = "seal the archive to"         // HEX HEX: an archive key, and the root key's signature
+	VerbRotate        Verb = "draw the log key"            // NUMBER
 )
 
 var verbs = []Verb{
 	VerbReplace, VerbCancel, VerbAdd, VerbRemove, VerbRevoke, VerbWaive, VerbUpgrade, VerbScope,
 	VerbAddStore, VerbDropStore, VerbWriteOffStore, VerbWaiveStore, VerbCopies, VerbLinker,
+	VerbSeal, VerbRotate,
 }
 
 func (v Verb) command(args ...string) Command {

@@ -156,6 +156,11 @@ const (
 	tooManyStores
 	onlyCopy
 	tooManyLinkers
+	unsignedKey
+	formerKey
+	tooManyKeys
+	notSealed
+	notNextKey
 )
 
 var sentences = map[reason]string{
@@ -194,6 +199,12 @@ var sentences = map[reason]string{
 	onlyCopy:      "some blocks are in no store but @: bring it back until they are copied, or write those blocks off first",
 
 	tooManyLinkers: "at most @ systems may link: bar one first",
+
+	unsignedKey: "the log's root key has not signed that archive key: make one with kestrel consortium archive-key",
+	formerKey:   "the log has replaced that archive key, and never takes it again: make a new one with kestrel consortium archive-key",
+	tooManyKeys: "the archive has had as many keys as a log allows",
+	notSealed:   "the archive is in the clear, and has no key to rotate: run kestrel archive seal",
+	notNextKey:  "the log has had @ keys, and can draw only the next: look at the status, and ask again",
 }
 
 func refuse(why reason, subject string) Refusal { return Refusal{why, clip(subject)} }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/hex"
 	"slices"
 
 	"example.com/kestrel/ledger"
@@ -13,7 +14,7 @@ import (
 type matter struct {
 	verb   ledger.Verb
 	leaver ledger.Key // or the node whose revocation is pending: see enforce.go
-	store  string     // or the linker
+	store  string     // or the linker, or an archive key in hex
 	number uint64     // the days, the version, the copies, the links in a day, a place in storeVerbs, or the block in which the leaver lost its roles or the revocation was asked for
 }
 
@@ -32,6 +33,11 @@ func (r *Membership) askOf(order Order, operator *ledger.Enrolment) ask {
 	if order.Verb == ledger.VerbLinker {
 		a.store, a.number = order.Linker.Name, order.Linker.PerDay
 	}
+	if order.Verb == ledger.VerbSeal {
+		a.store = hex.EncodeToString(order.ArchiveKey.Public[:])
+	} else if order.Verb == ledger.VerbRotate {
+		a.number = uint64(order.LogKey)
+	}
 	if m := r.Named(order.Leaver); order.Verb == ledger.VerbWaive && m != nil {
 		a.matter = waiverOf(m)
 	}
@@ -42,7 +48,9 @@ func waiverOf(m *Member) matter {
 	return matter{verb: ledger.VerbWaive, leaver: m.Key(), number: uint64(m.Changed)}
 }
 
-func cameWith9(verb ledger.Verb) bool { return isOfStores(verb) || verb == ledger.VerbLinker }
+func cameWith9(verb ledger.Verb) bool {
+	return isOfStores(verb) || isOfSealing(verb) || verb == ledger.VerbLinker
+}
 
 // keepsAsks reports whether the order is decided by the rules of this file.
 func (r *Membership) keepsAsks(order Order) bool {
@@ -62,6 +70,8 @@ func (r *Membership) holds(order Order) bool {
 	case ledger.VerbWaive:
 		m := r.Named(order.Leaver)
 		return m != nil && (m.Standing == Released || r.Waived(m))
+	case ledger.VerbSeal, ledger.VerbRotate:
+		return r.Sealing.IsAs(order)
 	case ledger.VerbLinker:
 		return r.LinkerIsAs(order.Linker)
 	default:
@@ -103,6 +113,8 @@ func (r *Membership) ask(order Order, request *ledger.AdminRequest, at ledger.He
 		r.Protocol = order.Protocol
 	case isOfStores(order.Verb):
 		r.obeyStoreOrder(order, at)
+	case isOfSealing(order.Verb):
+		r.Sealing.obey(order, at)
 	case order.Verb == ledger.VerbLinker:
 		r.setLinker(order.Linker)
 	default:
@@ -124,6 +136,8 @@ func (r *Membership) checkAsk(order Order, request *ledger.AdminRequest) Refusal
 		return r.checkUpgrade(order.Protocol)
 	case isOfStores(order.Verb):
 		return r.checkStoreOrder(order)
+	case isOfSealing(order.Verb):
+		return r.Sealing.check(order)
 	case order.Verb == ledger.VerbLinker:
 		return r.checkLinker(order.Linker)
 	default:
@@ -193,7 +207,7 @@ func (a *ask) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &a.number)
 	c.String(&a.hospital)
 	a.operator.Code(c)
-	if a.verb == storeVerbs[0] || a.verb == ledger.VerbLinker {
+	if a.verb == storeVerbs[0] || a.verb == ledger.VerbSeal || a.verb == ledger.VerbLinker {
 		c.String(&a.store)
 	}
 }

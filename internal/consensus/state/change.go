@@ -103,6 +103,9 @@ func (r *Membership) withAll(changes []Change, at Place) (*Membership, error) {
 		}
 	}
 	next.noteDeal(r, ofMembers, at)
+	if ofMembers {
+		next.noteRevocations(r, at.Height)
+	}
 	return &next, nil
 }
 

@@ -61,6 +61,11 @@ const (
 	Stocked    Fact = 12 // the store has every object of the other stores that is no segment; it has no blocks
 	Chartered  Fact = 13 // the store has the round of the block At under groups/; it has no blocks
 	Inherited  Fact = 19 // enough stores that are present and protected have all that this leaving one had; it has no blocks
+
+	// From protocol version 9: see sealing.go. Each has no blocks and no store, and has a key in place of a marker.
+	Escrowed  Fact = 22 // the witness was issued this archive key, which the root key has signed
+	Keyed     Fact = 23 // the leader drew the log key with this id after the block At; the witness has synced it, and enough stores have its wrap
+	Reclaimed Fact = 24 // the witness has this log key from a recovery, which may have given up the block that recorded it
 )
 
 // A Finding is a fact about a run of blocks.
@@ -92,7 +97,9 @@ func (own Findings) Cover(f Finding) bool {
 
 // IsNews reports whether the log could record a finding, and would gain by it.
 func (r *Membership) IsNews(f Finding) bool {
-	if f.Fact.ofStores() {
+	if f.Fact.ofSealing() {
+		return r.isNewsOfSealing(f)
+	} else if f.Fact.ofStores() {
 		return r.isNewsOfStores(f)
 	} else if !r.ReadsBack() && f.Fact != Sealed && f.Fact != Expired && f.Fact != Lost {
 		return false

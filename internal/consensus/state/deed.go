@@ -116,7 +116,10 @@ func (r *Membership) perform(change *Change, at Place) error {
 	if err := checkWitnesses(deed, change.Witnesses, acceptors, acceptors.Majority(), at); err != nil {
 		return err
 	}
-	if change.Kind == Attest { // there are several a second, so they are no actions
+	if change.Kind == Attest && change.Finding.Fact.ofSealing() {
+		r.Sealing.attest(change, at)
+		return nil
+	} else if change.Kind == Attest { // there are several a second, so they are no actions
 		r.attest(change.Finding, at.Height)
 		return nil
 	}

@@ -38,6 +38,8 @@ type Membership struct {
 	// SwitchedAt is the time of the block that took the log to version 9, or 0 if the log began there.
 	SwitchedAt uint64
 
+	Sealing Sealing // from protocol version 9
+
 	Scopes  Scopes
 	Linkers []Linker // from protocol version 9
 
@@ -219,6 +221,7 @@ func (r *Membership) Code(c *ledger.Codec) {
 		ledger.Uint64(c, &r.DealtAt)
 		r.LastDeal.Code(c)
 		ledger.Uint64(c, &r.SwitchedAt)
+		r.Sealing.Code(c)
 		if len(r.Stores) > MaxStores || len(r.Stores) > 0 && r.Copies == 0 {
 			c.Reject("its stores are too many, or need no copies")
 		}

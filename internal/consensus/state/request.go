@@ -75,6 +75,9 @@ type Order struct {
 	Store    string
 	Copies   uint8
 	Linker   Linker
+
+	ArchiveKey ledger.ArchiveKey
+	LogKey     uint16 // the number of the one to draw
 }
 
 // Parse takes a command apart.
@@ -84,6 +87,8 @@ func Parse(command ledger.Command) Order {
 		return parseStoreOrder(verb, args)
 	} else if verb == ledger.VerbLinker {
 		return parseLinkerOrder(args)
+	} else if isOfSealing(verb) {
+		return parseSealingOrder(verb, args)
 	}
 	order := Order{Verb: verb}
 	switch verb {
@@ -169,6 +174,9 @@ func (m *Member) gaveWayTo(successor *Member) bool {
 
 func (r *Membership) obey(order Order, request *ledger.AdminRequest, at Place) Refusal {
 	if r.keepsAsks(order) {
+		if refusal := checkSigned(order, at); refusal.Refused() {
+			return refusal
+		}
 		return r.ask(order, request, at.Height)
 	}
 	names := slices.Concat(order.Old, order.New)
