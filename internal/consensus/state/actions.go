@@ -157,6 +157,11 @@ const (
 	onlyCopy
 	tooManyLinkers
 	siteMajority
+	unsignedKey
+	formerKey
+	tooManyKeys
+	notSealed
+	notNextKey
 )
 
 var sentences = map[reason]string{
@@ -198,6 +203,11 @@ var sentences = map[reason]string{
 
 	siteMajority: "the site @ would have a majority of the acceptors or of the matchmakers, and its loss would stop the log: " +
 		"give the seat to a node at another site, or first replace one of that site's members with such a node",
+	unsignedKey: "the log's root key has not signed that archive key: make one with kestrel consortium archive-key",
+	formerKey:   "the log has replaced that archive key, and never takes it again: make a new one with kestrel consortium archive-key",
+	tooManyKeys: "the archive has had as many keys as a log allows",
+	notSealed:   "the archive is in the clear, and has no key to rotate: run kestrel archive seal",
+	notNextKey:  "the log has had @ keys, and can draw only the next: look at the status, and ask again",
 }
 
 func refuse(why reason, subject string) Refusal { return Refusal{why, clip(subject)} }
