@@ -120,6 +120,10 @@ type Member struct {
 	Heartbeat   *Heartbeat `json:"heartbeat,omitempty"` // nil if the node that answered does not hear from it
 	Heard       *Heard     `json:"heard,omitempty"`     // nil if word of it comes only through other replicas, or not at all
 
+	// DrainedUntil is when its lease ends, or zero if it holds none. AwaitsDrain says that it is in line for one.
+	DrainedUntil time.Time `json:"drained_until,omitzero"`
+	AwaitsDrain  bool      `json:"awaits_drain,omitempty"`
+
 	// Its program's version, and the latest protocol version that the program has, as the member last said.
 	Version  string          `json:"version"`
 	Protocol ledger.Protocol `json:"protocol"`

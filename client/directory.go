@@ -131,6 +131,7 @@ func (d *directory) all() []*node {
 
 func released(m *api.Member) bool { return m.GetStanding() == api.Standing_STANDING_RELEASED }
 func hasRole(m *api.Member) bool  { return m.GetAcceptor() || m.GetMatchmaker() }
+func drained(m *api.Member) bool  { return m.GetDrainedUntilMs() > 0 }
 func relayed(m *api.Member) bool  { return m.GetReplica() || m.GetGatewayOnly() }
 
 func (d *directory) rank(n *node) rank {
@@ -138,7 +139,7 @@ func (d *directory) rank(n *node) rank {
 	switch own := m.GetHospital() == d.client.credentials.Hospital; {
 	case m == nil || released(m) || m.GetBarred() || n.disowned.Load():
 		return rankStray
-	case m.GetStanding() != api.Standing_STANDING_SERVING:
+	case m.GetStanding() != api.Standing_STANDING_SERVING, drained(m):
 		return rankLeaving
 	case own && (m.GetVoting() || relayed(m) && n.heard.Load()):
 		return rankOwn

@@ -211,8 +211,8 @@ func (d *directory) hear(n *node, l list, m *api.Member, witness bool) {
 		n.ownWord = l.GetHeight()
 		n.heard.Store(true)
 	case !inUse,
-		// A replacement may have been cancelled. This can only make the node better to use.
-		m.GetStanding() == api.Standing_STANDING_SERVING && (hasRole(m) || !d.votes(key)) && l.GetHeight() > n.ownWord:
+		// A replacement may have been cancelled, or a drain ended. This can only make the node better to use.
+		m.GetStanding() == api.Standing_STANDING_SERVING && !drained(m) && (hasRole(m) || !d.votes(key)) && l.GetHeight() > n.ownWord:
 		n.roles = m
 	}
 	if l.from.Key == key {
@@ -282,7 +282,7 @@ func (d *directory) review() {
 		n.view.Store(&api.Member{
 			Name: e.Name, Hospital: e.Hospital, Key: e.Key[:], ClientAddress: n.address, Replica: n.info.Replica, GatewayOnly: n.info.GatewayOnly,
 			Acceptor: n.roles.GetAcceptor() || voting && !was.GetVoting(), Matchmaker: n.roles.GetMatchmaker(), Standing: n.roles.GetStanding(),
-			Voting: voting, Barred: len(d.barred[key]) >= d.enough,
+			DrainedUntilMs: n.roles.GetDrainedUntilMs(), Voting: voting, Barred: len(d.barred[key]) >= d.enough,
 		})
 		return false
 	})

@@ -21,7 +21,7 @@ const (
 	connecting                       // there is no stream, and any packer will do
 	sending                          // there is a stream, and no reason to leave it
 	returning                        // the client signs, and its hospital has a usable node again
-	leavingReplaced                  // the stream's node has been replaced
+	leavingReplaced                  // the stream's node has been replaced or drained
 	leavingSlow                      // the stream keeps entries waiting
 	leavingSilent                    // the stream's node gives no sign of life, so it will get no time to drain
 	draining                         // the next stream is open, and nothing is sent until the present one has answered what it has

@@ -27,6 +27,7 @@ type submission struct {
 	newcomers []string
 	report    func(Progress) // may be nil
 	guard     guard          // may be nil
+	ofDrain   bool           // a node may sign it too, and its time in line is progress
 
 	began    time.Time
 	stage    api.Stage // the highest that enough nodes have reported
@@ -79,7 +80,7 @@ func (s *submission) counts(name string, needed int) bool {
 
 func (s *submission) run(ctx context.Context, command ledger.Command) error {
 	c := s.client
-	if err := c.maySign(); err != nil {
+	if err := c.maySign(); err != nil && (!s.ofDrain || !c.credentials.Node) {
 		return err
 	}
 	s.reports = map[string]*api.SubmitResponse{}
@@ -112,7 +113,7 @@ func (s *submission) run(ctx context.Context, command ledger.Command) error {
 		} else if a.value.GetStage() == api.Stage_STAGE_DONE {
 			done = a
 		}
-		if s.hear(a.node, a.value) {
+		if s.hear(a.node, a.value) || s.ofDrain && s.stage == api.Stage_STAGE_COMMITTED {
 			dog.feed()
 		}
 		return s.stage == api.Stage_STAGE_DONE, nil
@@ -140,9 +141,9 @@ func (s *submission) height(ctx context.Context) (ledger.Height, error) {
 	err := fanOut(asking, c.core, hasSeat, func(ctx context.Context, n *node, tell func(uint64)) error {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
-		res, err := n.link().admin.Actions(ctx, &api.ActionsRequest{OnlyHeight: true})
+		height, err := c.heightAt(ctx, n)
 		if err == nil {
-			tell(res.GetHeight())
+			tell(height)
 		}
 		return callError(err)
 	}, func(a answer[uint64]) (bool, error) {
@@ -166,6 +167,16 @@ func (s *submission) height(ctx context.Context) (ledger.Height, error) {
 	clear(s.refusals)
 	sorted := slices.Sorted(maps.Values(heights))
 	return ledger.Height(sorted[max(0, len(sorted)-s.needed())]), nil
+}
+
+// heightAt asks one node how far it has committed. A node's credentials have no right to the actions.
+func (c *operator) heightAt(ctx context.Context, n *node) (uint64, error) {
+	if !c.credentials.Operator {
+		res, err := n.link().Members(ctx, &api.MembersRequest{Brief: true})
+		return res.GetHeight(), err
+	}
+	res, err := n.link().admin.Actions(ctx, &api.ActionsRequest{OnlyHeight: true})
+	return res.GetHeight(), err
 }
 
 // fail notes that a call to a node has failed. It returns the error if that is final, and enough nodes say so.

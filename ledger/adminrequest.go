@@ -42,12 +42,14 @@ const (
 	VerbLinker        Verb = "set the daily links of"      // HOSPITAL/SYSTEM NUMBER
 	VerbSeal          Verb = "seal the archive to"         // HEX HEX: an archive key, and the root key's signature
 	VerbRotate        Verb = "draw the log key"            // NUMBER
+	VerbDrain         Verb = "drain"                       // NAME SECONDS
+	VerbUndrain       Verb = "undrain"                     // NAME
 )
 
 var verbs = []Verb{
 	VerbReplace, VerbCancel, VerbAdd, VerbRemove, VerbRevoke, VerbWaive, VerbUpgrade, VerbScope,
 	VerbAddStore, VerbDropStore, VerbWriteOffStore, VerbWaiveStore, VerbCopies, VerbLinker,
-	VerbSeal, VerbRotate,
+	VerbSeal, VerbRotate, VerbDrain, VerbUndrain,
 }
 
 func (v Verb) command(args ...string) Command {
@@ -98,6 +100,14 @@ func AllowingLinks(system string, perDay uint64) Command {
 	return VerbLinker.command(system, fmt.Sprint(perDay))
 }
 
+// Draining is the command of waiting for the right to stop a node, and holding it for so many seconds.
+func Draining(name string, seconds uint64) Command {
+	return VerbDrain.command(name, fmt.Sprint(seconds))
+}
+
+// Undraining is the command of giving that right back.
+func Undraining(name string) Command { return VerbUndrain.command(name) }
+
 // Split returns the verb and at least one argument, or nothing if the command has no known verb.
 func (c Command) Split() (Verb, []string) {
 	for _, verb := range verbs {
@@ -135,10 +145,30 @@ func (r AdminRequest) Sign(log Hash, operator ed25519.PrivateKey) *AdminRequest 
 
 // CheckAdminRequest requires the signature of an operator who is enrolled in the era, on a command that is safe to show on a terminal.
 func (l *Lineage) CheckAdminRequest(r *AdminRequest, era uint64) error {
+	return l.checkRequest(r, era, RoleOperator)
+}
+
+// ByNode reports whether the request claims a node's signature in place of an operator's.
+func (r *AdminRequest) ByNode() bool { return r.Operator.Role == RoleNode }
+
+// InDateAt reports whether the signer may still ask at a time. A node's enrolment has no date.
+func (r *AdminRequest) InDateAt(time uint64) bool {
+	return r.ByNode() || r.Operator.Role.MayAskAt(time)
+}
+
+// CheckOwnDrain is CheckAdminRequest for the only commands that a node may sign: its own drain and undrain.
+func (l *Lineage) CheckOwnDrain(r *AdminRequest, era uint64) error {
+	if verb, args := r.Command.Split(); verb != VerbDrain && verb != VerbUndrain || args[0] != r.Operator.Name {
+		return fmt.Errorf("key %v is not enrolled as an operator, and a node may only drain and undrain itself", r.Operator.Key)
+	}
+	return l.checkRequest(r, era, RoleNode)
+}
+
+func (l *Lineage) checkRequest(r *AdminRequest, era uint64, role Role) error {
 	if len(r.Command) > MaxCommandBytes || strings.ContainsFunc(string(r.Command), func(c rune) bool { return c < ' ' || c > '~' }) {
 		return errors.New("the command is too long, or is not printable ASCII")
 	}
-	if err := r.Operator.Verify(l.Root(era), RoleOperator); err != nil {
+	if err := r.Operator.Verify(l.Root(era), role); err != nil {
 		return err
 	}
 	return verify(r.Operator.Key, r.message(l.id), r.Signature)

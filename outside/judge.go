@@ -24,6 +24,7 @@ type observations struct {
 	Faults        []*span
 	Outages       []*outage
 	Changes       []*change
+	Patches       []*patch
 	Recoveries    []*recovery
 	Statuses      []status
 	Calls         []call
@@ -73,6 +74,7 @@ type status struct {
 	Node, Leader, Round string
 	Fresh, Healthy      bool
 	Tolerates           int
+	Spares              []string
 	Acceptors, Problems []string
 	Members             []struct{ Name string }
 	SilentReplicas      []string `json:"silent_replicas"`
@@ -125,6 +127,7 @@ func (h *history) judge() *judgement {
 	j.judgeReaders()
 	j.judgeLastReads()
 	j.judgeOperations()
+	j.judgePatches()
 	j.judgeStatuses()
 	return j
 }

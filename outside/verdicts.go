@@ -144,6 +144,10 @@ var promises = [...][2]string{
 	76: {"a lookup out of scope is on record", "lookups"},
 	77: {"the records of access are true", "commands and routine lookups"},
 	78: {"FHIR searches are whole and fresh", "searches"},
+
+	365: {"a drain leaves room", "drains"},
+	366: {"every node has its turn, and its lease", "nodes patched"},
+	369: {"a night of patching leaves no gap", "hospitals under load"},
 }
 
 // conclude prints a verdict on each promise, and returns the exit code.
@@ -151,6 +155,9 @@ func conclude(results []*result) (code int) {
 	fmt.Println()
 	tally, operations := map[string]int{}, map[string]int{}
 	for number := 1; number < len(promises); number++ {
+		if promises[number][0] == "" {
+			continue
+		}
 		tried, verdict, detail := 0, "not exercised", ""
 		var where []string
 		for _, r := range results {

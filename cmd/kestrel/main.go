@@ -18,7 +18,7 @@ func rootCommand() *cobra.Command {
 		// Setting up.
 		consortiumCommand(), joinCommand(),
 		cli.Group("share", "Keep a share of a key", checkShareCommand()),
-		cli.Group("node", "Set up and run a node", nodeInitCommand(), nodeRunCommand(), drawSeatCommand(), applyRecoveryCommand()),
+		cli.Group("node", "Set up and run a node", nodeInitCommand(), nodeRunCommand(), drainCommand(), undrainCommand(), drawSeatCommand(), applyRecoveryCommand()),
 		cli.Group("profile", "Set up a client", profileInitCommand()),
 		// Using the log.
 		appendCommand(), readCommand(), lookupCommand(), linkCommand(), consumeCommand(),

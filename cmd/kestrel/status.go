@@ -163,7 +163,7 @@ func describeHealth(s *admin.Status) string {
 	}
 	text += describeRelayed(s, "replicas are following", func(m admin.Member) bool { return m.Replica })
 	text += describeRelayed(s, "gateways are up", func(m admin.Member) bool { return m.GatewayOnly })
-	return text + describeSites(s) + describeProtocol(s) + describeScope(s) + describeArchive(s.Archive) + describeProfile(s.ProfileCharter) + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
+	return text + describeDrains(s) + describeSites(s) + describeProtocol(s) + describeScope(s) + describeArchive(s.Archive) + describeProfile(s.ProfileCharter) + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
 		cmp.Or(s.Leader, "unknown"), s.Round, s.NextPosition, s.Node)
 }
 
@@ -259,6 +259,7 @@ func describeRoles(s *admin.Status, m admin.Member) string {
 	add("acceptor", slices.Contains(s.Acceptors, m.Name))
 	add("matchmaker", slices.Contains(s.Matchmakers, m.Name))
 	add("BARRED", m.Barred)
+	add("drained", !m.DrainedUntil.IsZero())
 	add("replica", m.Replica && !m.Scoped)
 	add("scoped", m.Scoped)
 	add("gateway only", m.GatewayOnly)

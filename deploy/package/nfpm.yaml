@@ -10,6 +10,7 @@ depends: [ca-certificates, systemd | systemd-sysusers]
 contents:
   - {src: "${STAGE}/context/kestrel", dst: /usr/bin/kestrel, expand: true}
   - {src: deploy/kestrel.service, dst: /usr/lib/systemd/system/kestrel.service}
+  - {src: deploy/kestrel-undrain.service, dst: /usr/lib/systemd/system/kestrel-undrain.service}
   - {src: deploy/kestrel-client@.service, dst: /usr/lib/systemd/system/kestrel-client@.service}
   - {src: deploy/clients, dst: /usr/share/kestrel/clients, type: tree}
   - {src: deploy/kestrel-anchor@.*, dst: /usr/lib/systemd/user/}

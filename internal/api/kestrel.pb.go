@@ -5077,7 +5077,11 @@ type Member struct {
 	Version  string `protobuf:"bytes,17,opt,name=version,proto3" json:"version,omitempty"`
 	Protocol uint32 `protobuf:"varint,18,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// It holds only its hospital's patients' entries, and serves only that hospital's scoped readers.
-	Scoped        bool `protobuf:"varint,19,opt,name=scoped,proto3" json:"scoped,omitempty"`
+	Scoped bool `protobuf:"varint,19,opt,name=scoped,proto3" json:"scoped,omitempty"`
+	// If it is drained: when its lease ends, in milliseconds since 1970. It may be stopped at any moment, so use another node.
+	DrainedUntilMs uint64 `protobuf:"varint,30,opt,name=drained_until_ms,json=drainedUntilMs,proto3" json:"drained_until_ms,omitempty"`
+	// It is in line for a drain.
+	AwaitsDrain   bool `protobuf:"varint,31,opt,name=awaits_drain,json=awaitsDrain,proto3" json:"awaits_drain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5231,6 +5235,20 @@ func (x *Member) GetScoped() bool {
 	return false
 }
 
+func (x *Member) GetDrainedUntilMs() uint64 {
+	if x != nil {
+		return x.DrainedUntilMs
+	}
+	return 0
+}
+
+func (x *Member) GetAwaitsDrain() bool {
+	if x != nil {
+		return x.AwaitsDrain
+	}
+	return false
+}
+
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Give only this node's name and its own trouble, from memory. It commits nothing, and asks no other node.
@@ -5338,7 +5356,10 @@ type StatusResponse struct {
 	// About how long it is until then, while nothing can be dropped. 0 if there is no telling, or no end in sight.
 	DisksFullInS uint64 `protobuf:"varint,73,opt,name=disks_full_in_s,json=disksFullInS,proto3" json:"disks_full_in_s,omitempty"`
 	// What members have told this node that they cannot do. Each is among the problems too.
-	Troubles      []*MemberTrouble `protobuf:"bytes,90,rep,name=troubles,proto3" json:"troubles,omitempty"`
+	Troubles []*MemberTrouble `protobuf:"bytes,90,rep,name=troubles,proto3" json:"troubles,omitempty"`
+	// Set only if `own` was asked for: the node knows that it is drained; and why it is not ready, a drain aside.
+	Drained       bool   `protobuf:"varint,110,opt,name=drained,proto3" json:"drained,omitempty"`
+	Unready       string `protobuf:"bytes,111,opt,name=unready,proto3" json:"unready,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5595,6 +5616,20 @@ func (x *StatusResponse) GetTroubles() []*MemberTrouble {
 		return x.Troubles
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
+func (x *StatusResponse) GetUnready() string {
+	if x != nil {
+		return x.Unready
+	}
+	return ""
 }
 
 type MemberTrouble struct {
@@ -7369,7 +7404,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12,\n" +
 	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\x12\x18\n" +
-	"\acharter\x18\x06 \x01(\fR\acharter\"\xe9\x03\n" +
+	"\acharter\x18\x06 \x01(\fR\acharter\"\xb6\x04\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +
@@ -7389,9 +7424,11 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06voting\x18\x10 \x01(\bR\x06voting\x12\x18\n" +
 	"\aversion\x18\x11 \x01(\tR\aversion\x12\x1a\n" +
 	"\bprotocol\x18\x12 \x01(\rR\bprotocol\x12\x16\n" +
-	"\x06scoped\x18\x13 \x01(\bR\x06scoped\"!\n" +
+	"\x06scoped\x18\x13 \x01(\bR\x06scoped\x12(\n" +
+	"\x10drained_until_ms\x18\x1e \x01(\x04R\x0edrainedUntilMs\x12!\n" +
+	"\fawaits_drain\x18\x1f \x01(\bR\vawaitsDrain\"!\n" +
 	"\rStatusRequest\x12\x10\n" +
-	"\x03own\x18\x01 \x01(\bR\x03own\"\xae\b\n" +
+	"\x03own\x18\x01 \x01(\bR\x03own\"\xe2\b\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -7429,7 +7466,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"disks_full\x18H \x01(\bR\tdisksFull\x12%\n" +
 	"\x0fdisks_full_in_s\x18I \x01(\x04R\fdisksFullInS\x125\n" +
-	"\btroubles\x18Z \x03(\v2\x19.kestrel.v1.MemberTroubleR\btroublesB\f\n" +
+	"\btroubles\x18Z \x03(\v2\x19.kestrel.v1.MemberTroubleR\btroubles\x12\x18\n" +
+	"\adrained\x18n \x01(\bR\adrained\x12\x18\n" +
+	"\aunready\x18o \x01(\tR\aunreadyB\f\n" +
 	"\n" +
 	"_tolerates\"N\n" +
 	"\rMemberTrouble\x12\x12\n" +

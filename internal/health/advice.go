@@ -43,6 +43,9 @@ func advise(s *admin.Status, verdict *Verdict) (advice []string, working bool) {
 	} else if !view.GetRoutine() {
 		return []string{"See to the problems above: docs/operate/runbook.md has the procedures. Stop no node until the cluster is healthy."}, false
 	}
+	if slices.ContainsFunc(s.Members, func(m admin.Member) bool { return !m.DrainedUntil.IsZero() }) {
+		return []string{"Wait: nodes are being patched. To stop another, take a turn with kestrel node drain."}, true
+	}
 	return []string{"Wait: every member that is needed is up, and is getting on. Stop no node until the cluster is healthy."}, true
 }
 
@@ -53,7 +56,7 @@ func adviseMembers(s *admin.Status, faulty map[string]bool) (advice []string) {
 		answered := m.Heard != nil && m.Heard.By == ""
 		var look string
 		switch {
-		case !m.Acceptor && !m.Matchmaker:
+		case !m.Acceptor && !m.Matchmaker, !m.DrainedUntil.IsZero() && !m.Barred:
 			continue
 		case m.Barred:
 			look = "Ask again whether the key of " + m.Name + " is barred"

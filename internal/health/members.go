@@ -55,7 +55,7 @@ func peerNamed(s *api.StatusResponse, name string) *api.Peer {
 }
 
 func claimAgainst(m *api.Member, s *api.StatusResponse) claim {
-	if !m.GetAcceptor() && !m.GetMatchmaker() {
+	if !m.GetAcceptor() && !m.GetMatchmaker() || m.GetDrainedUntilMs() > 0 && !m.GetBarred() {
 		return noClaim
 	}
 	switch p := peerNamed(s, m.GetName()); {

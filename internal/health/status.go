@@ -50,7 +50,7 @@ func (v *Verdict) Describe() *admin.Status {
 			Standing:  strings.ToLower(strings.TrimPrefix(m.GetStanding().String(), "STANDING_")),
 			Successor: m.GetSuccessor(), Heartbeat: heartbeats[m.GetName()],
 			Scoped: m.GetScoped(), Version: m.GetVersion(), Protocol: ledger.Protocol(m.GetProtocol()),
-			Heard: v.heard(m.GetName()),
+			Heard: v.heard(m.GetName()), AwaitsDrain: m.GetAwaitsDrain(), DrainedUntil: drainedUntil(m),
 		})
 	}
 	status.Archive = describeArchive(s.GetArchive())
@@ -60,6 +60,13 @@ func (v *Verdict) Describe() *admin.Status {
 	status.Sites = describeSites(status)
 	status.Advice, status.Working = advise(status, v)
 	return status
+}
+
+func drainedUntil(m *api.Member) time.Time {
+	if m.GetDrainedUntilMs() == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(int64(m.GetDrainedUntilMs())).UTC()
 }
 
 // heard says who last heard from a member: this client if it has, and otherwise the node whose status this is.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -41,8 +42,18 @@ type readiness struct {
 }
 
 // ready says why clients should not be sent to this node, and a roll should not go on from it, if they should not.
-// It waits only for what this node is doing, and never for another node's health.
 func (n *node) ready() error {
+	err := n.caughtUp()
+	if err == nil && n.drained() {
+		return errors.New("drained: it may be stopped at any moment")
+	}
+	return err
+}
+
+func (n *node) drained() bool { return n.Status().Drained() || n.roster.Drained() }
+
+// caughtUp is ready, a drain aside. It waits only for what this node is doing, and never for another node's health.
+func (n *node) caughtUp() error {
 	if err := n.alive(); err != nil {
 		return err
 	}
@@ -98,17 +109,21 @@ func (r *readiness) checkRoles(status *paxos.Status, self *state.Member, bodiesS
 	return errors.New("copying history")
 }
 
-// stopProbe returns the check of /safe-to-stop. It passes if the log could do without any one node and its disk, and still commit.
+// stopProbe returns the check of /safe-to-stop. It passes while this node holds a drain. Otherwise it passes if the log could do
+// without any one node and its disk, and this node would be granted a drain at once.
 // The verdict is on a block that was committed after the call began.
 func (n *node) stopProbe() func(context.Context) error {
 	checks := rate.NewLimiter(stopChecksPerSecond, 1)
 	return func(ctx context.Context) error {
 		status := n.Status()
-		switch err := n.ready(); {
+		switch err := n.caughtUp(); {
+		case n.roster.Drained():
+			return nil
+		case status.Drained():
 		case err != nil:
 			return err
 		case status.Relayed:
-			return errors.New("this node does not hear the leader itself: ask an acceptor or a spare")
+			return errors.New("this node does not hear the leader itself: drain it, or ask an acceptor or a spare")
 		case status.HealthyThrough == 0:
 			return errUnhealthy
 		}
@@ -131,11 +146,28 @@ func (n *node) awaitSpare(ctx context.Context) error {
 		return errors.New("no quorum answered in time")
 	}
 	for {
-		err := canSpareOne(n.Status(), proof.Commit.Certificate.Tip.Height)
+		err := n.canBeSpared(ctx, proof.Commit.Certificate.Tip.Height)
 		if err == nil || !await.Sleep(ctx, verdictPoll) {
 			return err
 		}
 	}
+}
+
+// canBeSpared judges by a status that has reached a height.
+func (n *node) canBeSpared(ctx context.Context, height ledger.Height) error {
+	switch status := n.Status(); {
+	case status.Drained() && status.Committed.Height < height:
+		return errors.New("catching up: its drain may have ended")
+	case status.Drained() && status.Leads():
+		return errors.New("it is handing over the lead")
+	case status.Drained():
+		return nil
+	}
+	_, err := n.inLoop(ctx, func() error { return n.core.CheckSparing() })
+	if err != nil {
+		err = errors.New("the log or this node's hospital cannot spare it now: kestrel node drain waits for a turn")
+	}
+	return cmp.Or(canSpareOne(n.Status(), height), err)
 }
 
 // canSpareOne requires the leader's word that the cluster is healthy through a height, and groups that have a majority without one seat.

@@ -28,6 +28,7 @@ type statusServer struct {
 
 	archive    func(*paxos.Status) *api.ArchiveStatus
 	unanswered func(time.Duration) []ledger.Key
+	caughtUp   func() error
 }
 
 func (s *statusServer) Members(ctx context.Context, req *api.MembersRequest) (*api.MembersResponse, error) {
@@ -130,7 +131,9 @@ func (s *statusServer) describe(status *paxos.Status) *api.StatusResponse {
 	membership := status.Membership
 	charter := status.Charter
 	head := s.holder.Head()
-	usable := func(m *state.Member) bool { return m.Spare() && !membership.LacksArchive(m) && !membership.Outdated(m) }
+	usable := func(m *state.Member) bool {
+		return m.Spare() && !membership.LacksArchive(m) && !membership.Outdated(m) && !membership.Drained(m.Key())
+	}
 	res := &api.StatusResponse{
 		Node: s.credentials.Name, Problems: slices.Clone(status.Problems), Routine: status.Routine, Leader: s.leaderName(status),
 		Acceptors:   names(membership, charter.Acceptors.Nodes()),
@@ -248,6 +251,11 @@ func (s *statusServer) member(status *paxos.Status, m *state.Member) *api.Member
 		GatewayOnly: m.GatewayOnly, Scoped: m.Scoped, Voting: voting,
 		Barred:  s.forkDetector.Barred(m.Key()) || status.Membership.IsRevoked(m.Key()),
 		Version: m.Version, Protocol: uint32(max(m.Protocol, ledger.FirstProtocol)),
+	}
+	if d := status.Membership.Drain(m.Key()); d != nil && d.Phase == state.Held {
+		member.DrainedUntilMs = d.Until
+	} else if d != nil {
+		member.AwaitsDrain = d.Phase == state.Waiting
 	}
 	if m.Successor != (ledger.Key{}) {
 		member.Successor = status.Membership.NameOf(m.Successor)

@@ -18,7 +18,7 @@ import (
 func (e *env) checkOperators(b *state.Block, later []*state.Block) error {
 	grace := uint64(maxClockLead.Milliseconds())
 	expired := slices.IndexFunc(b.Changes, func(change state.Change) bool {
-		return change.Kind == state.Request && !change.AdminRequest.Operator.Role.MayAskAt(max(e.clock(), grace)-grace)
+		return change.Kind == state.Request && !change.AdminRequest.InDateAt(max(e.clock(), grace)-grace)
 	})
 	if expired < 0 || b.Height <= e.chain.Height() || e.chain.Holds(b.Hash()) || e.carriedByAnother(b, later) {
 		return nil

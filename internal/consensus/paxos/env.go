@@ -35,6 +35,7 @@ type env struct {
 	hung       bool          // the disk has been at one sync for seconds
 	syncAge    time.Duration // how long it has been at that sync
 	retiring   bool          // the process is stopping
+	unready    bool          // clients should not be sent to the node
 	complaints []string
 	unanswered []ledger.Key // see links.go
 	findings   state.Findings

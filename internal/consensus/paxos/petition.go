@@ -22,8 +22,9 @@ type petition struct {
 // seek starts a petition for the deed, unless there is one, and returns it.
 func (r *reconciler) seek(deed state.Deed) *petition {
 	for _, p := range r.petitions {
-		deed.Last = p.change.Last
-		if deed == p.change.Deed() {
+		same := deed
+		same.Last, same.Until = p.change.Last, p.change.Until
+		if same == p.change.Deed() {
 			return p
 		}
 	}

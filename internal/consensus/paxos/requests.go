@@ -69,7 +69,7 @@ func (q *requests) onRequest(from ledger.Key, m *Request) error {
 // No leader is blamed for leaving a spent request out.
 func (q *requests) check(request *ledger.AdminRequest, at state.Place) error {
 	err := q.membership().CheckRequest(request, at)
-	if err == nil && !request.Operator.Role.MayAskAt(q.clock()) {
+	if err == nil && !request.InDateAt(q.clock()) {
 		return state.ErrSpent
 	}
 	return cmp.Or(err, q.membership().CheckCurrent(request))

@@ -18,6 +18,7 @@ type witness struct {
 	*env
 	signer     *safety.Signer
 	view       *view
+	drains     *drainWatch
 	matchmaker *matchmaker
 
 	watches  map[ledger.Key]*watch
@@ -54,6 +55,10 @@ func (w *witness) findsTrue(deed state.Deed) bool {
 		// What this node's word rests on must be the archive that the log records, by now or by this trim.
 		marker := cmp.Or(w.membership().Archive, deed.Archive)
 		return deed.KeepFrom <= w.holding.Dispensable && (w.holding.Archive == marker || w.holding.Archive == ledger.Hash{} && deed.Archive == ledger.Hash{})
+	case deed.Kind == state.Grant:
+		return w.drains.grants(deed)
+	case deed.Kind == state.Expire:
+		return w.drains.expired(w.membership().Drain(deed.Node), w.clock())
 	case deed.Kind == state.Lapse:
 		return w.findsLapsed(deed.Node)
 	case deed.Kind == state.Attest:
@@ -100,7 +105,7 @@ func (w *witness) keepWatch() {
 			delete(w.watches, node)
 			continue
 		}
-		if w.view.sound(node) {
+		if w.view.sound(node) || w.drained(node) {
 			watched.soundAt = w.ran
 		}
 		w.view.sendHeartbeat(node)

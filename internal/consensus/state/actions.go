@@ -11,6 +11,9 @@ import (
 // maxActions bounds those that a membership remembers. Older ones are only in their blocks.
 const maxActions = 1024
 
+// maxDrainActions is how many of those may be drains and undrains before one of them is forgotten first. A night of patching makes hundreds.
+const maxDrainActions = maxActions / 4
+
 // Actions is the record of what operators have asked for, and of the cluster's own deeds.
 type Actions struct {
 	Latest    []Action // oldest first
@@ -76,25 +79,47 @@ func (a *Actions) floor(hospital string) ledger.Height {
 
 // add makes room by forgetting the oldest action of whoever has the most. So one
 // operator can neither erase the others' record nor void their requests.
-func (a *Actions) add(action Action) {
+func (a *Actions) add(action Action, protocol ledger.Protocol) {
 	a.Latest = append(slices.Clip(a.Latest), action)
 	if len(a.Latest) <= maxActions {
 		return
 	}
+	mayGo := a.forgettable(protocol)
 	counts := map[string]int{}
 	busiest := ""
 	for i := range a.Latest {
+		if !mayGo(&a.Latest[i]) {
+			continue
+		}
 		hospital := a.Latest[i].Hospital
 		counts[hospital]++
 		if counts[hospital] > counts[busiest] {
 			busiest = hospital
 		}
 	}
-	oldest := slices.IndexFunc(a.Latest, func(action Action) bool { return action.Hospital == busiest })
+	oldest := slices.IndexFunc(a.Latest, func(action Action) bool { return action.Hospital == busiest && mayGo(&action) })
 	others := slices.DeleteFunc(slices.Clone(a.floors), func(f floor) bool { return f.hospital == busiest })
-	a.floors = slices.Concat(others, []floor{{busiest, a.Latest[oldest].Height}})
+	a.floors = slices.Concat(others, []floor{{busiest, max(a.floor(busiest), a.Latest[oldest].Height)}})
 	a.Latest = slices.Delete(a.Latest, oldest, oldest+1)
 	a.Forgotten++
+}
+
+// forgettable picks out the actions of which one is to be forgotten.
+func (a *Actions) forgettable(protocol ledger.Protocol) func(*Action) bool {
+	ofDrain := func(action *Action) bool {
+		verb, _ := ledger.Command(action.Command).Split()
+		return isOfDrains(verb)
+	}
+	drains := 0
+	for i := range a.Latest {
+		if ofDrain(&a.Latest[i]) {
+			drains++
+		}
+	}
+	if protocol >= ledger.Protocol9 && drains > maxDrainActions {
+		return ofDrain
+	}
+	return func(*Action) bool { return true }
 }
 
 // Describe says in words what an action of this membership did, or was asked to do.
@@ -162,6 +187,9 @@ const (
 	tooManyKeys
 	notSealed
 	notNextKey
+	othersNode
+	neverSpared
+	drained
 )
 
 var sentences = map[reason]string{
@@ -208,6 +236,10 @@ var sentences = map[reason]string{
 	tooManyKeys: "the archive has had as many keys as a log allows",
 	notSealed:   "the archive is in the clear, and has no key to rotate: run kestrel archive seal",
 	notNextKey:  "the log has had @ keys, and can draw only the next: look at the status, and ask again",
+
+	othersNode:  "only the hospital @ may drain or undrain that node",
+	neverSpared: "@ is in a group of one or two, which needs every member: first run kestrel member add",
+	drained:     "@ is drained, and may be switched off: name another spare, or have its hospital run kestrel node undrain",
 }
 
 func refuse(why reason, subject string) Refusal { return Refusal{why, clip(subject)} }

@@ -16,7 +16,8 @@ type Change struct {
 
 	NodeInfo     NodeInfo             // Admit
 	AdminRequest *ledger.AdminRequest // Request
-	Node         ledger.Key           // Heal, Release, Revoke, Lapse, Enforce
+	Node         ledger.Key           // Heal, Release, Revoke, Lapse, Enforce, Grant, Expire
+	Until        uint64               // Grant
 	Spare        ledger.Key           // Heal
 	KeepFrom     ledger.Height        // Trim
 	Archive      ledger.Hash          // Trim
@@ -25,7 +26,7 @@ type Change struct {
 	Matchmakers  ledger.Group         // Succeed, Recover
 	Ready        []ledger.Statement   // Succeed: the matchmakers' own word that they are there
 
-	// Heal, Release, Trim, Attest, Lapse, Enforce: see deed.go.
+	// Heal, Release, Trim, Attest, Lapse, Enforce, Grant, Expire: see deed.go.
 	Last       ledger.Height
 	Witnesses  []ledger.Witness // acceptors'
 	Clearances []ledger.Witness // matchmakers', for a Release or an Enforce
@@ -52,11 +53,13 @@ const (
 	// From protocol version 9 on:
 	Enforce ChangeKind = 16 // put a pending revocation in force
 	Forget  ChangeKind = 17 // in a recovery, go on past lost outlines from the state that has this hash
+	Grant   ChangeKind = 18 // give a node the drain that it waits for
+	Expire  ChangeKind = 19 // end a drain's phase
 )
 
 // witnessed reports whether a change of the kind is a deed.
 func (k ChangeKind) witnessed() bool {
-	return k == Heal || k == Release || k == Trim || k == Attest || k == Lapse || k == Enforce
+	return k == Heal || k == Release || k == Trim || k == Attest || k == Lapse || k == Enforce || k == Grant || k == Expire
 }
 
 // NeedsClearances reports whether matchmakers too witness a deed of the kind.
@@ -100,6 +103,7 @@ func (r *Membership) withAll(changes []Change, at Place) (*Membership, error) {
 		if kind := changes[i].Kind; kind != Trim && kind != Attest && kind != Admit {
 			next.enforceUnseated(at.Height)
 			next.showAsks()
+			next.tidyDrains()
 		}
 	}
 	next.noteDeal(r, ofMembers, at)
@@ -115,7 +119,7 @@ func (r *Membership) make(change *Change, at Place) error {
 		return r.admit(change.NodeInfo, at)
 	case Request:
 		return r.decide(change, at)
-	case Heal, Release, Trim, Attest, Lapse, Enforce:
+	case Heal, Release, Trim, Attest, Lapse, Enforce, Grant, Expire:
 		return r.perform(change, at)
 	case Succeed:
 		return r.succeed(change, at)
@@ -244,7 +248,10 @@ func (change *Change) Code(c *ledger.Codec) {
 	case Succeed:
 		change.Matchmakers.Code(c)
 		ledger.List(c, &change.Ready)
-	case Revoke, Lapse:
+	case Grant:
+		change.Node.Code(c)
+		ledger.Uint64(c, &change.Until)
+	case Revoke, Lapse, Expire:
 		change.Node.Code(c)
 	case Recover:
 		change.Matchmakers.Code(c)

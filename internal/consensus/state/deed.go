@@ -11,7 +11,7 @@ import (
 // DeedBlocks is for how many blocks a witness is good. A seat signs only if it has committed the block before those.
 const DeedBlocks = 4096
 
-// A Deed is a change that the cluster makes by itself: a trim, a finding, a release, a lapse, a self-healing or an enforcement. Its grounds
+// A Deed is a change that the cluster makes by itself: a trim, a finding, a release, a lapse, a self-healing, an enforcement or a step of a drain. Its grounds
 // (a copy in the archive, a whole disk, a silent member) are facts that no block can show. So it needs
 // witnesses from a majority of the round's acceptors, each of whom signs only what it has checked itself.
 type Deed struct {
@@ -20,6 +20,7 @@ type Deed struct {
 	KeepFrom    ledger.Height
 	Archive     ledger.Hash // in a trim, the marker that the log is to record; zero if it has one, or has no archive
 	Finding     Finding
+	Until       uint64 // in a grant, the end of the lease
 	Last        ledger.Height
 
 	// Clearance makes it a matchmaker's part in a release: "from my floor up I list
@@ -30,12 +31,12 @@ type Deed struct {
 
 // Deed returns what the change's acceptors witness.
 func (change *Change) Deed() Deed {
-	return Deed{Kind: change.Kind, Node: change.Node, Spare: change.Spare, KeepFrom: change.KeepFrom, Archive: change.Archive, Finding: change.Finding, Last: change.Last}
+	return Deed{Kind: change.Kind, Node: change.Node, Spare: change.Spare, KeepFrom: change.KeepFrom, Archive: change.Archive, Finding: change.Finding, Until: change.Until, Last: change.Last}
 }
 
 // Change returns the change that does the deed, as yet with no witness.
 func (d Deed) Change() Change {
-	return Change{Kind: d.Kind, Node: d.Node, Spare: d.Spare, KeepFrom: d.KeepFrom, Archive: d.Archive, Finding: d.Finding, Last: d.Last}
+	return Change{Kind: d.Kind, Node: d.Node, Spare: d.Spare, KeepFrom: d.KeepFrom, Archive: d.Archive, Finding: d.Finding, Until: d.Until, Last: d.Last}
 }
 
 // Testimony returns what a witness of the deed signs in a round.
@@ -58,6 +59,8 @@ func (r *Membership) CheckDeed(d Deed, at Place) error {
 		return errors.New("its finding adds nothing, or is dated after its witnesses looked")
 	case d.Kind == Trim, d.Kind == Attest:
 		return nil
+	case d.Kind == Grant, d.Kind == Expire:
+		return r.checkDrainDeed(d, at)
 	case d.Kind == Enforce:
 		return r.checkEnforce(d.Node, at)
 	case m == nil || m.Changed > seen:
@@ -83,7 +86,7 @@ func (r *Membership) CheckDeed(d Deed, at Place) error {
 // hospital or one site must not come to cost a quorum where it did not before.
 func (r *Membership) Heals(failed, spare ledger.Key) bool {
 	old, newcomer := r.Member(failed), r.Member(spare)
-	if old == nil || !old.HasRole() {
+	if old == nil || !old.HasRole() || r.Drained(failed) || r.Drained(spare) {
 		return false
 	}
 	if newcomer == nil || !newcomer.Spare() || r.LacksArchive(newcomer) || r.Outdated(newcomer) || !r.keepsSites(old, newcomer) {
@@ -126,6 +129,10 @@ func (r *Membership) perform(change *Change, at Place) error {
 	if change.Kind == Enforce { // the request is the action
 		return r.enforceWitnessed(change, at)
 	}
+	if change.Kind == Grant || change.Kind == Expire { // likewise
+		r.performDrainDeed(change, at.Height)
+		return nil
+	}
 	action := Action{Kind: change.Kind, Height: at.Height, Time: change.Time}
 	for _, w := range change.Witnesses {
 		action.Witnesses = append(action.Witnesses, r.NameOf(w.By.Node))
@@ -145,19 +152,24 @@ func (r *Membership) perform(change *Change, at Place) error {
 		for _, other := range r.lapse(m, at)[1:] {
 			along := action
 			along.Node = other.Name()
-			r.Actions.add(along)
+			r.Actions.add(along, r.Protocol)
 		}
 	case Heal:
 		action.Node = m.Name()
 		action.Spare = r.NameOf(change.Spare)
-		r.handOver(m, r.Member(change.Spare), Leaving, at.Height)
+		standing := Leaving
+		if r.Drain(m.Key()) != nil { // its hospital has said that it is coming back
+			standing = Withdrawing
+			r.dropDrain(m.Key())
+		}
+		r.handOver(m, r.Member(change.Spare), standing, at.Height)
 	default:
 		action.Node = m.Name()
 		if err := r.release(m, change, at); err != nil {
 			return err
 		}
 	}
-	r.Actions.add(action)
+	r.Actions.add(action, r.Protocol)
 	return nil
 }
 
@@ -225,5 +237,8 @@ func (d *Deed) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &d.Last)
 	if d.Kind == Attest {
 		d.Finding.Code(c)
+	}
+	if d.Kind == Grant {
+		ledger.Uint64(c, &d.Until)
 	}
 }

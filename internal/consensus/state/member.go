@@ -54,7 +54,7 @@ type Standing uint8
 const (
 	Serving     Standing = iota
 	Leaving              // replaced, but the log may still need its vote or its copy
-	Withdrawing          // as Leaving, but its replacing another was cancelled: it serves again afterwards
+	Withdrawing          // as Leaving, but its replacing another was cancelled, or it overstayed a drain: it serves again afterwards
 	Released             // may be switched off
 )
 

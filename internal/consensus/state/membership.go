@@ -43,6 +43,8 @@ type Membership struct {
 	Scopes  Scopes
 	Linkers []Linker // from protocol version 9
 
+	Drains []Drain // from protocol version 9; those that wait are in the order of their turns
+
 	asks []ask // oldest first
 	dip  dip
 
@@ -222,6 +224,7 @@ func (r *Membership) Code(c *ledger.Codec) {
 		r.LastDeal.Code(c)
 		ledger.Uint64(c, &r.SwitchedAt)
 		r.Sealing.Code(c)
+		ledger.List(c, &r.Drains)
 		if len(r.Stores) > MaxStores || len(r.Stores) > 0 && r.Copies == 0 {
 			c.Reject("its stores are too many, or need no copies")
 		}

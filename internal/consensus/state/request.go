@@ -17,7 +17,7 @@ import (
 // CheckRequest says why no block at the place may hold the request, if none may. Only a
 // forgery is the sender's fault. The other reasons are wrapped in ErrSpent.
 func (r *Membership) CheckRequest(request *ledger.AdminRequest, at Place) error {
-	if err := at.Lineage.CheckAdminRequest(request, at.Charter.Round.Generation.Era()); err != nil {
+	if err := r.checkSigner(request, at); err != nil {
 		return err
 	}
 	switch operator := &request.Operator; {
@@ -60,7 +60,7 @@ func (r *Membership) decide(change *Change, at Place) error {
 	if !action.Refusal.Refused() {
 		*r = trial
 	}
-	r.Actions.add(action)
+	r.Actions.add(action, r.Protocol)
 	return nil
 }
 
@@ -78,6 +78,8 @@ type Order struct {
 
 	ArchiveKey ledger.ArchiveKey
 	LogKey     uint16 // the number of the one to draw
+	Drained    string // the member that is to be drained or undrained
+	Seconds    uint64 // of its lease
 }
 
 // Parse takes a command apart.
@@ -89,6 +91,8 @@ func Parse(command ledger.Command) Order {
 		return parseLinkerOrder(args)
 	} else if isOfSealing(verb) {
 		return parseSealingOrder(verb, args)
+	} else if isOfDrains(verb) {
+		return parseDrainOrder(verb, args)
 	}
 	order := Order{Verb: verb}
 	switch verb {
@@ -160,7 +164,7 @@ func (r *Membership) Satisfies(request *ledger.AdminRequest) bool {
 		asked := order.Days == r.Scopes.AskedDays && r.Scopes.AskedBy == request.Operator.Hospital
 		return r.Protocol >= ledger.Protocol7 && (order.Days == r.Scopes.Days() || asked)
 	default:
-		return order.Verb != "" && !cameWith9(order.Verb)
+		return order.Verb != "" && !cameWith9(order.Verb) && !isOfDrains(order.Verb)
 	}
 }
 
@@ -178,6 +182,9 @@ func (r *Membership) obey(order Order, request *ledger.AdminRequest, at Place) R
 			return refusal
 		}
 		return r.ask(order, request, at.Height)
+	}
+	if isOfDrains(order.Verb) && r.Protocol >= ledger.Protocol9 {
+		return r.obeyDrainOrder(order, request, at.Height)
 	}
 	names := slices.Concat(order.Old, order.New)
 	for i, name := range names {
@@ -279,6 +286,8 @@ func (r *Membership) checkNewcomer(m *Member) Refusal {
 		return refuse(notSeatable, m.Name())
 	case m.HasRole():
 		return refuse(hasRole, m.Name())
+	case r.Drained(m.Key()):
+		return refuse(drained, m.Name())
 	case r.LacksArchive(m):
 		return refuse(noArchive, m.Name())
 	case r.Outdated(m):

@@ -167,7 +167,8 @@ func (r *Membership) recover(change *Change, at Place) error {
 	if len(r.Keys((*Member).HasRole)) != len(seats) {
 		return errors.New("a recovery may seat only members that are not revoked")
 	}
-	r.Custody.Checks = nil    // they are dated by height, and would seem fresh however long the log was down
+	r.Custody.Checks = nil // they are dated by height, and would seem fresh however long the log was down
+	r.Drains = nil
 	r.withdraw(everyOperator) // their enrolments may have ended with the era
 	r.Generation = generation
 	r.Matchmakers = seats

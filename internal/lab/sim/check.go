@@ -138,7 +138,9 @@ func (w *World) extendLog(m *Machine, b *state.Block) {
 			w.fail("%v holds a change that cannot be made: %v", b.Tip(), err)
 			return
 		}
+		before := w.membership
 		w.membership = membership
+		w.checkPatching(&b.Changes[i], before, m.lineage.Charter(b.Charter))
 		if b.Changes[i].Kind == state.Release {
 			w.checkRelease(m, b)
 		}

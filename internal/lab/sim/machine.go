@@ -113,6 +113,7 @@ func (m *Machine) Start() {
 func (m *Machine) PowerOff() {
 	if m.core != nil {
 		m.w.note("power off", m)
+		m.w.endedAt[m.Status().Seat] = m.w.now
 		m.core, m.crashAtWrite, m.refuses = nil, 0, len(m.disk.durable)%2 == 0
 		m.persist(m.w.rng.IntN(len(m.disk.unsynced) + 1))
 		m.disk = newDisk(m.disk.durable)

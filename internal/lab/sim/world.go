@@ -12,6 +12,7 @@
 //	writer.go, stream.go            the writers, which run the production router, and their streams to the acceptors
 //	client.go, anchor.go            the operator and the registrar
 //	check.go, record.go             what is checked at every step, and every statement ever signed
+//	drain.go                        a machine's own requests, and the checks on sites and drains
 //	explore.go, sever.go            random faults, and the cuts across which every writer must go on
 //	lasting.go                      faults of a minority that last, through which the rest must replace a member
 //	fork.go, judge.go               random lies, and whether the audit names the right nodes
@@ -46,6 +47,8 @@ type Options struct {
 	OneCopy      bool            // writers send each pack to one acceptor, which makes the other copies
 	Protocol     ledger.Protocol // the latest that the nodes have; 0 means this program's
 	Stores       int             // how many the log has, to witness its rounds
+	Sites        int             // if set, machines are dealt over so many
+	Paired       bool            // each hospital has two machines
 	Bug          Bug
 	Trace        io.Writer // if set, is told what happens
 }
@@ -104,6 +107,7 @@ type World struct {
 	Intercept func(from, to *Machine, m paxos.Message) bool
 
 	checker
+	patching
 	// Counts tallies what happened, so that a test can tell that a case was reached.
 	Counts map[string]int
 }
@@ -123,7 +127,7 @@ func New(o Options) *World {
 	w := &World{
 		Options: o, rng: rand.New(rand.NewPCG(o.Seed, 0)), weather: fair, payload: "5 mg",
 		byKey: map[ledger.Key]*Machine{}, cut: map[[2]*Machine]bool{}, slow: map[[2]*Machine]time.Duration{}, Counts: map[string]int{},
-		booked: map[ledger.Round]ledger.Group{},
+		booked: map[ledger.Round]ledger.Group{}, patching: newPatching(),
 	}
 	w.root, w.operator = w.newKey(), w.newKey()
 	w.genesis = &ledger.Genesis{Root: ledger.KeyOf(w.root), Recovery: ledger.Key{1}, Policy: ledger.Policy{Margin: 1}}
@@ -154,7 +158,14 @@ func (w *World) enrol() *Machine {
 	m := &Machine{w: w, Name: fmt.Sprintf("n%d", len(w.machines)+1), key: w.newKey(), disk: newDisk(nil), packs: map[ledger.Hash]int{}}
 	m.nodeInfo.Protocol = cmp.Or(w.Protocol, ledger.LatestProtocol)
 	m.nodeInfo.HasArchive = w.Stores > 0
-	m.nodeInfo.Enrolment = ledger.Enrolment{Role: ledger.RoleNode, Name: m.Name, Hospital: m.Name, Key: ledger.KeyOf(m.key), Seatable: true}.Sign(w.root)
+	hospital := m.Name
+	if w.Paired {
+		hospital = fmt.Sprint("h", len(w.machines)/2+1)
+	}
+	if w.Sites > 0 {
+		m.nodeInfo.Site = fmt.Sprint("site-", len(w.machines)%w.Sites)
+	}
+	m.nodeInfo.Enrolment = ledger.Enrolment{Role: ledger.RoleNode, Name: m.Name, Hospital: hospital, Key: ledger.KeyOf(m.key), Seatable: true}.Sign(w.root)
 	w.machines, w.byKey[m.Key()] = append(w.machines, m), m
 	return m
 }
@@ -267,6 +278,7 @@ func (w *World) Heal() {
 // send carries a message as its bytes, so that the codecs are under test too.
 func (w *World) send(from *Machine, e paxos.Envelope) {
 	w.sent(from, e.Message)
+	w.noteWitness(e.Message)
 	if b, ok := e.Message.(*paxos.Book); ok {
 		w.booked[b.Round] = b.Acceptors
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// stopLimit is how long a node may take to stop. It is a little less than deploy/kestrel.service allows.
+// stopLimit is how long a node may take to stop. deploy/kestrel.service counts on it.
 const stopLimit = 12 * time.Second
 
 // obeyStop returns what run does, unless run goes on for stopLimit after ctx has ended. The caller
