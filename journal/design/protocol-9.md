@@ -22,6 +22,7 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | Countersigned sets of patients | `Membership.SwitchedAt`, and the signed kind 25, which no block holds. See [the design](countersigned-sets.md) |
 | The lift | a block of a log below 8 may name 8. See [the floor](the-floor.md) |
 | [Sites](drains.md#sites) | no field: a rule on each member's node info, and one more refusal |
+| [Drains](drains.md#drains) | `Membership.Drains`, the deeds `Grant` and `Expire`, two commands that a node may sign for itself, three refusals, and two tagged fields of a heartbeat |
 | Forgetting | the change `Forget`, and two numbers at the end of the state. See [the journal](../bugs/recovery/bug-lost-outline-stops-a-restore.md#going-on-past-the-hole) |
 
 A disowned era and a revocation's note needed no field: the first is a later era, and the second an admin request that no block can hold.

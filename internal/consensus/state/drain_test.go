@@ -133,3 +133,14 @@ func TestNightsOfDrainsDoNotPushOtherActionsOutOfTheRecord(t *testing.T) {
 		t.Error("the replacement is forgotten")
 	}
 }
+
+func TestARecoveryEndsEveryDrain(t *testing.T) {
+	c := newClerk(t, 3, 0)
+	c.drain("n1")
+	seats := ledger.Group{{Node: c.key("n1"), Incarnation: 2}}
+	charter := c.ByRecovery(nil, seats[0], seats, seats)
+	at := state.Place{Lineage: c.Place().Lineage, Charter: charter, Height: charter.Base.Height + 1}
+	if after, err := c.membership().With(&state.Change{Kind: state.Recover, Matchmakers: seats}, at); err != nil || len(after.Drains) > 0 {
+		t.Errorf("a lease outlives its era: %v", err)
+	}
+}

@@ -112,15 +112,17 @@ func TestADrainWaitsForANodeThatIsDownOrHasLostItsSeat(t *testing.T) {
 
 func TestAHospitalThatKeepsAskingStarvesNoOther(t *testing.T) {
 	s := tell(t, Options{Acceptors: 5, Paired: true})
-	first, second, other := s.machines[0], s.machines[1], s.machines[2]
-	s.drain(first, 600)
+	first, second, other, holder := s.machines[0], s.machines[1], s.machines[2], s.machines[4]
+	s.drain(holder, 600)
+	s.wantInLine(first)
 	s.wantInLine(second)
 	s.wantInLine(other)
-	s.Ask(first, ledger.Undraining(first.Name))
-	s.await("the next in line", func() bool { return s.Drained(second) })
-	s.wantInLine(first)
-	s.Ask(second, ledger.Undraining(second.Name))
-	s.await("the other hospital's turn", func() bool { return s.Drained(other) })
+	for _, next := range []*Machine{first, other, second, holder, first} {
+		s.Ask(holder, ledger.Undraining(holder.Name))
+		s.await("the turn of "+next.Name, func() bool { return s.Drained(next) })
+		s.wantInLine(holder) // it asks again at once
+		holder = next
+	}
 }
 
 func TestADrainedNodeDoesNotLeadAndCanBeReplaced(t *testing.T) {
