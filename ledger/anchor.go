@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"crypto"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -21,6 +22,16 @@ type Anchor struct {
 func (l *Lineage) SignAnchor(c Charter, root ed25519.PrivateKey) *Charter {
 	c.Anchor = &Anchor{l.Recovery(c.Round.Generation.Era()), sign(root, anchorMessage(l.id, &c))}
 	return &c
+}
+
+// SignAnchorBy is SignAnchor for a root key that may be in a token.
+func (l *Lineage) SignAnchorBy(c Charter, root crypto.Signer) (*Charter, error) {
+	signature, err := signBy(root, anchorMessage(l.id, &c))
+	if err != nil {
+		return nil, err
+	}
+	c.Anchor = &Anchor{l.Recovery(c.Round.Generation.Era()), signature}
+	return &c, nil
 }
 
 // CheckAnchor applies rules A1 to A3 to an anchored charter. It needs no other charter.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"fmt"
 	"strconv"
@@ -67,6 +68,12 @@ type Enrolment struct {
 func (e Enrolment) Sign(root ed25519.PrivateKey) Enrolment {
 	e.Signature = sign(root, message(kindEnrolment, e.codeClaim))
 	return e
+}
+
+// SignBy is Sign for a root key that may be in a token.
+func (e Enrolment) SignBy(root crypto.Signer) (_ Enrolment, err error) {
+	e.Signature, err = signBy(root, message(kindEnrolment, e.codeClaim))
+	return e, err
 }
 
 // Verify checks that root enrolled the key in the given role.

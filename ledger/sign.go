@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -101,6 +102,18 @@ func sign(private ed25519.PrivateKey, msg []byte) Signature {
 	slot, h := fingerprint(KeyOf(private), msg, sig)
 	slot.Store(&h)
 	return sig
+}
+
+// signBy is sign for an Ed25519 key that may be kept elsewhere, and so may fail.
+func signBy(signer crypto.Signer, msg []byte) (Signature, error) {
+	sig, err := signer.Sign(nil, msg, crypto.Hash(0))
+	if err != nil {
+		return Signature{}, err
+	} else if len(sig) != ed25519.SignatureSize {
+		return Signature{}, fmt.Errorf("%w: it has %d bytes", ErrSignature, len(sig))
+	}
+	signaturesMade.Add(1)
+	return Signature(sig), nil
 }
 
 func verify(key Key, msg []byte, sig Signature) error {

@@ -16,7 +16,7 @@ func consortiumCommand() *cobra.Command {
 	dir := new(string)
 	cmd := cli.Group("consortium", "Hold the root key: enrol nodes and clients, and begin the log",
 		foundCommand(dir), inviteCommand(dir), enrolCommand(dir), listCommand(dir), hostsCommand(dir),
-		genesisCommand(dir), anchorCommand(dir), signRecoveryCommand(dir), splitCommand(dir))
+		genesisCommand(dir), anchorCommand(dir), signRecoveryCommand(dir), splitCommand(dir), exportRootCommand(dir), useSignerCommand(dir))
 	for _, child := range cmd.Commands() {
 		child.Flags().StringVar(dir, "dir", "", "the consortium's folder")
 		cli.Require(child, "dir")
@@ -48,6 +48,7 @@ func foundCommand(dir *string) *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&name, "name", "", "the consortium's name")
+	signerFlag(cmd, &founding.Signer, "the `COMMAND` that has the root keys, such as \"kestrel-pkcs11 token.toml\" (default: the key is a file)")
 	custodyFlags(cmd, &founding.Custody)
 	cli.Require(cmd, "name")
 	return cmd

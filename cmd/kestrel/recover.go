@@ -75,6 +75,7 @@ See "The last resort" in docs/operate/runbook.md.`,
 	// Ends the use of a lost or stolen root key. Off, since every holder then needs new files; turn it on only for such a key. No gain was measured. See
 	// journal/bugs/recovery/bug-recovery-put-old-root-back.md.
 	flags.BoolVar(&r.NewRoot, "new-root", false, "replace a root key that is lost or stolen, and enrol every other key again")
+	signerFlag(cmd, &r.Signer, "with --new-root, the `COMMAND` that has the new root keys")
 	flags.StringVar(&profile, "profile", "", "the `FILE` of a client with which to ask the old log's nodes (default: the root key enrols one)")
 	flags.StringSliceVar(&r.Despite, "despite", nil, "the `NAME`s of running nodes that cannot be asked, or whose claim to hold more is not believed")
 	flags.UintSliceVar(&r.Disown, "disown", nil, "the `ERA`s that a drill or a mistake began: the log goes on from the end of the branch that never followed them")

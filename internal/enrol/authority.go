@@ -27,9 +27,20 @@ const (
 
 // An Authority is the consortium's root key and its certificate.
 type Authority struct {
-	PrivateKey ed25519.PrivateKey
+	PrivateKey ed25519.PrivateKey // nil if an [ExternalSigner] has it
 	Root       *x509.Certificate
+
+	external RootKeys
 }
+
+// RootKeys are the two keys that certify: the root key, which is Ed25519, and the P-256 root's.
+type RootKeys struct{ Root, P256 crypto.Signer }
+
+// KeysFrom returns a root key with the P-256 key that is derived from it.
+func KeysFrom(root ed25519.PrivateKey) RootKeys { return RootKeys{root, p256RootKey(root)} }
+
+// Key returns the root key as genesis names it.
+func (k RootKeys) Key() ledger.Key { return ledger.Key(k.Root.Public().(ed25519.PublicKey)) }
 
 // A Grant is the authority's answer to a request. Nothing in it is secret.
 type Grant struct {
@@ -54,25 +65,47 @@ func NewIncarnation() ledger.Incarnation {
 
 // NewAuthority founds a consortium on a root key.
 func NewAuthority(name string, key ed25519.PrivateKey) (*Authority, error) {
-	return newAuthority(name, key, nil)
+	return KeysFrom(key).NewAuthority(name)
 }
 
-func newAuthority(name string, key ed25519.PrivateKey, uris []*url.URL) (*Authority, error) {
-	p256Root, err := newP256Root(name, key)
+// NewAuthority founds a consortium on the keys.
+func (k RootKeys) NewAuthority(name string) (*Authority, error) { return k.newAuthority(name, nil) }
+
+func (k RootKeys) newAuthority(name string, uris []*url.URL) (*Authority, error) {
+	p256Root, err := newP256Root(name, k.P256)
 	if err != nil {
 		return nil, err
 	}
 	template := newRootTemplate(pkix.Name{CommonName: name})
 	template.URIs = append(uris, p256Root)
-	root, err := certify(template, key.Public(), template, key)
+	root, err := certify(template, k.Root.Public(), template, k.Root)
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{PrivateKey: key, Root: root}, nil
+	if private, held := k.Root.(ed25519.PrivateKey); held {
+		return &Authority{PrivateKey: private, Root: root}, nil
+	}
+	return &Authority{Root: root, external: k}, nil
+}
+
+// Signer returns the root key, wherever it is kept, or nil if it is lost.
+func (a *Authority) Signer() crypto.Signer {
+	if a.PrivateKey != nil {
+		return a.PrivateKey
+	}
+	return a.external.Root
+}
+
+// Keys returns both root keys, wherever they are kept.
+func (a *Authority) Keys() RootKeys {
+	if a.PrivateKey != nil {
+		return KeysFrom(a.PrivateKey)
+	}
+	return a.external
 }
 
 // Key returns the root key as genesis names it.
-func (a *Authority) Key() ledger.Key { return ledger.KeyOf(a.PrivateKey) }
+func (a *Authority) Key() ledger.Key { return RootKeys{Root: a.Signer()}.Key() }
 
 // Issue certifies an identity. Hosts are the names and IP addresses of a node.
 // Kestrel knows nodes by their keys; the hosts are for clients such as curl.
@@ -83,17 +116,27 @@ func (a *Authority) Issue(id Identity, hosts ...string) (*Grant, error) {
 	template := newLeafTemplate(id, hosts)
 	grant := &Grant{Root: a.Root}
 	if id.Writer {
-		template.URIs = append(template.URIs, enrolmentURI(writerScheme, id.enrolment(ledger.RoleWriter).Sign(a.PrivateKey)))
+		enrolment, err := id.enrolment(ledger.RoleWriter).SignBy(a.Signer())
+		if err != nil {
+			return nil, err
+		}
+		template.URIs = append(template.URIs, enrolmentURI(writerScheme, enrolment))
 	}
-	switch {
-	case id.Node:
-		grant.Enrolment = new(id.enrolment(ledger.RoleNode).Sign(a.PrivateKey))
-	case id.Operator:
-		until := uint64(max(0, template.NotAfter.Truncate(time.Second).UnixMilli())) // a certificate has whole seconds
-		grant.Enrolment = new(id.enrolment(ledger.OperatorUntil(until)).Sign(a.PrivateKey))
-		template.URIs = append(template.URIs, enrolmentURI(operatorScheme, *grant.Enrolment))
+	if id.Node || id.Operator {
+		role := ledger.RoleNode
+		if !id.Node {
+			role = ledger.OperatorUntil(uint64(max(0, template.NotAfter.Truncate(time.Second).UnixMilli()))) // a certificate has whole seconds
+		}
+		enrolment, err := id.enrolment(role).SignBy(a.Signer())
+		if err != nil {
+			return nil, err
+		}
+		grant.Enrolment = &enrolment
+		if !id.Node {
+			template.URIs = append(template.URIs, enrolmentURI(operatorScheme, enrolment))
+		}
 	}
-	certificate, err := certify(template, ed25519.PublicKey(id.Key[:]), a.Root, a.PrivateKey)
+	certificate, err := certify(template, ed25519.PublicKey(id.Key[:]), a.Root, a.Signer())
 	if err != nil {
 		return nil, err
 	}

@@ -14,8 +14,8 @@ import (
 const recoveryScheme = "kestrel-recovery"
 
 // NewEraAuthority is NewAuthority for the root key that a recovery names.
-func NewEraAuthority(name string, key ed25519.PrivateKey, r *ledger.Recovery) (*Authority, error) {
-	return newAuthority(name, key, []*url.URL{{Scheme: recoveryScheme, Opaque: base64.RawURLEncoding.EncodeToString(ledger.Marshal(r))}})
+func (k RootKeys) NewEraAuthority(name string, r *ledger.Recovery) (*Authority, error) {
+	return k.newAuthority(name, []*url.URL{{Scheme: recoveryScheme, Opaque: base64.RawURLEncoding.EncodeToString(ledger.Marshal(r))}})
 }
 
 // Teach requires that the log has named the credentials' root key, in genesis or in a recovery. It adds that recovery to the lineage.

@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
@@ -25,7 +26,7 @@ import (
 // A twin only opens connections to client ports. It signs nothing in the log.
 //
 // A client's twin certificate names its Ed25519 key, and is treated as that key. So the two have one set of limits, and are revoked together.
-// The P-256 root's key is derived from the root key, so there is no further secret. Its certificate is inside
+// The P-256 root's key is derived from the root key, or is a second key of its signer. Its certificate is inside
 // the root certificate, so every node has it.
 const (
 	twinOfScheme   = "kestrel-key"
@@ -58,8 +59,7 @@ func p256RootKey(root ed25519.PrivateKey) *ecdsa.PrivateKey {
 }
 
 // newP256Root returns the P-256 root's certificate, as a name for the root certificate.
-func newP256Root(name string, root ed25519.PrivateKey) (*url.URL, error) {
-	key := p256RootKey(root)
+func newP256Root(name string, key crypto.Signer) (*url.URL, error) {
 	template := newRootTemplate(pkix.Name{CommonName: name, OrganizationalUnit: []string{p256RootUnit}})
 	certificate, err := certify(template, key.Public(), template, key)
 	if err != nil {
@@ -111,7 +111,7 @@ func (a *Authority) IssueP256(id Identity, twin []byte, hosts ...string) (*x509.
 	} else {
 		template.URIs = []*url.URL{{Scheme: twinOfScheme, Opaque: hex.EncodeToString(id.Key[:])}}
 	}
-	return certify(template, key, root, p256RootKey(a.PrivateKey))
+	return certify(template, key, root, a.Keys().P256)
 }
 
 // keyOf returns the Ed25519 key that a certificate certifies, or whose client twin it is.

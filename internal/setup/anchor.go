@@ -94,7 +94,10 @@ func (c *Consortium) Anchor(ctx context.Context, options client.Options, address
 	if err = errors.Join(err, checkAnchorable(lineage, commit, last)); err != nil {
 		return nil, 0, err
 	}
-	anchored := lineage.SignAnchor(*lineage.Charter(head.Charter), c.authority.PrivateKey)
+	anchored, err := lineage.SignAnchorBy(*lineage.Charter(head.Charter), c.authority.Signer())
+	if err != nil {
+		return nil, 0, err
+	}
 	if err := lineage.Add(anchored); err != nil {
 		return nil, 0, err
 	}

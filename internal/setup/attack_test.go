@@ -77,7 +77,7 @@ func (w *world) newRoot() {
 	root := enrol.NewKey()
 	_, matchmakers := genesis.Groups()
 	recovery := ledger.Recovery{Generation: ledger.Generation(0).NextEra(), Matchmakers: matchmakers, Root: ledger.KeyOf(root)}
-	w.must(w.replaceRoot(root, recovery.Sign(genesis.ID(), recoveryKey), func(holder) bool { return true }))
+	w.must(w.replaceRoot(rootInFile(root), recovery.Sign(genesis.ID(), recoveryKey), func(holder) bool { return true }))
 }
 
 // keepsItsTrust requires that joining is refused, and leaves the machine's root and genesis alone.

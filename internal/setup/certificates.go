@@ -20,7 +20,7 @@ type Certificate struct {
 
 // Certificates lists those in a consortium's folder, the soonest to expire first. It does not read the root key.
 func Certificates(dir string) ([]Certificate, error) {
-	c, err := open(dir, nil)
+	c, err := OpenToRecover(dir)
 	if err != nil {
 		return nil, err
 	}

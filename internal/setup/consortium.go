@@ -32,25 +32,29 @@ type Consortium struct {
 	cache     issuedCache
 }
 
-// Open reads a consortium's folder.
-func Open(dir string) (*Consortium, error) {
-	key, err := enrol.ReadKey(filepath.Join(dir, rootKeyFile))
-	if err != nil {
-		return nil, inputf("%w: give the folder that `kestrel consortium found` made", err)
-	}
-	return open(dir, key)
-}
+// Open reads a consortium's folder. It does not run the signer, if the folder names one.
+func Open(dir string) (*Consortium, error) { return open(dir, false) }
 
 // OpenToRecover is Open for a folder whose root key may be lost.
-func OpenToRecover(dir string) (*Consortium, error) {
-	key, _ := enrol.ReadKey(filepath.Join(dir, rootKeyFile)) // Recover then needs a new one
-	return open(dir, key)
-}
+func OpenToRecover(dir string) (*Consortium, error) { return open(dir, true) }
 
-func open(dir string, key ed25519.PrivateKey) (*Consortium, error) {
+func open(dir string, keyMayBeLost bool) (*Consortium, error) {
+	const advice = "give the folder that `kestrel consortium found` made"
 	root, err := enrol.ReadCertificate(filepath.Join(dir, rootFile))
 	if err != nil {
-		return nil, inputf("%w: give the folder that `kestrel consortium found` made", err)
+		return nil, inputf("%w: %s", err, advice)
+	}
+	signer, err := readSigner(dir)
+	if err != nil {
+		return nil, err
+	}
+	if signer != nil {
+		authority, err := signer.Authority(root)
+		return &Consortium{dir: dir, authority: authority}, err
+	}
+	key, err := enrol.ReadKey(filepath.Join(dir, rootKeyFile))
+	if err != nil && !keyMayBeLost {
+		return nil, inputf("%w: %s", err, advice)
 	}
 	return &Consortium{dir: dir, authority: &enrol.Authority{PrivateKey: key, Root: root}}, nil
 }

@@ -233,7 +233,7 @@ func (c *Consortium) checkRoot(genesis *ledger.Genesis, latest *ledger.Recovery,
 		return nil
 	}
 	const advice = "restore the registrar's folder from a later backup, or add --new-root"
-	held := ledger.KeyOf(c.authority.PrivateKey)
+	held := c.RootKey()
 	certified, heldEra, err := enrol.NamedRoot(c.authority.Root, ledger.NewLineage(genesis))
 	if err == nil && certified != held {
 		return inputf("the root key in %s is not that of its root certificate: %s", c.dir, advice)

@@ -121,7 +121,7 @@ func TestTheOldRootKeyStaysIfItCannotBeRenamed(t *testing.T) {
 	before, err := os.ReadFile(old)
 	w.must(err)
 	w.must(os.Mkdir(old+".before-era-1", 0o700)) // no file can be renamed over a folder
-	err = w.replaceRoot(kept.Root, &w.recovered(kept, 1).Signed, func(holder) bool { return true })
+	err = w.replaceRoot(rootInFile(kept.Root), &w.recovered(kept, 1).Signed, func(holder) bool { return true })
 	if after, _ := os.ReadFile(old); err == nil || string(after) != string(before) {
 		t.Errorf("it gave %v, and the old key is kept: %v", err, string(after) == string(before))
 	}

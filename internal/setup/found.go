@@ -10,6 +10,7 @@ import (
 // A Founding says how a new consortium keeps its keys.
 type Founding struct {
 	Custody
+	Signer string // the command of an [enrol.ExternalSigner] that has the root keys; empty draws a key, for a file
 	// WholeRecoveryKey leaves the recovery key in RecoveryKeyFile. That suits only a trial, whose every key is on one machine.
 	WholeRecoveryKey bool
 }
@@ -24,7 +25,11 @@ func (f Founding) Found(dir, name string) (*Consortium, error) {
 	if name == "" {
 		return nil, inputf("a consortium needs a name")
 	}
-	authority, err := enrol.NewAuthority(name, enrol.NewKey())
+	root, err := makeRoot(f.Signer)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := root.NewAuthority(name)
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +38,7 @@ func (f Founding) Found(dir, name string) (*Consortium, error) {
 		jsonFile(recoveryPublicFile, ledger.KeyOf(recoveryKey)),
 		{rootFile, enrol.EncodeCertificate(authority.Root), public},
 		{scopedFile, []byte(scopedText), public},
-		{rootKeyFile, enrol.EncodeKey(authority.PrivateKey), secret},
+		root.file,
 	}
 	var dealt []file
 	if f.WholeRecoveryKey {
@@ -57,7 +62,7 @@ func writeNewConsortium(dir string, dealt, files []file) error {
 		return err
 	}
 	defer lock.Close()
-	for _, name := range []string{rootKeyFile, RecoveryKeyFile, recoveryPublicFile, rootFile, SharesDir} { // any private key may be kept elsewhere
+	for _, name := range []string{rootKeyFile, SignerFile, RecoveryKeyFile, recoveryPublicFile, rootFile, SharesDir} { // any private key may be kept elsewhere
 		if err := refuseToOverwrite(filepath.Join(dir, name)); err != nil {
 			return err
 		}

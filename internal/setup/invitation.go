@@ -57,13 +57,17 @@ func (c *Consortium) InvitationPath(name string) string {
 
 // invite writes a member's invitation. If one is open for the same hospital and rights, its copies stay good,
 // unless the root key has been replaced: whoever stole the old one may have the invitations too.
-func (c *Consortium) invite(d *Description, name string) (*Invitation, error) {
+func (c *Consortium) invite(d *Description, name string, registrar ledger.Key) (*Invitation, error) {
+	endorsement, err := c.authority.Endorse(registrar)
+	if err != nil {
+		return nil, err
+	}
 	member := d.Members[name]
 	invitation := &Invitation{
 		Name: name, Hospital: member.Hospital, Rights: member.Rights,
 		Expires: time.Now().Add(invitationLifetime).UTC().Truncate(time.Second), Secret: rand.Text(),
-		Registrar: d.Registrar, RegistrarKey: ledger.KeyOf(c.authority.RegistrarKey()),
-		Root: c.authority.Root.Raw, Endorsement: c.authority.Endorsement(),
+		Registrar: d.Registrar, RegistrarKey: registrar,
+		Root: c.authority.Root.Raw, Endorsement: endorsement,
 	}
 	if member.Node != nil {
 		invitation.NodeConfig = d.nodeConfig(name)

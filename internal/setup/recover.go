@@ -44,6 +44,7 @@ type Restoration struct {
 	Verdict     ledger.Verdict // after a fork
 	Revoke      []string       // names
 	NewRoot     bool
+	Signer      string // the command that has the new root keys; empty draws a key, for a file
 	DeclareLost bool   // see [recovery.Survivors.Draft]
 	Unused      []uint // eras that were signed, and never given to any node or client
 	BackTo      uint64 // an era of which nothing is left, and beyond whose base the survivors go; or 0
@@ -103,7 +104,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		return nil, inputf("there is nothing to go on from: give a data folder, or the archive")
 	case len(r.DisownedIn) > 0 && len(r.Disown) == 0:
 		return nil, inputf("--disowned-in needs --disown")
-	case c.authority.PrivateKey == nil && !r.NewRoot:
+	case c.authority.Signer() == nil && !r.NewRoot:
 		return nil, inputf("%s cannot be read: restore it, or ask for a new root key", filepath.Join(c.dir, rootKeyFile))
 	}
 	var key ed25519.PrivateKey
@@ -119,6 +120,10 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		}
 	}
 	eras, err := c.signedEras(genesis)
+	if err != nil {
+		return nil, err
+	}
+	root, err := c.rootOfEra(r, genesis, eras)
 	if err != nil {
 		return nil, err
 	}
@@ -204,7 +209,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		restored.removeSaved()
 		return nil, fmt.Errorf("nothing is signed, since the entries that would be given up could not be saved: %w", err)
 	}
-	if restored.Plan, err = c.signEra(key, genesis, eras, draft, ancestors, r, revokedAgain(restored.Revoked)); err != nil {
+	if restored.Plan, err = c.signEra(key, root, genesis, eras, draft, ancestors, r, revokedAgain(restored.Revoked)); err != nil {
 		if restored.Plan == nil {
 			restored.removeSaved()
 		}
@@ -254,14 +259,16 @@ func (c *Consortium) requireGenesis() (*ledger.Genesis, error) {
 
 // probe asks every node, both where it was enrolled and where the log has known it to be.
 func (c *Consortium) probe(ctx context.Context, r Restoration, members []state.Member, top ledger.Height) ([]string, error) {
-	if r.Profile == nil && c.authority.PrivateKey == nil {
+	if r.Profile == nil && c.authority.Signer() == nil {
 		return nil, inputf("without the root key, the old log's nodes can be asked only as a client: give a profile")
 	}
 	holders, err := c.holders()
 	if err == nil && r.Profile == nil {
 		r.Profile, err = c.Reader()
 	}
-	if err != nil {
+	if errors.Is(err, enrol.ErrSigner) {
+		return nil, fmt.Errorf("%w. If its key is lost, give --new-root, and a client's --profile with which to ask the old log's nodes", err)
+	} else if err != nil {
 		return nil, err
 	}
 	profile := *r.Profile
@@ -283,12 +290,8 @@ func (c *Consortium) probe(ctx context.Context, r Restoration, members []state.M
 }
 
 // signEra signs the draft and writes it down, with any new root key.
-func (c *Consortium) signEra(key ed25519.PrivateKey, genesis *ledger.Genesis, eras signedEras, draft *recovery.Draft, ancestors []ledger.Hash, r Restoration, revoked []ledger.Key) (*recovery.Plan, error) {
-	root := c.authority.PrivateKey
-	if r.NewRoot {
-		root = enrol.NewKey()
-	}
-	choice, err := c.choice(r, root)
+func (c *Consortium) signEra(key ed25519.PrivateKey, root newRoot, genesis *ledger.Genesis, eras signedEras, draft *recovery.Draft, ancestors []ledger.Hash, r Restoration, revoked []ledger.Key) (*recovery.Plan, error) {
+	choice, err := c.choice(r, root.RootKeys)
 	if err != nil {
 		return nil, err
 	}
@@ -318,8 +321,8 @@ func (c *Consortium) signEra(key ed25519.PrivateKey, genesis *ledger.Genesis, er
 	})
 }
 
-func (c *Consortium) choice(r Restoration, root ed25519.PrivateKey) (recovery.Choice, error) {
-	choice := recovery.Choice{Root: ledger.KeyOf(root), Verdict: r.Verdict, Drawn: map[ledger.Key]ledger.Incarnation{}}
+func (c *Consortium) choice(r Restoration, root enrol.RootKeys) (recovery.Choice, error) {
+	choice := recovery.Choice{Root: root.Key(), Verdict: r.Verdict, Drawn: map[ledger.Key]ledger.Incarnation{}}
 	for _, drawn := range r.Nodes {
 		name, incarnation, err := recovery.ParseSeat(drawn)
 		if err != nil {
@@ -329,8 +332,12 @@ func (c *Consortium) choice(r Restoration, root ed25519.PrivateKey) (recovery.Ch
 		if err != nil {
 			return choice, err
 		}
+		enrolment, err := f.Enrolment.SignBy(root.Root)
+		if err != nil {
+			return choice, err
+		}
 		choice.Drawn[f.Enrolment.Key] = incarnation
-		choice.Nodes = append(choice.Nodes, state.NodeInfo{Enrolment: f.Enrolment.Sign(root), PeerAddress: f.PeerAddress, ClientAddress: f.ClientAddress})
+		choice.Nodes = append(choice.Nodes, state.NodeInfo{Enrolment: enrolment, PeerAddress: f.PeerAddress, ClientAddress: f.ClientAddress})
 	}
 	for _, name := range r.Revoke {
 		h, err := c.holder(name)
@@ -350,19 +357,21 @@ func (c *Consortium) choice(r Restoration, root ed25519.PrivateKey) (recovery.Ch
 }
 
 // replaceRoot makes the key that a recovery names the consortium's, and enrols again the holders that stay.
-func (c *Consortium) replaceRoot(key ed25519.PrivateKey, r *ledger.Recovery, stays func(holder) bool) error {
+func (c *Consortium) replaceRoot(root newRoot, r *ledger.Recovery, stays func(holder) bool) error {
 	holders, err := c.holders()
 	if err != nil {
 		return err
 	}
-	if c.authority, err = enrol.NewEraAuthority(c.authority.Root.Subject.CommonName, key, r); err != nil {
+	if c.authority, err = root.NewEraAuthority(c.authority.Root.Subject.CommonName, r); err != nil {
 		return err
 	}
-	old := filepath.Join(c.dir, rootKeyFile)
-	if err := os.Rename(old, fmt.Sprintf("%s.before-era-%d", old, r.Era())); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, name := range []string{rootKeyFile, SignerFile} {
+		old := filepath.Join(c.dir, name)
+		if err := os.Rename(old, fmt.Sprintf("%s.before-era-%d", old, r.Era())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
-	err = writeFiles(c.dir, file{rootFile, enrol.EncodeCertificate(c.authority.Root), public}, file{rootKeyFile, enrol.EncodeKey(key), secret})
+	err = writeFiles(c.dir, file{rootFile, enrol.EncodeCertificate(c.authority.Root), public}, root.file)
 	for _, h := range holders {
 		if err == nil && stays(h) {
 			err = c.Enrol(h.request, h.Hospital, h.Rights())

@@ -87,13 +87,17 @@ func (c *Consortium) Invite(d *Description, names []string) (*Registrar, error) 
 	if len(names) == 0 {
 		names = slices.DeleteFunc(d.names(), c.hasJoined)
 	}
-	certificate, err := selfSigned(c.authority.RegistrarKey())
+	key, err := c.registrarKey()
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := selfSigned(key)
 	if err != nil {
 		return nil, err
 	}
 	open := map[string]*Invitation{}
 	for _, name := range names {
-		open[name], err = c.invite(d, name)
+		open[name], err = c.invite(d, name, ledger.KeyOf(key))
 		if err != nil {
 			return nil, err
 		}

@@ -42,7 +42,10 @@ var ErrInput = errors.New("bad input")
 
 type inputError struct{ error }
 
-func (inputError) Is(target error) bool { return target == ErrInput }
+// Is leaves out a signer's failure, which is no fault of the request that met it.
+func (e inputError) Is(target error) bool {
+	return target == ErrInput && !errors.Is(e.error, enrol.ErrSigner)
+}
 
 func inputf(format string, args ...any) error { return inputError{fmt.Errorf(format, args...)} }
 
