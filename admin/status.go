@@ -120,6 +120,9 @@ type Member struct {
 	Heartbeat   *Heartbeat `json:"heartbeat,omitempty"` // nil if the node that answered does not hear from it
 	Heard       *Heard     `json:"heard,omitempty"`     // nil if word of it comes only through other replicas, or not at all
 
+	// Volume is the member's own word, if it was asked and answered: "encrypted", "declared", "plain" or "unknown".
+	Volume string `json:"volume,omitempty"`
+
 	// Its program's version, and the latest protocol version that the program has, as the member last said.
 	Version  string          `json:"version"`
 	Protocol ledger.Protocol `json:"protocol"`

@@ -39,6 +39,7 @@ func nodeInitCommand() *cobra.Command {
 			if err := setup.InitNode(dir, name, f); err != nil {
 				return setupError(err)
 			}
+			warnOfVolume(cmd, dir)
 			return printRequest(cmd, dir, "kestrel node run --config "+filepath.Join(dir, setup.ConfigFile))
 		},
 	}
@@ -52,6 +53,7 @@ func nodeInitCommand() *cobra.Command {
 	flags.StringVar(&dataDir, "data-dir", "", "the folder for the log (default DIR/data)")
 	flags.StringSliceVar(&f.Peer.Seeds, "seeds", nil, "peer addresses of running nodes, needed once the founders are gone")
 	// These set node.toml's switches. [config.File] says of each what it gains, why it is off, when to turn it on, and which journal entry has it.
+	flags.StringVar((*string)(&f.EncryptedVolume), "encrypted-volume", "", "required, declared or no (default: warn unless the folders are on dm-crypt)")
 	flags.BoolVar(&f.Replica, "replica", false, "follow and serve the log, instead of waiting as a spare")
 	flags.BoolVar(&f.GatewayOnly, "gateway-only", false, "hold no log: only pass clients' calls on to an acceptor")
 	flags.StringVar(&f.Site, "site", "", "where the node runs; no site gets a majority, and replicas prefer parents of their own (default: its hospital)")

@@ -132,6 +132,7 @@ func join(cmd *cobra.Command, joiner *setup.Joiner, path string) error {
 	}
 	next := "Use it with --profile " + filepath.Join(joiner.Dir, setup.ProfileFile)
 	if invitation.NodeConfig != "" {
+		warnOfVolume(cmd, joiner.Dir)
 		next = "Unless it is running, start it: kestrel node run --config " + filepath.Join(joiner.Dir, setup.ConfigFile)
 	}
 	id := joined.Genesis.ID()

@@ -39,11 +39,15 @@ After a recovery, an operator's first status also repeats that operator's revoca
 		Args: cobra.NoArgs,
 	}
 	wait := cmd.Flags().Bool("wait", false, "return once the cluster is healthy, or at --timeout")
+	volumes := cmd.Flags().Bool("volumes", false, "also ask every node whether its volumes are encrypted")
+	cmd.MarkFlagsMutuallyExclusive("wait", "volumes")
 	var last *admin.Status
 	withClient(cmd, func(c *client.Client, _ []string) error {
 		ask := c.Status
 		if *wait {
 			ask = c.ThoroughStatus
+		} else if *volumes {
+			ask = c.StatusWithVolumes
 		}
 		for repeated := false; ; {
 			status, err := ask(cmd.Context())
@@ -120,7 +124,11 @@ func reportStatus(cmd *cobra.Command, status *admin.Status) error {
 }
 
 func printStatus(cmd *cobra.Command, status *admin.Status) error {
-	return cli.Print(cmd, status, "%s\n%s", describeHealth(status), describeMembers(status))
+	members := describeMembers(status)
+	if asked, _ := cmd.Flags().GetBool("volumes"); asked {
+		members += describeVolumes(status)
+	}
+	return cli.Print(cmd, status, "%s\n%s", describeHealth(status), members)
 }
 
 func describeHealth(s *admin.Status) string {

@@ -5233,7 +5233,7 @@ func (x *Member) GetScoped() bool {
 
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Give only this node's name and its own trouble, from memory. It commits nothing, and asks no other node.
+	// Give only this node's name, its own trouble and its volume, from memory. It commits nothing, and asks no other node.
 	Own           bool `protobuf:"varint,1,opt,name=own,proto3" json:"own,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5338,7 +5338,10 @@ type StatusResponse struct {
 	// About how long it is until then, while nothing can be dropped. 0 if there is no telling, or no end in sight.
 	DisksFullInS uint64 `protobuf:"varint,73,opt,name=disks_full_in_s,json=disksFullInS,proto3" json:"disks_full_in_s,omitempty"`
 	// What members have told this node that they cannot do. Each is among the problems too.
-	Troubles      []*MemberTrouble `protobuf:"bytes,90,rep,name=troubles,proto3" json:"troubles,omitempty"`
+	Troubles []*MemberTrouble `protobuf:"bytes,90,rep,name=troubles,proto3" json:"troubles,omitempty"`
+	// Only in answer to `own`: whether the node's log and key were on encrypted volumes when it started.
+	// "encrypted", "declared" by its operator, "plain" or "unknown".
+	Volume        string `protobuf:"bytes,100,opt,name=volume,proto3" json:"volume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5595,6 +5598,13 @@ func (x *StatusResponse) GetTroubles() []*MemberTrouble {
 		return x.Troubles
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetVolume() string {
+	if x != nil {
+		return x.Volume
+	}
+	return ""
 }
 
 type MemberTrouble struct {
@@ -7391,7 +7401,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bprotocol\x18\x12 \x01(\rR\bprotocol\x12\x16\n" +
 	"\x06scoped\x18\x13 \x01(\bR\x06scoped\"!\n" +
 	"\rStatusRequest\x12\x10\n" +
-	"\x03own\x18\x01 \x01(\bR\x03own\"\xae\b\n" +
+	"\x03own\x18\x01 \x01(\bR\x03own\"\xc6\b\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -7429,7 +7439,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"disks_full\x18H \x01(\bR\tdisksFull\x12%\n" +
 	"\x0fdisks_full_in_s\x18I \x01(\x04R\fdisksFullInS\x125\n" +
-	"\btroubles\x18Z \x03(\v2\x19.kestrel.v1.MemberTroubleR\btroublesB\f\n" +
+	"\btroubles\x18Z \x03(\v2\x19.kestrel.v1.MemberTroubleR\btroubles\x12\x16\n" +
+	"\x06volume\x18d \x01(\tR\x06volumeB\f\n" +
 	"\n" +
 	"_tolerates\"N\n" +
 	"\rMemberTrouble\x12\x12\n" +

@@ -166,7 +166,7 @@ func (f forwarder) Members(ctx context.Context, req *api.MembersRequest) (*api.M
 // Status needs the leader's verdict on this moment, which the relay would bring too late.
 func (f forwarder) Status(ctx context.Context, req *api.StatusRequest) (*api.StatusResponse, error) {
 	if req.Own {
-		res := &api.StatusResponse{Node: f.credentials.Name}
+		res := &api.StatusResponse{Node: f.credentials.Name, Volume: f.statuses.volume}
 		f.statuses.addOwnTrouble(res)
 		return res, nil
 	} else if !f.relayed() {

@@ -28,6 +28,7 @@ type statusServer struct {
 
 	archive    func(*paxos.Status) *api.ArchiveStatus
 	unanswered func(time.Duration) []ledger.Key
+	volume     string
 }
 
 func (s *statusServer) Members(ctx context.Context, req *api.MembersRequest) (*api.MembersResponse, error) {

@@ -20,6 +20,7 @@ import (
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/textfile"
+	"example.com/kestrel/internal/volume"
 	"example.com/kestrel/ledger"
 )
 
@@ -51,11 +52,18 @@ func inputf(format string, args ...any) error { return inputError{fmt.Errorf(for
 
 // InitNode makes a node's key, data folder, configuration file and request.
 func InitNode(dir, name string, settings *config.File) error {
+	return initNode(volume.Kernel, dir, name, settings)
+}
+
+func initNode(sys volume.Sys, dir, name string, settings *config.File) error {
 	dataDir := config.Resolve(dir, settings.DataDir)
 	if config.Inside(dataDir, dir) {
 		return inputf("the data folder %s would hold the node's key: give the data a folder of its own", dataDir)
 	}
 	if err := settings.Check(); err != nil {
+		return inputError{err}
+	}
+	if err := sys.Doubt(settings.EncryptedVolume, settings.Folders(dir)...); err != nil && settings.EncryptedVolume == volume.Required {
 		return inputError{err}
 	}
 	key := enrol.NewKey()
