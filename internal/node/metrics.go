@@ -19,6 +19,7 @@ func (n *node) metrics() *prometheus.Registry {
 	registry.MustRegister(unchecked(func(to chan<- prometheus.Metric) {
 		status := n.Status()
 		n.collectOwn(to, status)
+		n.collectStages(to)
 		n.collectDisk(to)
 		collectWork(to)
 		n.collectGains(to)
@@ -55,7 +56,7 @@ func (n *node) collectOwn(s scrape, status *paxos.Status) {
 	s <- prometheus.MustNewConstMetric(describe("build_info", "Always 1. Its label is the program's version.", "version"), prometheus.GaugeValue, 1, n.machine.Version)
 	waits := n.waits.Waits()
 	s <- prometheus.MustNewConstHistogram(describe("append_wait_seconds", "From an entry's arrival at this node until its receipt was ready."),
-		waits.Receipts, waits.Seconds, waits.Buckets())
+		waits.Receipts.Count, waits.Receipts.Seconds, waits.Receipts.Buckets())
 	s.counter("append_refusals_total", "Entries that this node answered without a receipt, malformed ones aside.", waits.Refusals)
 	s.gauge("append_waiting_bytes", "Memory quota that this node's unanswered entries take. One system may have 32 MiB, and all 64 MiB.", float64(waits.HeldBytes))
 	s.counter("packs_signed_total", "Packs that this node has signed for its hospital.", waits.Packs)

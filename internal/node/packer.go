@@ -28,6 +28,7 @@ func (n *node) packerConfig() packer.Config {
 		WindowBytes: min(max(link/windowsPerSecond, leastWindowBytes), maxWindowBytes),
 		ShortTimers: n.config.ShortTimers,
 		Meter:       &n.waits,
+		Stages:      &n.stages,
 		Advance:     n.advance,
 		Milestone:   n.index.Milestone,
 	}

@@ -74,6 +74,7 @@ func (c *Core) takeMempoolEffects() {
 	c.out.Store = effects.Store
 	c.out.Expired = effects.Expired
 	c.out.Late = effects.Late
+	c.out.Listed = effects.Listed
 	c.out.Heard = effects.Heard
 	for _, e := range effects.Send {
 		c.send(e.Message, e.To...)

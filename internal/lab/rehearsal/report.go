@@ -29,6 +29,8 @@ type Report struct {
 	Stolen []*Theft          `json:"stolen"`
 	Archive
 
+	Time *Breakdown `json:"time"`
+
 	missing error
 }
 
@@ -39,6 +41,8 @@ type results struct {
 	usages   []*Usage
 	thefts   []*Theft
 	archives []*Archive
+	records  []*Record
+	samples  []*Samples
 }
 
 func another[T any](list *[]*T) *T {
@@ -59,6 +63,10 @@ func (r *results) read(path string, _ fs.DirEntry, err error) error {
 		return readResult(path, another(&r.usages))
 	case strings.HasPrefix(name, theftPrefix):
 		return readResult(path, another(&r.thefts))
+	case strings.HasPrefix(name, recordPrefix):
+		return readResult(path, another(&r.records))
+	case strings.HasPrefix(name, samplesPrefix):
+		return readResult(path, another(&r.samples))
 	case strings.HasPrefix(name, archivePrefix):
 		return readResult(path, another(&r.archives))
 	}
@@ -75,7 +83,7 @@ func (p *Plan) Gather(dir string) (*Report, error) {
 	}
 	r := &Report{
 		Sum: bench.Add(found.shares, len(p.Hospitals)), Seed: p.Seed,
-		Usage: byRole(found.usages), Stolen: found.thefts, Archive: joinArchives(found.archives),
+		Usage: byRole(found.usages), Stolen: found.thefts, Archive: joinArchives(found.archives), Time: p.breakDown(&found),
 	}
 	if last := found.desk.Last; len(found.shares) != len(p.Hospitals) || last == nil {
 		r.missing = fmt.Errorf("there are results from %d of %d hospitals, and from the desk: %v", len(found.shares), len(p.Hospitals), last != nil)
@@ -132,5 +140,6 @@ func (r *Report) String() string {
 		}
 		fmt.Fprintf(w, "\n\n  clean slots    %v\n  all slots      %v", r.CleanSlots, r.AllSlots)
 	}
+	fmt.Fprint(w, "\n\n", r.Time)
 	return w.String()
 }

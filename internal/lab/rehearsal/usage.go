@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"io"
 	"math"
 	"net/http"
 	"os"
@@ -21,6 +20,7 @@ import (
 
 const (
 	usagePrefix = "usage-"
+	seatRole    = "acceptor or spare"
 	// A node's processor time is sampled this often, because a leaver is killed without warning.
 	sampleEvery = 250 * time.Millisecond
 	// ticksPerSecond is the unit of /proc/stat.
@@ -49,7 +49,7 @@ func (u *Usage) figures() []*float64 {
 func (m *Machine) role() string {
 	for _, machine := range m.Seats {
 		if hostOf(machine) == m.Host {
-			return "acceptor or spare"
+			return seatRole
 		}
 	}
 	for i, machine := range m.Hospitals {
@@ -108,6 +108,7 @@ func (m *Machine) recordTheft(ctx context.Context) error {
 type processors struct {
 	cores        int
 	busy, stolen float64
+	interrupts   float64 // part of busy
 }
 
 func readProcessors() (p processors) {
@@ -115,6 +116,7 @@ func readProcessors() (p processors) {
 	for _, row := range table("/proc/stat") {
 		if ticks := row.numbers; row.name == "cpu" && len(ticks) > steal {
 			p.busy = (ticks[user] + ticks[nice] + ticks[system] + ticks[irq] + ticks[softIRQ]) / ticksPerSecond
+			p.interrupts = (ticks[irq] + ticks[softIRQ]) / ticksPerSecond
 			p.stolen = ticks[steal] / ticksPerSecond
 		} else if strings.HasPrefix(row.name, "cpu") {
 			p.cores++
@@ -200,17 +202,7 @@ func (m *Machine) saveProfile(ctx context.Context, n node) error {
 	if err != nil {
 		return err
 	}
-	url := fmt.Sprintf("https://%s/debug/pprof/profile?seconds=%d", n.address(1), profileSeconds)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	response, err := operator.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	data, err := io.ReadAll(response.Body)
+	data, err := n.get(ctx, operator, fmt.Sprint("/debug/pprof/profile?seconds=", profileSeconds))
 	if err != nil {
 		return err
 	}

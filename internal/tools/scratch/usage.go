@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -32,11 +33,16 @@ func MetricsThrough(ctx context.Context, client *http.Client, node dev.Node) (ma
 		return nil, fmt.Errorf("the metrics of %s: %w", node.Name, err)
 	}
 	defer response.Body.Close()
+	return ParseMetrics(response.Body)
+}
+
+// ParseMetrics returns the value of each line of a scrape, by its name with its labels.
+func ParseMetrics(text io.Reader) (map[string]float64, error) {
 	metrics := map[string]float64{}
-	lines := bufio.NewScanner(response.Body)
+	lines := bufio.NewScanner(text)
 	for lines.Scan() {
-		name, text, _ := strings.Cut(lines.Text(), " ")
-		if value, err := strconv.ParseFloat(text, 64); err == nil {
+		name, number, _ := strings.Cut(lines.Text(), " ")
+		if value, err := strconv.ParseFloat(number, 64); err == nil {
 			metrics[name] = value
 		}
 	}
