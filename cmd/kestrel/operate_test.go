@@ -101,7 +101,10 @@ func (o *operation) monitor() {
 	if _, metrics := o.get(url); !regexp.MustCompile(`(?s)refusals_total [1-9].*wait_seconds_count [2-9]`).MatchString(metrics) {
 		o.t.Errorf("two receipts and a refusal are not in:\n%s", metrics)
 	}
-	for path, want := range map[string]int{"/healthz": 200, "/readyz": 200, "/debug/pprof/heap": 404} {
+	if _, metrics := o.get(url); !regexp.MustCompile(`(?s)count{stage="flight"} [1-9].*count{stage="pack"} [1-9]`).MatchString(metrics) {
+		o.t.Errorf("the stages of those appends are not in:\n%s", metrics)
+	}
+	for path, want := range map[string]int{"/healthz": 200, "/readyz": 200, "/debug/stages": 200, "/debug/stages?from=x": 400, "/debug/pprof/heap": 404} {
 		o.until(path+" answers as it should", func() bool { got, _ := o.get(strings.TrimSuffix(url, "/metrics") + path); return got == want })
 	}
 
