@@ -33,7 +33,7 @@ type Leg struct {
 	SlowestMS float64 `json:"slowest_ms"`
 }
 
-// A Blame is a share of the slowest appends: the leg in which they lost most, the machine at which it ended, and that machine's state then.
+// A Blame is a share of the slowest appends: the leg in which they lost most, the machine at its busier end, and that machine's state then.
 type Blame struct {
 	Leg   string  `json:"leg"`
 	Role  string  `json:"role"`
@@ -120,8 +120,7 @@ func (b *Breakdown) addWays(ways []way, sync int64) {
 				worst = i
 			}
 		}
-		end := w.instants[worst+1]
-		counts[Blame{Leg: legNames[worst], Role: end.machine.Role, Cause: end.machine.cause(w.instants[worst].second(), end.second())}]++
+		counts[w.blame(worst)]++
 	}
 	for blame, count := range counts {
 		blame.Share = thousandths(float64(count) / float64(len(slowest)))
@@ -140,20 +139,35 @@ func meanLeg(ways []way, leg int) float64 {
 	return ms(sum / int64(len(ways)))
 }
 
+// blame names the machine at whichever end of a leg had less processor to spare.
+func (w *way) blame(leg int) Blame {
+	from, through := w.instants[leg].second(), w.instants[leg+1].second()
+	used := func(r *Record) float64 {
+		return (r.most("busy", from, through) + r.most("stolen", from, through)) / float64(r.Cores)
+	}
+	machine := w.instants[leg+1].machine
+	if sender := w.instants[leg].machine; used(sender) > used(machine) {
+		machine = sender
+	}
+	return Blame{Leg: legNames[leg], Role: machine.Role, Cause: machine.cause(from, through)}
+}
+
+// most returns the most of something that the machine spent in any of some seconds.
+func (r *Record) most(name string, from, through int) (value float64) {
+	for second := from; second <= through; second++ {
+		value = max(value, r.Spent.at(name, second))
+	}
+	return value
+}
+
 // cause names the state of the machine in some seconds: the first of these that holds in any of them.
 func (r *Record) cause(from, through int) string {
-	most := func(name string) (value float64) {
-		for second := from; second <= through; second++ {
-			value = max(value, r.Spent.at(name, second))
-		}
-		return value
-	}
 	switch cores := float64(r.Cores); {
-	case most("stolen") > 0.1*cores:
+	case r.most("stolen", from, through) > 0.1*cores:
 		return "slower machine"
-	case most("for_disk") > 0.5:
+	case r.most("for_disk", from, through) > 0.5:
 		return "disk"
-	case most("busy") > 0.75*cores || most("for_processor") > 0.5:
+	case r.most("busy", from, through) > 0.75*cores || r.most("for_processor", from, through) > 0.5:
 		return "more work"
 	default:
 		return "waiting for others"
