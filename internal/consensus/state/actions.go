@@ -156,6 +156,12 @@ const (
 	tooManyStores
 	onlyCopy
 	tooManyLinkers
+	siteMajority
+	unsignedKey
+	formerKey
+	tooManyKeys
+	notSealed
+	notNextKey
 )
 
 var sentences = map[reason]string{
@@ -186,7 +192,7 @@ var sentences = map[reason]string{
 
 	askedSince: "an operator of @ has asked for something else since this was asked for: look at the status, and ask again",
 	noHeir:     "no member is known to have the roles of @: give it a seat with kestrel member replace, or kestrel member add",
-	entangled:  "if only that were undone, one hospital would have a majority. To undo the changes that count on it too: kestrel member replace @",
+	entangled:  "if only that were undone, one hospital or one site would have a majority. To undo the changes that count on it too: kestrel member replace @",
 
 	noStores:      "the log lists no stores yet: it takes the first from the settings that most acceptors share, so set history.archive in their node.toml",
 	tooFewStores:  "too few stores would be left for @ copies, and nodes could free no disk: first run kestrel archive add, or kestrel archive copies",
@@ -194,6 +200,14 @@ var sentences = map[reason]string{
 	onlyCopy:      "some blocks are in no store but @: bring it back until they are copied, or write those blocks off first",
 
 	tooManyLinkers: "at most @ systems may link: bar one first",
+
+	siteMajority: "the site @ would have a majority of the acceptors or of the matchmakers, and its loss would stop the log: " +
+		"give the seat to a node at another site, or first replace one of that site's members with such a node",
+	unsignedKey: "the log's root key has not signed that archive key: make one with kestrel consortium archive-key",
+	formerKey:   "the log has replaced that archive key, and never takes it again: make a new one with kestrel consortium archive-key",
+	tooManyKeys: "the archive has had as many keys as a log allows",
+	notSealed:   "the archive is in the clear, and has no key to rotate: run kestrel archive seal",
+	notNextKey:  "the log has had @ keys, and can draw only the next: look at the status, and ask again",
 }
 
 func refuse(why reason, subject string) Refusal { return Refusal{why, clip(subject)} }
