@@ -11,3 +11,67 @@ Sixteen hospitals are enough for two further questions, since those turn on the 
 
 - When the leader's site is cut off, how long is the others' longest gap, and how soon are the busiest hospital's waits normal?
 - Does the log hold 1.5 times the peak for two minutes, through a replacement?
+
+## The table
+
+The build is `cf239c8c`, on 76 machines [placed as before](two-stores-on-machines.md#the-runs), with one store in the fourth site and one in the fifth. The run is 230 s, with five real slots and five shams after a warm-up of 30 s.
+All 27.6 million appends were acknowledged, and none was wrong. Traffic goes through tunnels that use the machines' own cores. The hosts took 8% of the processors on average, so **every slot was noisy**.
+[bench.md](../../docs/develop/bench.md#on-separate-machines) says how each figure is measured.
+
+| | Took | The limit | Times the limit |
+|---|--:|--:|--:|
+| The median append | 59.5 ms | 16.3 ms by way of holders, leader and voters; 9.6 for any protocol | 3.7; 6.2 |
+| The p99 | 159 ms | the same | 10; 17 |
+| The 27.6 million | 230 s, as offered | | |
+
+The limit is counted for each sampled append, from the least round trips that its hospital and its leader measured to each voter, and a sync of 0.61 ms, which the quickest 1% of votes had.
+Any protocol needs the round trip to the fourth nearest acceptor, and one sync. Kestrel goes from the hospital by the fourth quickest holder to the leader, and back by the fourth quickest voter, with a sync each way.
+The limit leaves out the client's own sync, the time to send a pack, and all computing.
+
+| An append, ms | Typical | Slowest 1% |
+|---|--:|--:|
+| waiting to be packed | 10.0 | 49.9 |
+| sent to holders | 10.3 | 99.3 |
+| holders' sync | 3.4 | 4.5 |
+| word to the leader | 8.3 | 7.5 |
+| listing | 4.9 | 5.1 |
+| sent to voters | 7.6 | 7.8 |
+| votes' sync | 1.5 | 1.5 |
+| certificate | 3.8 | 4.0 |
+| proof | 5.3 | 21.6 |
+| client's check | 4.4 | 53.2 |
+| **all** | 59.5 | 254.4 |
+
+| The slowest 1% lost most in | At | Which was | Share |
+|---|---|---|--:|
+| sent to holders | busiest hospital | slower machine | 56% |
+| waiting to be packed | busiest hospital | slower machine | 21% |
+| client's check | other hospital | slower machine | 14% |
+| client's check | busiest hospital | slower machine | 9% |
+
+| A replacement, ms from the request | Machines | Half | 90% | Last | Last, at worst | The last was most often |
+|---|--:|--:|--:|--:|--:|---|
+| nodes know of the request | 74 | 95 | 119 | 1366 | 1686 | acceptor or spare, waiting for others (3) |
+| seats are in the new round | 9 | 1884 | 1893 | 1893 | 2351 | acceptor or spare, slower machine (4) |
+| hospitals have a receipt from it | 60 | 1915 | 1927 | 1975 | 2461 | other hospital, slower machine (3) |
+| nodes have followed into it | 74 | 1918 | 1939 | 1962 | 2409 | other hospital, slower machine (3) |
+| nodes know of both releases | 72 | 3189 | 3217 | 3236 | 5067 | other hospital, slower machine (3) |
+
+| Machines, % | | Node | Load or bucket | Network | Stolen | Idle | Waits for a processor | For the disk | In; out, MB/s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| acceptor or spare | 9 | 19 | 0 | 15 | 9 | 57 | 17 | 6 | 91; 33 |
+| archive | 2 | 0 | 8 | 12 | 8 | 72 | 6 | 0 | 149; 158 |
+| busiest hospital | 1 | 28 | 13 | 9 | 9 | 41 | 26 | 9 | 10; 175 |
+| median hospital | 1 | 20 | 8 | 7 | 5 | 60 | 20 | 5 | 8; 22 |
+| other hospital | 58 | 22 | 8 | 7 | 8 | 55 | 23 | 7 | 9; 16 |
+| replica | 5 | 36 | 0 | 32 | 4 | 28 | 55 | 7 | 194; 181 |
+
+The first five shares are of all the machine's processors: *node* and *load* are computing, and *network* is sending and receiving. The two waits are shares of the time in which some task waited.
+The worst seconds of the real slots were 121, 147, 127, 197 and 303 ms, and those of the shams 109, 123, 129, 250 and 672.
+
+## What it shows
+
+- **The machines mostly wait for each other.** Acceptors are 57% idle, and the two syncs take 5 ms of the 60. The five steps on the network take 35 ms, where distance explains 15. Timers take most of the 15 ms of packing and listing.
+- **A replacement has no long tail, and appends do not feel it.** The last machine is in the new round 60 ms after nine tenths. Nearly all of its 1.9 s is the newcomers' catching up, during which the old round goes on.
+- **The tail is one machine.** The busiest hospital has 86% of the slowest 1%, in the seconds when its host took about three of its eight cores.
+  Its five copies are 175 MB/s. In its worst seconds TCP sent 154 and 222 segments again, where 3 is usual, and a pack's flight rose from 43 ms to 296. The acceptors were no slower.
