@@ -23,8 +23,10 @@ const (
 	Asks         Topic = 8  // for bodies
 	OldBodies    Topic = 9  // of history
 	Attestations Topic = 10 // signatures for what is in the archive
+	FeedRoots    Topic = 11 // signatures on the feeds' roots, from protocol version 9
+	FeedCopies   Topic = 12 // the feeds' saved table and lists, likewise
 
-	topicCount = 11
+	topicCount = 13
 )
 
 // A Lane is a connection to a peer. A frame waits behind the frames of its own lane, and never behind those of another.
@@ -62,6 +64,8 @@ var topics = [topicCount]struct {
 	OldBodies:    {"old bodies", backgroundLane},
 	Gossip:       {"gossip", backgroundLane},
 	Attestations: {"attestations", backgroundLane},
+	FeedRoots:    {"feed roots", outlinesLane},
+	FeedCopies:   {"feed copies", backgroundLane},
 }
 
 const (
@@ -82,7 +86,7 @@ func (t Topic) Lane() Lane { return topics[t].lane }
 
 // MaxFrameBytes bounds one frame of the topic.
 func (t Topic) MaxFrameBytes() int {
-	if t == Control || t == Attestations {
+	if t == Control || t == Attestations || t == FeedRoots {
 		return maxSmallFrameBytes
 	}
 	return ledger.MaxFrameBytes

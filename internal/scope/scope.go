@@ -2,7 +2,8 @@
 //
 // The rule: a hospital is owed an entry if the entry is its own, or if the hospital has an earlier entry on the same key,
 // and the latest of those is no older than the log's period. Age is by the blocks' times, and the period is the one in force at the entry's
-// height. An entry that was skipped grants nothing, and one with no key is only its origin's.
+// height. From protocol version 9 age is in whole UTC days, and a longer period revives no lapsed patient: see [state.Scopes.Horizon].
+// An entry that was skipped grants nothing, and one with no key is only its origin's.
 // An entry on a linked key is also owed to whoever would be owed it on any other key that was in its chart at its position.
 // So the rule needs only outlines and the table of links, and a scoped node and its source agree.
 // A key's hash has 128 bits, so no key can be made to pass for another.
@@ -14,6 +15,7 @@
 //	  _custody   says what a discard and a release must wait for; _origins learns for whom a hole does not count
 //	  _sum       hashes the sets; _countersign has a second hospital sign that hash, and _proved takes a lone copy that matches it
 //	  _offer     holds back any other lone copy, until an operator of a second hospital accepts it
+//	  _days      lists each hospital's patients with their last days, for the feeds
 //	visited.go   which stretches of the index a key may be in
 //	keys.go      the keys of a block's entries
 //	charts.go    the keys that were linked to those
@@ -85,6 +87,9 @@ func (v visit) grants(position ledger.Position, block *ledger.Header, scopes *st
 
 // horizon returns the time of the oldest entry that can grant one of a block's.
 func horizon(block *ledger.Header, scopes *state.Scopes) uint64 {
+	if scopes.ByDays(block.Height) {
+		return scopes.Horizon(block) * dayMillis
+	}
 	return block.Time - min(block.Time, scopes.DaysAt(block.Height)*dayMillis)
 }
 

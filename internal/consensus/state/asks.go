@@ -98,7 +98,7 @@ func (r *Membership) ask(order Order, request *ledger.AdminRequest, at ledger.He
 		r.asks = append(r.asks, a)
 		return Refusal{}
 	case order.Verb == ledger.VerbScope:
-		r.Scopes.Periods = append(slices.Clip(r.Scopes.Periods), ScopePeriod{at, order.Days})
+		r.Scopes.Periods = append(slices.Clip(r.Scopes.Periods), ScopePeriod{After: at, Days: order.Days})
 	case order.Verb == ledger.VerbUpgrade:
 		r.Protocol = order.Protocol
 	case isOfStores(order.Verb):

@@ -219,6 +219,7 @@ func (r *Membership) Code(c *ledger.Codec) {
 		ledger.Uint64(c, &r.DealtAt)
 		r.LastDeal.Code(c)
 		ledger.Uint64(c, &r.SwitchedAt)
+		r.Scopes.codeDays(c)
 		if len(r.Stores) > MaxStores || len(r.Stores) > 0 && r.Copies == 0 {
 			c.Reject("its stores are too many, or need no copies")
 		}
