@@ -50,7 +50,8 @@ type FeedSigners struct {
 }
 
 // FeedSigners returns the signers for a committed block. Leavers are found in the earlier charters of the era, as far as the lineage has those.
-// A caller that knows the members passes out, which reports a node that has been released or revoked. It is asked only about leavers, and may be nil.
+// A caller that knows the members passes out, which reports a node that was released before the block, or is revoked.
+// It is asked only about leavers, and may be nil.
 func (l *Lineage) FeedSigners(h *Header, out func(Key) bool) (FeedSigners, error) {
 	c := l.Charter(h.Charter)
 	if c == nil {

@@ -1,4 +1,17 @@
 // Package feed works out, in one pass over the log, which entries each hospital is owed, and has the acceptors sign the result.
+// The rule is that of package scope, whose visits stay the record: all that is here can be made again. docs/design/scale.md has the reasons.
+//
+// A node signs only for committed blocks, and only from a table with no hole. What it signs depends on the log alone.
+// Nothing here can hold up an append, and nothing runs until a feed is first asked for.
+//
+//	feed.go     what a node's server is given
+//	table.go    each hospital's patients, in memory; pass.go judges a block by it
+//	epoch.go    the lists of what each block owes, and their tallies; shelf.go keeps those, in memory and on the disk
+//	saved.go    the table as of a midnight; saves.go keeps those, and loads one
+//	witness.go  signs ticks, and counts the other nodes' signatures
+//	copy.go     gives and takes lists and tables, which are checked against a witnessed root
+//	feeds.go    wakes and runs all that; follow.go finds where to begin, and takes each block
+//	health.go   what the status, the metrics and a release are told
 package feed
 
 import (
@@ -22,8 +35,12 @@ type Source interface {
 	// So no step crosses the end of an epoch. It returns [ErrNotHeld] if the node lacks the list of block after+1.
 	Next(ctx context.Context, after ledger.Height) (*Tick, error)
 	// Owed returns what a hospital is owed of the blocks above after, up to through, which is at most a tick's height.
-	// That has its own entries too. Blocks that owe it nothing are left out.
+	// That has its own entries too. Blocks that owe it nothing are left out, and so are those up to the After of their epoch's roots.
 	Owed(hospital string, after, through ledger.Height) ([]Owed, error)
+	// Awake reports whether the feeds run on this node. It wakes nothing.
+	Awake() bool
+	// Own returns the root that this node has worked out for a recent tick, or for the last block of an epoch, whether or not it is witnessed.
+	Own(height ledger.Height) (ledger.FeedRoot, bool)
 }
 
 // Owed is what one hospital is owed of one block.

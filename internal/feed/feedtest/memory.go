@@ -89,3 +89,16 @@ func (m *Memory) Owed(hospital string, after, through ledger.Height) ([]feed.Owe
 	defer m.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(m.owed[hospital]), func(o feed.Owed) bool { return o.Height <= after || o.Height > through }), nil
 }
+
+// Awake is that of [feed.Source].
+func (m *Memory) Awake() bool { return true }
+
+// Own is that of [feed.Source].
+func (m *Memory) Own(height ledger.Height) (ledger.FeedRoot, bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if tick := m.ticks[height]; tick != nil {
+		return tick.Root, true
+	}
+	return ledger.FeedRoot{}, false
+}
