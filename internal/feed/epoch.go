@@ -23,7 +23,7 @@ const maxRun = 1 << 24
 // An epoch is the lists of some consecutive blocks of one epoch. Its slices only grow, so a copy of the struct never changes.
 type epoch struct {
 	after ledger.Height // the block before its first
-	piece bool // it only adds to an earlier copy
+	piece bool          // it only adds to an earlier copy
 	names []string
 	lists []list
 	last  ledger.Header // block after+len(lists)

@@ -92,7 +92,9 @@ func rowsName(day uint64) string     { return fmt.Sprint("rows-", day) }
 // A damageError reports a save that is not what its manifest says.
 type damageError struct{ day uint64 }
 
-func (e damageError) Error() string { return fmt.Sprintf("the saved table of day %d is damaged", e.day) }
+func (e damageError) Error() string {
+	return fmt.Sprintf("the saved table of day %d is damaged", e.day)
+}
 
 // read returns a page's rows, checked.
 func (s *save) read(folder disk.Folder, number int) ([]byte, error) {
@@ -119,7 +121,7 @@ func writeSave(folder disk.Folder, day, horizon uint64, proof *ledger.Header, fi
 	s := &save{manifest: manifest{day: day, horizon: horizon}, proof: *proof}
 	var offset int64
 	err = fill(func(hospital string, rows []byte) error {
-		const syncPages = 32 // so that no sync holds the disk for long
+		const syncPages = 32                                                                              // so that no sync holds the disk for long
 		s.pages = append(s.pages, page{hospital, uint64(len(rows) / savedRowBytes), sha256.Sum256(rows)}) //nolint:gosec // a length
 		_, err := file.WriteAt(rows, offset)
 		offset += int64(len(rows))

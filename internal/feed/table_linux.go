@@ -18,7 +18,7 @@ func allocateRows(count int) []row {
 	if err != nil {
 		panic("feed: out of memory: " + err.Error()) // as make would
 	}
-	_ = unix.Madvise(mapped, unix.MADV_HUGEPAGE)                    // a refusal costs only speed
+	_ = unix.Madvise(mapped, unix.MADV_HUGEPAGE)                   // a refusal costs only speed
 	return unsafe.Slice((*row)(unsafe.Pointer(&mapped[0])), count) //nolint:gosec // a row has no pointers
 }
 
