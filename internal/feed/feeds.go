@@ -118,7 +118,7 @@ func New(config Config) *Feeds {
 	f.shelf = &shelf{Config: c, changed: await.NewSignal()}
 	f.shelf.forget()
 	f.saves = &saves{Config: c}
-	f.witness = &witness{Config: c, shelf: f.shelf, doubted: await.NewSignal(), records: map[ledger.Key]*record{}, moved: make(chan struct{})}
+	f.witness = &witness{Config: c, shelf: f.shelf, records: map[ledger.Key]*record{}, moved: make(chan struct{})}
 	f.copier = &copier{Config: c, shelf: f.shelf, saves: f.saves, witness: f.witness}
 	f.health = &health{Config: c, witness: f.witness}
 	f.wake = sync.OnceFunc(func() {

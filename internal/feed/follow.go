@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/internal/scope"
 	"example.com/kestrel/ledger"
 )
 
@@ -52,12 +53,13 @@ type follower struct {
 	heededAt time.Time
 
 	// These are of one run.
-	runEra uint64
-	pass   pass
-	draft  *draft
-	ticked ledger.Height
-	dawn   atomic.Pointer[ledger.Header] // the first block that the pass has taken of the latest day
-	dawned await.Signal
+	runEra         uint64
+	keepListsUntil time.Time // and not give them up for later ones, since the signers that have them too may be starting
+	pass           pass
+	draft          *draft
+	ticked         ledger.Height
+	dawn           atomic.Pointer[ledger.Header] // the first block that the pass has taken of the latest day
+	dawned         await.Signal
 }
 
 // keep makes one run, and reports whether it ended without a failure.
@@ -73,7 +75,7 @@ func (f *follower) keep(ctx context.Context) (ok bool) {
 }
 
 func (f *follower) run(ctx context.Context) error {
-	f.runEra = f.era()
+	f.runEra, f.keepListsUntil = f.era(), time.Time{}
 	if err := f.begin(ctx); err != nil {
 		return err
 	}
@@ -129,6 +131,9 @@ func (f *follower) begin(ctx context.Context) error {
 	}
 	head, _ := f.Head()
 	stranded := own != nil && own.last.Height < head.Height && isGone(f.readable(ctx, own.last.Height+1))
+	if (own == nil || stranded) && scope.OutlinesAreGone(f.Membership()) {
+		f.listen(ctx)
+	}
 	if own == nil || stranded || own.last.Height+farBehindBlocks < head.Height || why.outvoted != 0 || f.failed || len(f.saves.all()) == 0 {
 		copied, err := f.copier.fetchEpoch(ctx, letter{subject: ofNewest})
 		if err == nil {
@@ -146,12 +151,22 @@ func (f *follower) begin(ctx context.Context) error {
 	if own == nil || stranded {
 		return errors.Join(f.dropUnfinished(own), f.beginAfresh(ctx, 0))
 	}
+	f.keepListsUntil = time.Now().Add(2 * heedEvery)
 	if f.draft, err = draftOf(own); err != nil {
 		return errors.Join(err, f.shelf.drop(own.number()))
 	} else if own.over() {
 		f.draft.tick, f.draft.witnessed = own.tick, own.witnessed
 	}
 	return nil
+}
+
+// listen gives any signer the time to be heard. Lists that are begun afresh would lack the blocks that have been discarded.
+func (f *follower) listen(ctx context.Context) {
+	for began := time.Now(); len(f.witness.heard()) == 0 && time.Since(began) < 2*choreEvery; {
+		if !await.Sleep(ctx, pace.FirstRetry) {
+			return
+		}
+	}
 }
 
 // dropUnfinished removes an epoch that this node will not go on with, so that it is copied whole.
@@ -253,22 +268,19 @@ func (f *follower) follow(ctx context.Context) error {
 
 // heed ends the run if the other signers show that this node's lists of the present epoch are not theirs. Those of an earlier one are only copied again.
 func (f *follower) heed(ctx context.Context) error {
-	if len(f.witness.doubted) == 0 || time.Since(f.heededAt) < heedEvery {
-		return ctx.Err()
-	}
-	<-f.witness.doubted
 	switch d := f.witness.takeDoubt(); {
-	case d.outvoted > f.draft.after:
+	case d.outvoted > f.draft.after && time.Since(f.heededAt) >= heedEvery:
 		f.doubt, f.heededAt = doubt{outvoted: d.outvoted}, time.Now()
-		f.Logger.Warn("the other signers agree on another root of the feeds, so this node copies their lists", "height", d.outvoted)
+		f.Logger.Warn("other signers have another root of the feeds, so this node copies their lists and table", "height", d.outvoted)
 		return errBeginAgain
-	case d.outvoted != 0:
+	case d.outvoted != 0 && d.outvoted <= f.draft.after && d.outvoted == EpochEnd(d.outvoted):
 		return f.shelf.drop(ledger.FeedEpochOf(d.outvoted))
+	case time.Now().Before(f.keepListsUntil):
 	case d.after > f.draft.after && d.after < f.draft.last.Height && isGone(f.Log.GapAt(ctx, d.after)):
 		f.doubt = doubt{after: d.after}
 		return errBeginAgain
 	}
-	return nil
+	return ctx.Err()
 }
 
 // extend takes some of the blocks up to the head. A read that fails is tried again, unless the block is gone for good.

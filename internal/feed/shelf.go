@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/scope"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/ledger"
 )
@@ -89,34 +90,38 @@ func (s *shelf) forget() {
 	s.recent, s.written, s.read, s.sizes = map[uint64]*epoch{}, map[uint64]*epoch{}, nil, map[uint64]int64{}
 }
 
-// readStanding returns as much of an epoch as is still in the log, or nil.
+// readStanding returns as much of an epoch as the recoveries have kept, or nil. After a fork that is all of it or none.
 func (s *shelf) readStanding(ctx context.Context, number uint64) (*epoch, error) {
-	growing, err := s.readFile(number)
-	if err != nil {
+	e, err := s.readFile(number)
+	if e == nil {
+		return nil, err
+	} else if stands, err := s.stands(ctx, &e.last); err != nil || stands {
+		return e, err
+	}
+	base, known := scope.LastKept(s.Lineage.Recoveries(), e.last.Tip())
+	if !known || base.Height <= e.after || base.Height >= e.last.Height {
+		return nil, nil //nolint:nilnil // nothing stands
+	}
+	last, err := s.header(ctx, base.Height)
+	if isGone(err) {
+		return nil, nil //nolint:nilnil // nothing says where to go on from
+	} else if err != nil {
 		return nil, err
 	}
-	for _, e := range slices.Backward(growing) {
-		if stands, err := s.stands(ctx, &e.last); err != nil || stands {
-			return e, err
-		}
-	}
-	return nil, nil //nolint:nilnil // nothing stands
+	return &epoch{after: e.after, names: e.names, lists: e.lists[:base.Height-e.after], last: *last}, nil
 }
 
-// readFile returns an epoch as it was after each piece of its file.
-func (s *shelf) readFile(number uint64) (growing []*epoch, _ error) {
+// readFile returns an epoch as far as its file is sound, or nil.
+func (s *shelf) readFile(number uint64) (e *epoch, _ error) {
 	pieces, _, err := disk.ReadItems[epoch](s.Folder, epochName(number))
-	for i, piece := range pieces {
-		switch {
-		case i == 0 && piece.number() == number && !piece.piece:
-			growing = append(growing, piece)
-		case i > 0 && piece.after == growing[i-1].last.Height:
-			growing = append(growing, growing[i-1].join(piece))
-		default:
-			return growing, disk.UnlessUnreadable(err)
+	for _, piece := range pieces {
+		if e == nil && piece.number() == number && !piece.piece {
+			e = piece
+		} else if e != nil && piece.after == e.last.Height {
+			e = e.join(piece)
 		}
 	}
-	return growing, disk.UnlessUnreadable(err)
+	return e, disk.UnlessUnreadable(err)
 }
 
 // get returns an epoch as far as this node has it, or nil.
@@ -129,18 +134,18 @@ func (s *shelf) get(number uint64) *epoch {
 	if e, stored := s.inMemory(number); e != nil || !stored {
 		return e
 	}
-	growing, err := s.readFile(number)
+	e, err := s.readFile(number)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, stored := s.sizes[number]; err != nil || !stored {
 		return nil
-	} else if len(growing) == 0 {
+	} else if e == nil {
 		s.Logger.Warn("damage found on the disk", "what", "the feeds' lists", "file", s.Folder.Path(epochName(number)))
 		delete(s.sizes, number) // so it is copied again
 		return nil
 	}
-	s.read = append(s.read[max(0, len(s.read)+1-mostRead):], growing[len(growing)-1])
-	return growing[len(growing)-1]
+	s.read = append(s.read[max(0, len(s.read)+1-mostRead):], e)
+	return e
 }
 
 func (s *shelf) inMemory(number uint64) (_ *epoch, stored bool) {

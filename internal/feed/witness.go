@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
@@ -72,8 +71,7 @@ func (p *pending) endsEpoch() bool { return p.tick.Header.Height == EpochEnd(p.t
 // A root that differs from this node's is counted, and accuses no one: either table may be damaged.
 type witness struct {
 	*Config
-	shelf   *shelf
-	doubted await.Signal
+	shelf *shelf
 
 	mu      sync.Mutex
 	records map[ledger.Key]*record
@@ -91,7 +89,7 @@ type witness struct {
 
 // A doubt is a reason for this node to begin an epoch again.
 type doubt struct {
-	outvoted ledger.Height // enough signers have another root for this block
+	outvoted ledger.Height // enough signers have another root for this block; or none is witnessed, and a signer has earlier lists
 	after    ledger.Height // no tick of the epoch is witnessed, and a signer's tallies begin later, above this block
 }
 
@@ -202,16 +200,21 @@ func (w *witness) take(node ledger.Key, v vote, live bool) {
 }
 
 // compare notes a root that differs from this node's for the same block. A root of another branch is for the fork detector.
+// Tallies that begin at different blocks show no damage: a node has had to begin afresh after a discard.
 func (w *witness) compare(v vote) {
 	own, known := w.own.votes[v.root.Height]
 	if !known || own.root == v.root || own.root.Header != v.root.Header {
 		return
 	}
-	w.differences++
-	w.differedAt, w.differedIn = time.Now(), v.root.Height
-	if unwitnessed := w.newest == nil || w.newest.Root.Height <= own.root.After; unwitnessed && v.root.After > own.root.After && v.root.After < v.root.Height {
+	switch unwitnessed := w.newest == nil || w.newest.Root.Height <= own.root.After; {
+	case v.root.After == own.root.After:
+		w.differences++
+		w.differedAt, w.differedIn = time.Now(), v.root.Height
+	case !unwitnessed:
+	case v.root.After > own.root.After:
 		w.doubt.after = max(w.doubt.after, v.root.After)
-		w.doubted.Raise()
+	default:
+		w.doubt.outvoted = v.root.Height
 	}
 }
 
@@ -234,7 +237,9 @@ func (w *witness) count(p *pending) *Tick {
 	for other, nodes := range byRoot {
 		if w.enough(p, &other, nodes) != nil {
 			w.doubt.outvoted = root.Height
-			w.doubted.Raise()
+			if p.endsEpoch() { // it is not asked about again
+				w.pending = slices.DeleteFunc(w.pending, func(o *pending) bool { return o == p && w.newest != nil && w.newest.Root.Height > root.Height })
+			}
 		}
 	}
 	return nil

@@ -30,14 +30,15 @@ func Inherit(other, dataDir string) error {
 		names = append(names, filepath.Join(runsDir, run.Name()))
 	}
 	for _, name := range names {
-		if err := copyIfLacking(filepath.Join(from, name), filepath.Join(to, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := CopyIfLacking(filepath.Join(from, name), filepath.Join(to, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	return errors.Join(vfs.OS{}.SyncDir(filepath.Join(to, runsDir)), vfs.OS{}.SyncDir(to))
 }
 
-func copyIfLacking(from, to string) error {
+// CopyIfLacking copies a file, which appears whole or not at all.
+func CopyIfLacking(from, to string) error {
 	if _, err := os.Stat(to); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

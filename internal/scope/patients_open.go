@@ -137,9 +137,13 @@ func (p *Patients) surviving(ctx context.Context, file *fileRun) (*fileRun, erro
 	return kept, err
 }
 
-// lastKept returns the last block of a block's chain that is still in the log, by the word of the recoveries. That is not known after a fork.
 func (p *Patients) lastKept(block ledger.Tip) (_ ledger.Tip, known bool) {
-	for _, r := range p.config.Recoveries() {
+	return LastKept(p.config.Recoveries(), block)
+}
+
+// LastKept returns the last block of a block's chain that is still in the log, by the word of the recoveries. That is not known after a fork.
+func LastKept(recoveries []*ledger.Recovery, block ledger.Tip) (_ ledger.Tip, known bool) {
+	for _, r := range recoveries {
 		switch {
 		case r.Era() <= block.Round.Generation.Era():
 		case len(r.Proof) > 0, r.Overrides(block) && (r.Base.Height >= block.Height || block.Round.Less(r.Base.Round)):

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"example.com/kestrel/internal/disclosure"
+	"example.com/kestrel/internal/feed"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/scope"
@@ -19,7 +20,7 @@ func inherit(plan *recovery.Plan, n *config.Node, history []string) error {
 	}
 	log := n.Genesis.ID()
 	for _, dir := range asides {
-		err := errors.Join(scope.Inherit(dir, n.DataDir), disclosure.Inherit(dir, n.DataDir, log))
+		err := errors.Join(scope.Inherit(dir, n.DataDir), feed.Inherit(dir, n.DataDir), disclosure.Inherit(dir, n.DataDir, log))
 		if err == nil && n.Credentials.Scoped {
 			err = scope.InheritEntries(dir, n.DataDir, log)
 		}

@@ -1,0 +1,80 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/feed"
+	"example.com/kestrel/internal/lab/slowtest"
+	"example.com/kestrel/internal/tools/scratch"
+)
+
+func (s *story) metricsOf(name string) (map[string]float64, error) {
+	node, err := s.cluster.Node(name)
+	s.must(err)
+	return scratch.Metrics(s.ctx, node)
+}
+
+// wantRoots waits until each node has witnessed a block that is committed after the call, and requires that none has seen roots differ.
+func (s *story) wantRoots(names ...string) {
+	s.Helper()
+	s.wantAppends()
+	for _, name := range names {
+		var committed float64
+		s.await(func() error {
+			m, err := s.metricsOf(name)
+			if committed == 0 {
+				committed = m["kestrel_committed_height"]
+			}
+			if differences := m["kestrel_feed_differences_total"]; differences > 0 {
+				s.Fatalf("%s has seen %v other roots", name, differences)
+			} else if witnessed := m["kestrel_feed_witnessed_height"]; err == nil && (witnessed <= committed || m["kestrel_feed_rows"] == 0) {
+				return fmt.Errorf("%s has witnessed block %v with %v rows, want one above %v", name, witnessed, m["kestrel_feed_rows"], committed)
+			}
+			return err
+		})
+	}
+}
+
+func TestTheFeedsRootsGoOnThroughReplacementsAndAGeneralRestart(t *testing.T) {
+	slowtest.Mark(t)
+	s := beginWith(t, dev.Options{Acceptors: 3, Spares: 2, Replicas: 1}, 100)
+	const replica = "n6"
+	if m, err := s.metricsOf(replica); err != nil || m["kestrel_feed_awake"] != 0 {
+		t.Fatalf("the feeds run though nobody has asked (%v)", err)
+	}
+	s.kill(replica) // it starts as a node that a light node has asked before
+	folder := filepath.Join(s.dataDir(replica), feed.Folder)
+	s.must(os.MkdirAll(folder, 0o700))
+	s.must(os.WriteFile(filepath.Join(folder, "awake"), nil, 0o600))
+	s.start(replica)
+	s.wantRoots("n1", "n2", "n3", replica)
+
+	s.replace(swaps([]string{"n1", "n2"}, "n4", "n5"))
+	var ready float64
+	for _, name := range []string{"n3", "n4", "n5"} {
+		m, err := s.metricsOf(name)
+		s.must(err)
+		ready += m["kestrel_feed_ready"]
+	}
+	if ready < 2 {
+		t.Errorf("the leavers were released while %v acceptors had the table", ready)
+	}
+	s.erase("n1", "n2")
+	left := []string{"n3", "n4", "n5", replica}
+	s.wantRoots(left...)
+
+	s.kill(left...)
+	s.start(left...)
+	s.wantRoots(left...)
+	s.awaitStatus(func(status *client.Status) bool {
+		return !slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.Contains(problem, "feeds") })
+	})
+	s.end("")
+}
