@@ -45,7 +45,7 @@ func (e *epoch) Code(c *ledger.Codec) {
 	}
 	c.Bool(&ticked)
 	if ticked {
-		stated.WitnessedFeed.Code(c)
+		stated.Code(c)
 		ledger.List(c, &stated.tallies)
 	}
 	if ticked && c.Decoding() {
