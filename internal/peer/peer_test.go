@@ -388,7 +388,7 @@ func TestABadFrameClosesItsConnectionOnly(t *testing.T) {
 		"does not carry topic 1": func(c *conn) error {
 			return c.write([]waiting{{frame: frame{Blocks, [][]byte{[]byte("astray")}}}})
 		},
-		"does not carry topic 11": func(c *conn) error {
+		fmt.Sprint("does not carry topic ", topicCount): func(c *conn) error {
 			return c.write([]waiting{{frame: frame{topic: topicCount}}})
 		},
 	} {
