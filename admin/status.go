@@ -124,6 +124,9 @@ type Member struct {
 	DrainedUntil time.Time `json:"drained_until,omitzero"`
 	AwaitsDrain  bool      `json:"awaits_drain,omitempty"`
 
+	// Volume is the member's own word, if it was asked and answered: "encrypted", "declared", "plain" or "unknown".
+	Volume string `json:"volume,omitempty"`
+
 	// Its program's version, and the latest protocol version that the program has, as the member last said.
 	Version  string          `json:"version"`
 	Protocol ledger.Protocol `json:"protocol"`

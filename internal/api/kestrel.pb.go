@@ -5251,7 +5251,7 @@ func (x *Member) GetAwaitsDrain() bool {
 
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Give only this node's name and its own trouble, from memory. It commits nothing, and asks no other node.
+	// Give only this node's name, its own trouble and its volume, from memory. It commits nothing, and asks no other node.
 	Own           bool `protobuf:"varint,1,opt,name=own,proto3" json:"own,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5358,8 +5358,11 @@ type StatusResponse struct {
 	// What members have told this node that they cannot do. Each is among the problems too.
 	Troubles []*MemberTrouble `protobuf:"bytes,90,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	// Set only if `own` was asked for: the node knows that it is drained; and why it is not ready, a drain aside.
-	Drained       bool   `protobuf:"varint,110,opt,name=drained,proto3" json:"drained,omitempty"`
-	Unready       string `protobuf:"bytes,111,opt,name=unready,proto3" json:"unready,omitempty"`
+	Drained bool   `protobuf:"varint,110,opt,name=drained,proto3" json:"drained,omitempty"`
+	Unready string `protobuf:"bytes,111,opt,name=unready,proto3" json:"unready,omitempty"`
+	// Only in answer to `own`: whether the node's log and key were on encrypted volumes when it started.
+	// "encrypted", "declared" by its operator, "plain" or "unknown".
+	Volume        string `protobuf:"bytes,100,opt,name=volume,proto3" json:"volume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5628,6 +5631,13 @@ func (x *StatusResponse) GetDrained() bool {
 func (x *StatusResponse) GetUnready() string {
 	if x != nil {
 		return x.Unready
+	}
+	return ""
+}
+
+func (x *StatusResponse) GetVolume() string {
+	if x != nil {
+		return x.Volume
 	}
 	return ""
 }
@@ -7428,7 +7438,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x10drained_until_ms\x18\x1e \x01(\x04R\x0edrainedUntilMs\x12!\n" +
 	"\fawaits_drain\x18\x1f \x01(\bR\vawaitsDrain\"!\n" +
 	"\rStatusRequest\x12\x10\n" +
-	"\x03own\x18\x01 \x01(\bR\x03own\"\xe2\b\n" +
+	"\x03own\x18\x01 \x01(\bR\x03own\"\xfa\b\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -7468,7 +7478,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fdisks_full_in_s\x18I \x01(\x04R\fdisksFullInS\x125\n" +
 	"\btroubles\x18Z \x03(\v2\x19.kestrel.v1.MemberTroubleR\btroubles\x12\x18\n" +
 	"\adrained\x18n \x01(\bR\adrained\x12\x18\n" +
-	"\aunready\x18o \x01(\tR\aunreadyB\f\n" +
+	"\aunready\x18o \x01(\tR\aunready\x12\x16\n" +
+	"\x06volume\x18d \x01(\tR\x06volumeB\f\n" +
 	"\n" +
 	"_tolerates\"N\n" +
 	"\rMemberTrouble\x12\x12\n" +

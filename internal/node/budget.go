@@ -205,7 +205,7 @@ func (n *node) holdBack(from ledger.Key, topic peer.Topic) {
 	n.unseated.backlogs.Heard(from)
 	switch topic { //nolint:exhaustive // the rest may ask for blocks
 	case peer.Asks, peer.Bodies, peer.OldBodies: // the body fetcher has a budget of its own
-	case peer.Relay:
+	case peer.Relay, peer.FeedRoots:
 		n.chargeFrame(n.unseated.relayFrames, from)
 	case peer.Gossip, peer.Attestations:
 		n.chargeFrame(n.unseated.frames, from)

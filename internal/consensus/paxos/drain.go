@@ -18,6 +18,8 @@ const (
 	// While a drain waits, acceptors probe the seated members at one heartbeat in so many, and the stand-ins at one in so many.
 	probeSeatedEvery  = 2
 	probeRelayedEvery = 4
+	// explainEvery is the same for working out, in words, what each drain waits for.
+	explainEvery = 10
 	// servesFor is how long a member's word that it serves is believed.
 	servesFor = time.Second
 	// leaseTolerance is how far the end of a new lease may be from where a witness's own clock puts it.
@@ -32,7 +34,8 @@ type drainWatch struct {
 	view *view
 
 	phases    map[ledger.Key]phase
-	selfUntil time.Duration // until then it probes as if this node waited for a drain
+	waits     map[ledger.Key]string // see explain
+	selfUntil time.Duration         // until then it probes as if this node waited for a drain
 }
 
 // A phase is when this process first saw a drain in its present phase, by env.ran.
@@ -56,6 +59,9 @@ func (w *drainWatch) keep() {
 		if d.Phase != state.Held && w.chain.Charter().Acceptors.Has(w.seat) {
 			judged = append(judged, d.Node)
 		}
+	}
+	if w.view.heartbeats%explainEvery == 0 {
+		w.waits = w.explain()
 	}
 	if w.now < w.selfUntil {
 		judged = append(judged, w.seat.Node)
@@ -144,8 +150,8 @@ func (w *drainWatch) expired(d *state.Drain, clock uint64) bool {
 	}
 }
 
-// waits says what each drain in line waits for. Only an acceptor can tell.
-func (w *drainWatch) waits() map[ledger.Key]string {
+// explain says what each drain in line waits for. Only an acceptor can tell.
+func (w *drainWatch) explain() map[ledger.Key]string {
 	if len(w.membership().Drains) == 0 || !w.chain.Charter().Acceptors.Has(w.seat) {
 		return nil
 	}
@@ -165,7 +171,7 @@ func (w *drainWatch) waits() map[ledger.Key]string {
 // the first in line is the first choice. One that cannot be granted holds up no other, since its own hospital may be the cause.
 func (r *reconciler) drain() {
 	membership := r.membership()
-	if r.leader.queued(state.Grant) || r.leader.queued(state.Expire) || !slices.Equal(r.proposedMembership().Drains, membership.Drains) {
+	if !r.due(&r.drainAt) || r.leader.queued(state.Grant) || r.leader.queued(state.Expire) || !slices.Equal(r.proposedMembership().Drains, membership.Drains) {
 		return
 	}
 	var ahead []ledger.Key

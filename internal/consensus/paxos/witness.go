@@ -47,8 +47,8 @@ func (w *witness) onPetition(from ledger.Key, m *Petition) {
 // findsTrue reports whether this node has itself seen the grounds for a deed.
 func (w *witness) findsTrue(deed state.Deed) bool {
 	switch {
-	case deed.Kind == state.Enforce: // the grounds are that this seat could vote
-		return !w.view.unfit()
+	case deed.Kind == state.Enforce: // the grounds are that this seat could vote, and may be counted on to stay
+		return !w.view.unfit() && !w.drained(w.seat.Node)
 	case deed.Clearance:
 		return deed.Kind == state.Release && w.matchmaker.clears(deed.Node)
 	case deed.Kind == state.Trim:

@@ -28,6 +28,7 @@ type Log struct {
 	Charters []*ledger.Charter // oldest first
 	Blocks   []*state.Block    // whole; Blocks[i] has height i+1
 	State    *state.State      // after the last block
+	Later    uint64            // milliseconds that are added to the time of each new block
 	packs    uint64            // made so far
 	voters   []ledger.Seat     // if set, the only founders that have voted on this branch of an attack
 }
@@ -56,7 +57,7 @@ func (c *Consortium) Start() *Log {
 
 // Fork returns a copy that grows separately. Growing both makes liars.
 func (l *Log) Fork() *Log {
-	return &Log{l.Consortium, l.Lineage, slices.Clone(l.Charters), slices.Clone(l.Blocks), l.State.Clone(), l.packs, l.voters}
+	return &Log{l.Consortium, l.Lineage, slices.Clone(l.Charters), slices.Clone(l.Blocks), l.State.Clone(), l.Later, l.packs, l.voters}
 }
 
 // Head returns the last block's proposal.
@@ -149,7 +150,7 @@ func (l *Log) add(round ledger.Round, charter ledger.Hash, controls state.Contro
 	b := &state.Block{Block: &ledger.Block{}, Controls: controls}
 	b.Header = ledger.Header{
 		Round: round, Charter: charter, Height: parent.Height + 1, Parent: parent.Hash(),
-		First: parent.End(), Time: StartTime + uint64(parent.Height) + 1,
+		First: parent.End(), Time: StartTime + uint64(parent.Height) + 1 + l.Later,
 	}
 	if era := round.Generation.Era(); l.State.Membership.Generation.Era() < era && len(packs) > 0 { // the test has left out the era's changes
 		membership := *l.State.Membership
