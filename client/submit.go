@@ -241,7 +241,11 @@ func (s *submission) hear(n *node, res *api.SubmitResponse) bool {
 func (c *operator) submitTo(ctx context.Context, n *node, req *api.SubmitRequest, tell func(*api.SubmitResponse)) error {
 	ctx, silence, cancel := c.watch(ctx, attemptTimeout)
 	defer cancel()
-	call, err := n.link().admin.Submit(ctx, req)
+	submit := n.link().admin.Submit
+	if !c.credentials.Operator {
+		submit = n.link().admin.SubmitOwnDrain
+	}
+	call, err := submit(ctx, req)
 	if err != nil {
 		return callError(err)
 	}

@@ -84,6 +84,8 @@ const (
 	LogStatusProcedure = "/kestrel.v1.Log/Status"
 	// AdminSubmitProcedure is the fully-qualified name of the Admin's Submit RPC.
 	AdminSubmitProcedure = "/kestrel.v1.Admin/Submit"
+	// AdminSubmitOwnDrainProcedure is the fully-qualified name of the Admin's SubmitOwnDrain RPC.
+	AdminSubmitOwnDrainProcedure = "/kestrel.v1.Admin/SubmitOwnDrain"
 	// AdminVouchProcedure is the fully-qualified name of the Admin's Vouch RPC.
 	AdminVouchProcedure = "/kestrel.v1.Admin/Vouch"
 	// AdminShutOutProcedure is the fully-qualified name of the Admin's ShutOut RPC.
@@ -852,6 +854,8 @@ type AdminClient interface {
 	// same request to every acceptor: they then see to it that the leader acts on it, and
 	// no one node's answer need be believed. The change goes on if the stream breaks.
 	Submit(context.Context, *SubmitRequest) (*connect.ServerStreamForClient[SubmitResponse], error)
+	// Submit, for a node that has signed its own drain or undrain. It needs a node's certificate.
+	SubmitOwnDrain(context.Context, *SubmitRequest) (*connect.ServerStreamForClient[SubmitResponse], error)
 	// Vouch hands an operator's vouch for a disk to this node, which should be
 	// the candidate that Status names. It fails if the node has no use for it.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
@@ -883,6 +887,12 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			httpClient,
 			baseURL+AdminSubmitProcedure,
 			connect.WithSchema(adminMethods.ByName("Submit")),
+			connect.WithClientOptions(opts...),
+		),
+		submitOwnDrain: connect.NewClient[SubmitRequest, SubmitResponse](
+			httpClient,
+			baseURL+AdminSubmitOwnDrainProcedure,
+			connect.WithSchema(adminMethods.ByName("SubmitOwnDrain")),
 			connect.WithClientOptions(opts...),
 		),
 		vouch: connect.NewClient[VouchRequest, VouchResponse](
@@ -920,17 +930,23 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 
 // adminClient implements AdminClient.
 type adminClient struct {
-	submit     *connect.Client[SubmitRequest, SubmitResponse]
-	vouch      *connect.Client[VouchRequest, VouchResponse]
-	shutOut    *connect.Client[ShutOutRequest, ShutOutResponse]
-	actions    *connect.Client[ActionsRequest, ActionsResponse]
-	linkers    *connect.Client[LinkersRequest, LinkersResponse]
-	acceptSets *connect.Client[AcceptSetsRequest, AcceptSetsResponse]
+	submit         *connect.Client[SubmitRequest, SubmitResponse]
+	submitOwnDrain *connect.Client[SubmitRequest, SubmitResponse]
+	vouch          *connect.Client[VouchRequest, VouchResponse]
+	shutOut        *connect.Client[ShutOutRequest, ShutOutResponse]
+	actions        *connect.Client[ActionsRequest, ActionsResponse]
+	linkers        *connect.Client[LinkersRequest, LinkersResponse]
+	acceptSets     *connect.Client[AcceptSetsRequest, AcceptSetsResponse]
 }
 
 // Submit calls kestrel.v1.Admin.Submit.
 func (c *adminClient) Submit(ctx context.Context, req *SubmitRequest) (*connect.ServerStreamForClient[SubmitResponse], error) {
 	return c.submit.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// SubmitOwnDrain calls kestrel.v1.Admin.SubmitOwnDrain.
+func (c *adminClient) SubmitOwnDrain(ctx context.Context, req *SubmitRequest) (*connect.ServerStreamForClient[SubmitResponse], error) {
+	return c.submitOwnDrain.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // Vouch calls kestrel.v1.Admin.Vouch.
@@ -986,6 +1002,8 @@ type AdminHandler interface {
 	// same request to every acceptor: they then see to it that the leader acts on it, and
 	// no one node's answer need be believed. The change goes on if the stream breaks.
 	Submit(context.Context, *SubmitRequest, *connect.ServerStream[SubmitResponse]) error
+	// Submit, for a node that has signed its own drain or undrain. It needs a node's certificate.
+	SubmitOwnDrain(context.Context, *SubmitRequest, *connect.ServerStream[SubmitResponse]) error
 	// Vouch hands an operator's vouch for a disk to this node, which should be
 	// the candidate that Status names. It fails if the node has no use for it.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
@@ -1013,6 +1031,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		AdminSubmitProcedure,
 		svc.Submit,
 		connect.WithSchema(adminMethods.ByName("Submit")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminSubmitOwnDrainHandler := connect.NewServerStreamHandlerSimple(
+		AdminSubmitOwnDrainProcedure,
+		svc.SubmitOwnDrain,
+		connect.WithSchema(adminMethods.ByName("SubmitOwnDrain")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminVouchHandler := connect.NewUnaryHandlerSimple(
@@ -1049,6 +1073,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		switch r.URL.Path {
 		case AdminSubmitProcedure:
 			adminSubmitHandler.ServeHTTP(w, r)
+		case AdminSubmitOwnDrainProcedure:
+			adminSubmitOwnDrainHandler.ServeHTTP(w, r)
 		case AdminVouchProcedure:
 			adminVouchHandler.ServeHTTP(w, r)
 		case AdminShutOutProcedure:
@@ -1070,6 +1096,10 @@ type UnimplementedAdminHandler struct{}
 
 func (UnimplementedAdminHandler) Submit(context.Context, *SubmitRequest, *connect.ServerStream[SubmitResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.Submit is not implemented"))
+}
+
+func (UnimplementedAdminHandler) SubmitOwnDrain(context.Context, *SubmitRequest, *connect.ServerStream[SubmitResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.SubmitOwnDrain is not implemented"))
 }
 
 func (UnimplementedAdminHandler) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {

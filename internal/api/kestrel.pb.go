@@ -7645,9 +7645,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\x12G\n" +
 	"\bEvidence\x12\x1b.kestrel.v1.EvidenceRequest\x1a\x1c.kestrel.v1.EvidenceResponse0\x01\x12B\n" +
 	"\aMembers\x12\x1a.kestrel.v1.MembersRequest\x1a\x1b.kestrel.v1.MembersResponse\x12?\n" +
-	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xa1\x03\n" +
+	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xec\x03\n" +
 	"\x05Admin\x12A\n" +
-	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse0\x01\x12<\n" +
+	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse0\x01\x12I\n" +
+	"\x0eSubmitOwnDrain\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse0\x01\x12<\n" +
 	"\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x19.kestrel.v1.VouchResponse\x12B\n" +
 	"\aShutOut\x12\x1a.kestrel.v1.ShutOutRequest\x1a\x1b.kestrel.v1.ShutOutResponse\x12B\n" +
 	"\aActions\x12\x1a.kestrel.v1.ActionsRequest\x1a\x1b.kestrel.v1.ActionsResponse\x12B\n" +
@@ -7838,40 +7839,42 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	64, // 71: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
 	67, // 72: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
 	76, // 73: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	78, // 74: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	80, // 75: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	88, // 76: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	84, // 77: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	82, // 78: kestrel.v1.Admin.AcceptSets:input_type -> kestrel.v1.AcceptSetsRequest
-	8,  // 79: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 80: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 81: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 82: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 83: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 84: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 85: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	39, // 86: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 87: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	41, // 88: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	43, // 89: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
-	45, // 90: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	47, // 91: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	49, // 92: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	56, // 93: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	52, // 94: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	54, // 95: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	59, // 96: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	63, // 97: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	65, // 98: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	68, // 99: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	77, // 100: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	79, // 101: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	81, // 102: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	89, // 103: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	85, // 104: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	83, // 105: kestrel.v1.Admin.AcceptSets:output_type -> kestrel.v1.AcceptSetsResponse
-	79, // [79:106] is the sub-list for method output_type
-	52, // [52:79] is the sub-list for method input_type
+	76, // 74: kestrel.v1.Admin.SubmitOwnDrain:input_type -> kestrel.v1.SubmitRequest
+	78, // 75: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	80, // 76: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	88, // 77: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	84, // 78: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	82, // 79: kestrel.v1.Admin.AcceptSets:input_type -> kestrel.v1.AcceptSetsRequest
+	8,  // 80: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 81: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 82: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 83: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 84: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 85: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 86: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	39, // 87: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 88: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	41, // 89: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	43, // 90: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
+	45, // 91: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	47, // 92: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	49, // 93: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	56, // 94: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	52, // 95: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	54, // 96: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	59, // 97: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	63, // 98: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	65, // 99: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	68, // 100: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	77, // 101: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	77, // 102: kestrel.v1.Admin.SubmitOwnDrain:output_type -> kestrel.v1.SubmitResponse
+	79, // 103: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	81, // 104: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	89, // 105: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	85, // 106: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	83, // 107: kestrel.v1.Admin.AcceptSets:output_type -> kestrel.v1.AcceptSetsResponse
+	80, // [80:108] is the sub-list for method output_type
+	52, // [52:80] is the sub-list for method input_type
 	52, // [52:52] is the sub-list for extension type_name
 	52, // [52:52] is the sub-list for extension extendee
 	0,  // [0:52] is the sub-list for field type_name

@@ -2,6 +2,9 @@ package server
 
 import (
 	"cmp"
+	"context"
+
+	"connectrpc.com/connect"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/consensus/paxos"
@@ -9,12 +12,8 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// checkSigner requires an operator's request, or a node's for its own drain.
-func (s *adminServer) checkSigner(request *ledger.AdminRequest) error {
-	if request.ByNode() {
-		return s.lineage.CheckOwnDrain(request, s.lineage.Latest())
-	}
-	return s.lineage.CheckAdminRequest(request, s.lineage.Latest())
+func (s *adminServer) SubmitOwnDrain(ctx context.Context, req *api.SubmitRequest, client *connect.ServerStream[api.SubmitResponse]) error {
+	return s.submit(ctx, req, client, s.lineage.CheckOwnDrain)
 }
 
 // drainProgress says how far a drain or an undrain has got since the log obeyed it.

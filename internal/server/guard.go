@@ -73,8 +73,8 @@ func rule(procedure string, c *call) (uses resource, right string, has bool) {
 		return readCalls, "a reader or an operator, on its own connection", (id.Reader || id.Operator) && !c.passedOn()
 	case api.AccessKeepRecordsProcedure, api.AccessFlushRecordsProcedure:
 		return otherCalls, "a node, on its own connection", id.Node && !c.passedOn()
-	case api.AdminSubmitProcedure: // the request's signature says which commands
-		return otherCalls, operatorRight, (id.Operator || id.Node) && !c.passedOn()
+	case api.AdminSubmitOwnDrainProcedure:
+		return otherCalls, "a node, on its own connection", id.Node && !c.passedOn()
 	case api.LogGapsProcedure:
 		return otherCalls, "a writer, a reader or an operator", id.Writer || id.Reader || id.Operator
 	case api.AccessExchangeCertificatesProcedure:
