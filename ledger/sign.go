@@ -38,6 +38,7 @@ const (
 	kindAccess       Kind = 24
 	kindSets         Kind = 25
 	kindFeedRoot     Kind = 26
+	kindEndorsement  Kind = 28
 
 	kindGenesis Kind = 32
 	kindGroup   Kind = 33

@@ -1029,8 +1029,10 @@ type AppendStreamResponse struct {
 	// With members: the encoded ledger.Charters since the last that it named, oldest first, unless they are many.
 	Charters [][]byte `protobuf:"bytes,14,rep,name=charters,proto3" json:"charters,omitempty"`
 	// One of these answers `seen`.
-	Head          *HeadResponse `protobuf:"bytes,15,opt,name=head,proto3" json:"head,omitempty"`
-	HeadFailure   *Failure      `protobuf:"bytes,16,opt,name=head_failure,json=headFailure,proto3" json:"head_failure,omitempty"`
+	Head        *HeadResponse `protobuf:"bytes,15,opt,name=head,proto3" json:"head,omitempty"`
+	HeadFailure *Failure      `protobuf:"bytes,16,opt,name=head_failure,json=headFailure,proto3" json:"head_failure,omitempty"`
+	// With news, about every 5 seconds: encoded ledger.Endorsements that this node is still a member, by acceptors of two hospitals.
+	Endorsements  [][]byte `protobuf:"bytes,17,rep,name=endorsements,proto3" json:"endorsements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1124,6 +1126,13 @@ func (x *AppendStreamResponse) GetHead() *HeadResponse {
 func (x *AppendStreamResponse) GetHeadFailure() *Failure {
 	if x != nil {
 		return x.HeadFailure
+	}
+	return nil
+}
+
+func (x *AppendStreamResponse) GetEndorsements() [][]byte {
+	if x != nil {
+		return x.Endorsements
 	}
 	return nil
 }
@@ -4911,7 +4920,9 @@ type MembersRequest struct {
 	// Set it in a client that only looks for nodes to use.
 	Brief bool `protobuf:"varint,1,opt,name=brief,proto3" json:"brief,omitempty"`
 	// With brief: the name of one more member to list.
-	Also          string `protobuf:"bytes,2,opt,name=also,proto3" json:"also,omitempty"`
+	Also string `protobuf:"bytes,2,opt,name=also,proto3" json:"also,omitempty"`
+	// For a node: ask for `endorsement` in place of the list.
+	Endorse       bool `protobuf:"varint,3,opt,name=endorse,proto3" json:"endorse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4960,6 +4971,13 @@ func (x *MembersRequest) GetAlso() string {
 	return ""
 }
 
+func (x *MembersRequest) GetEndorse() bool {
+	if x != nil {
+		return x.Endorse
+	}
+	return false
+}
+
 type MembersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of the node that answered.
@@ -4972,7 +4990,11 @@ type MembersResponse struct {
 	Leader  string    `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	Members []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
 	// The hash of its last certified charter, which names the acceptors with proof: see Lineage.
-	Charter       []byte `protobuf:"bytes,6,opt,name=charter,proto3" json:"charter,omitempty"`
+	Charter []byte `protobuf:"bytes,6,opt,name=charter,proto3" json:"charter,omitempty"`
+	// The node's clock, in Unix milliseconds. A client judges the age of endorsements by it.
+	Time uint64 `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
+	// An encoded ledger.Endorsement that the caller is a member. Empty if it is none, or this node has not heard from a leader lately.
+	Endorsement   []byte `protobuf:"bytes,8,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5045,6 +5067,20 @@ func (x *MembersResponse) GetMembers() []*Member {
 func (x *MembersResponse) GetCharter() []byte {
 	if x != nil {
 		return x.Charter
+	}
+	return nil
+}
+
+func (x *MembersResponse) GetTime() uint64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *MembersResponse) GetEndorsement() []byte {
+	if x != nil {
+		return x.Endorsement
 	}
 	return nil
 }
@@ -7050,7 +7086,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x14\n" +
 	"\x05links\x18\x02 \x03(\x06R\x05links\x12\x14\n" +
 	"\x05quiet\x18\x03 \x01(\bR\x05quiet\x12\x12\n" +
-	"\x04seen\x18\x04 \x03(\fR\x04seen\"\x98\x03\n" +
+	"\x04seen\x18\x04 \x03(\fR\x04seen\"\xbc\x03\n" +
 	"\x14AppendStreamResponse\x12G\n" +
 	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.kestrel.v1.AcknowledgementR\x10acknowledgements\x12/\n" +
 	"\brefusals\x18\x02 \x03(\v2\x13.kestrel.v1.RefusalR\brefusals\x12\x18\n" +
@@ -7061,7 +7097,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\amembers\x18\r \x01(\v2\x1b.kestrel.v1.MembersResponseR\amembers\x12\x1a\n" +
 	"\bcharters\x18\x0e \x03(\fR\bcharters\x12,\n" +
 	"\x04head\x18\x0f \x01(\v2\x18.kestrel.v1.HeadResponseR\x04head\x126\n" +
-	"\fhead_failure\x18\x10 \x01(\v2\x13.kestrel.v1.FailureR\vheadFailure\"\xb2\x01\n" +
+	"\fhead_failure\x18\x10 \x01(\v2\x13.kestrel.v1.FailureR\vheadFailure\x12\"\n" +
+	"\fendorsements\x18\x11 \x03(\fR\fendorsements\"\xb2\x01\n" +
 	"\x0fAcknowledgement\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1c\n" +
 	"\tplacement\x18\x06 \x01(\fR\tplacement\x12\x18\n" +
@@ -7359,17 +7396,20 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04high\x18\x02 \x01(\x04R\x04high\"D\n" +
 	"\x10EvidenceResponse\x12\x16\n" +
 	"\x06bundle\x18\x01 \x01(\fR\x06bundle\x12\x18\n" +
-	"\apartial\x18\x02 \x01(\bR\apartial\":\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\"T\n" +
 	"\x0eMembersRequest\x12\x14\n" +
 	"\x05brief\x18\x01 \x01(\bR\x05brief\x12\x12\n" +
-	"\x04also\x18\x02 \x01(\tR\x04also\"\xaf\x01\n" +
+	"\x04also\x18\x02 \x01(\tR\x04also\x12\x18\n" +
+	"\aendorse\x18\x03 \x01(\bR\aendorse\"\xe5\x01\n" +
 	"\x0fMembersResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x10\n" +
 	"\x03log\x18\x02 \x01(\fR\x03log\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12,\n" +
 	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\x12\x18\n" +
-	"\acharter\x18\x06 \x01(\fR\acharter\"\xe9\x03\n" +
+	"\acharter\x18\x06 \x01(\fR\acharter\x12\x12\n" +
+	"\x04time\x18\a \x01(\x04R\x04time\x12 \n" +
+	"\vendorsement\x18\b \x01(\fR\vendorsement\"\xe9\x03\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +

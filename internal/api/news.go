@@ -14,3 +14,10 @@ func QuietLifeInterval(waited time.Duration) time.Duration {
 	const signs = 4 // in as long again as the entries have waited
 	return min(max(waited/signs, signs*LifeInterval), Heartbeat)
 }
+
+const (
+	// EndorseEvery is how often a node has its membership endorsed, while it has streams with news.
+	EndorseEvery = 5 * time.Second
+	// EndorsementLasts is how long a client takes its own node's word, after other nodes last said that it is a member.
+	EndorsementLasts = 15 * time.Second
+)
