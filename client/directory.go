@@ -58,6 +58,9 @@ type node struct {
 	disowned  atomic.Bool                // it is not shown to be one, and an acceptor has said that it is none
 	overtaken atomic.Bool                // a node that was asked later answered first, and it has not answered since
 
+	endorsedAt   *atomic.Pointer[time.Time] // when others last said that it is a member (endorsed.go); shared by all its addresses
+	unendorsable atomic.Bool                // it is the only acceptor
+
 	// Guarded by the directory's lock.
 	hearsay
 	idleAt    time.Time     // when it was last known not to follow the log
@@ -84,6 +87,7 @@ type directory struct {
 	cacheFile string
 	seeds     []string                  // addresses at which to look for members, and for nothing else
 	trouble   await.Signal              // a call finds no node, so the members may have changed
+	lapsed    await.Signal              // a call would have taken its own node's word, had that been endorsed lately
 	seedsFrom atomic.Int64              // where the next survey begins among them
 	busy      atomic.Pointer[busyNode]  // the latest
 	fullAt    atomic.Pointer[time.Time] // when a node last said that the disks are full
@@ -96,12 +100,13 @@ type directory struct {
 	lists   []list           // the latest few, each from another node
 	barred  map[ledger.Key]map[string]bool
 
-	seatNames map[string]bool // of the charter's acceptors
+	seatNames     map[string]bool // of the charter's acceptors
+	seatHospitals map[ledger.Key]string
 }
 
 func newDirectory(c *core, profile *Profile) *directory {
 	d := &directory{
-		client: c, cacheFile: profile.CacheFile, seeds: profile.addresses(), trouble: await.NewSignal(),
+		client: c, cacheFile: profile.CacheFile, seeds: profile.addresses(), trouble: await.NewSignal(), lapsed: await.NewSignal(),
 		nodes: map[ledger.Key]*node{}, aliases: map[string]*node{}, barred: map[ledger.Key]map[string]bool{},
 	}
 	for _, f := range profile.Genesis.Founders {
@@ -114,7 +119,7 @@ func newDirectory(c *core, profile *Profile) *directory {
 }
 
 func (d *directory) newNode(info ledger.NodeInfo, address string) *node {
-	n := &node{info: info, address: address, order: rand.Uint64()} //nolint:gosec // no secret
+	n := &node{info: info, address: address, order: rand.Uint64(), endorsedAt: new(atomic.Pointer[time.Time])} //nolint:gosec // no secret
 	n.backoff = pace.NewBackoff(pace.FirstRetry, pace.SlowestRetry)
 	n.link = sync.OnceValue(func() link { return d.linkTo(d.client.sockets, n) })
 	return n

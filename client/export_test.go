@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"time"
 )
 
 // KnowsAsMember reports whether the client would take the named node's word.
@@ -43,3 +44,10 @@ func (c *Client) ReadWithNoTimeout(ctx context.Context, query Query) iter.Seq2[E
 
 // IsQuiet reports whether the client is neither busy nor new.
 func (c *Client) IsQuiet() bool { return c.tempo.patience() > 0 }
+
+// AgeEndorsements makes it seem that no acceptor has spoken for any node for so long.
+func (c *Client) AgeEndorsements(d time.Duration) {
+	for _, n := range c.nodes.best(anyNode) {
+		n.endorsedAt.Store(new(time.Now().Add(-d)))
+	}
+}

@@ -14,7 +14,8 @@ const (
 	refreshPause = 20 * time.Millisecond // between refreshes, however fast rounds change
 	// slowestBusySurvey bounds the pause between a busy client's surveys, while they are of no use.
 	slowestBusySurvey = 4 * time.Second
-	// standingEvery is how often a quiet client asks an acceptor, at least, before its spread. Only an acceptor would say that the hospital's node is revoked.
+	// standingEvery is how often a quiet client asks an acceptor, at least, before its spread. That shows a fork which the hospital's node hides,
+	// and sets the clock by which endorsements are judged.
 	standingEvery = 2 * time.Minute
 )
 
@@ -31,6 +32,7 @@ type memberFollower struct {
 	retry    pace.Backoff[time.Duration] // a quiet client's pause, while it is troubled or in doubt
 	surveyAt time.Time                   // the earliest for the next
 	surveys  pace.Backoff[time.Duration]
+	renewAt  time.Time // the earliest for the next renewEndorsement
 }
 
 func newMemberFollower(d *discovery, evidence *evidenceKeeper) *memberFollower {
@@ -51,6 +53,7 @@ func (f *memberFollower) run() {
 		if f.tempo.busy() {
 			f.failing = !f.refresh(f.nodes.inTurn(turn, f.ownNodeInDoubt()))
 			f.visitAt = f.askedAt.Add(f.tempo.spread(standingEvery))
+			f.renewEndorsement()
 		} else {
 			f.refreshQuietly(turn)
 		}
@@ -81,6 +84,8 @@ func (f *memberFollower) awaitTurn() bool {
 		case <-f.tempo.quickened:
 		case <-f.nodes.trouble:
 			f.troubled = true
+		case <-f.nodes.lapsed:
+			f.renewEndorsement()
 		case <-f.verifier.newRound:
 			f.changed.Raise()
 			if f.tempo.busy() || !f.hasNews() {
@@ -130,6 +135,18 @@ func (f *memberFollower) refreshQuietly(turn int) {
 	if !f.failing {
 		f.evidence.compareAt(n)
 		n.link().transport.CloseIdleConnections()
+	}
+}
+
+// renewEndorsement asks an acceptor about the node in use, if that node's word has lapsed or soon will.
+// The acceptor is drawn at random, so that one accomplice cannot keep a revoked node's word alive.
+func (f *memberFollower) renewEndorsement() {
+	if time.Now().Before(f.renewAt) {
+		return
+	}
+	if n := f.nodes.endorserToAsk(); n != nil {
+		f.renewAt = time.Now().Add(refreshEvery + f.tempo.patience())
+		f.running.Go(func() { f.refresh(n) })
 	}
 }
 

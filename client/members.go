@@ -31,6 +31,7 @@ const (
 type list struct {
 	from enrol.Identity
 	*api.MembersResponse
+	askedAt time.Time // zero if it came unasked
 }
 
 // hearsay is what lists have said of a node.
@@ -63,6 +64,7 @@ func (d *directory) votes(key ledger.Key) bool {
 func (d *directory) add(info ledger.NodeInfo) {
 	n := d.newNode(info, info.ClientAddress)
 	if old := d.nodes[info.Enrolment.Key]; old != nil {
+		n.endorsedAt = old.endorsedAt
 		if old.address == n.address { // so calls in progress need not move
 			n.link = old.link
 			n.order = old.order
@@ -85,6 +87,7 @@ func (d *directory) seat(charter *ledger.Charter) {
 	}
 	d.charter = charter
 	d.seatNames = map[string]bool{}
+	d.seatHospitals = map[ledger.Key]string{}
 	hospitals := map[string]bool{}
 	enrolments := slices.Clone(charter.Enrolments)
 	for _, f := range d.client.Genesis().Founders {
@@ -94,6 +97,7 @@ func (d *directory) seat(charter *ledger.Charter) {
 		if e := &enrolments[i]; d.votes(e.Key) {
 			hospitals[e.Hospital] = true
 			d.seatNames[e.Name] = true
+			d.seatHospitals[e.Key] = e.Hospital
 		}
 	}
 	d.enough = min(2, len(hospitals))
@@ -168,6 +172,9 @@ func (d *directory) adopt(l list) (accuses bool) {
 	for key, n := range d.nodes {
 		wasListed := n.listedBy[l.from.Key]
 		d.hear(n, l, listed[key], witness)
+		if m := listed[key]; m != nil && !released(m) && !m.GetBarred() && d.endorsers(key)[l.from.Key] != "" {
+			n.endorse(l.askedAt)
+		}
 		dropped := wasListed && !n.listedBy[l.from.Key]
 		accuses = accuses || dropped && witness && n.info.Enrolment.Hospital == d.client.credentials.Hospital
 	}
@@ -273,6 +280,7 @@ func (d *directory) review() {
 			return true
 		}
 		d.reviewStanding(n)
+		n.unendorsable.Store(e.Hospital == d.client.credentials.Hospital && len(d.endorsers(key)) == 0)
 		if len(d.lists) > 0 && !was.GetVoting() && voting && d.rank(n) != rankOwn {
 			n.idleAt = time.Now()
 		}
@@ -288,7 +296,9 @@ func (d *directory) review() {
 	})
 	maps.DeleteFunc(d.aliases, func(_ string, n *node) bool { return d.nodes[n.info.Enrolment.Key].barredOrGone() })
 	for _, alias := range d.aliases {
-		alias.member.Store(d.nodes[alias.info.Enrolment.Key].member.Load())
+		n := d.nodes[alias.info.Enrolment.Key]
+		alias.member.Store(n.member.Load())
+		alias.unendorsable.Store(n.unendorsable.Load())
 	}
 }
 
@@ -353,6 +363,7 @@ func (d *directory) noteAlias(address string, key ledger.Key) {
 	defer d.mu.Unlock()
 	if n := d.nodes[key]; !n.barredOrGone() && n.address != address && d.aliases[address] == nil && slices.Contains(d.seeds, address) {
 		d.aliases[address] = d.newNode(n.info, address)
+		d.aliases[address].endorsedAt = n.endorsedAt
 		d.aliases[address].member.Store(n.member.Load())
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
@@ -39,7 +40,7 @@ func TestAReleasedFounderIsUsedOnceItIsSeatedAgain(t *testing.T) {
 					res.Members = append(res.Members, m)
 				}
 				for _, f := range log.Genesis.Founders[1:3] {
-					d.adopt(list{enrol.Identity{Key: f.Enrolment.Key, Hospital: f.Enrolment.Hospital}, res})
+					d.adopt(list{enrol.Identity{Key: f.Enrolment.Key, Hospital: f.Enrolment.Hospital}, res, time.Now()})
 				}
 			}
 			seat := func(acceptors ...int) {

@@ -3,12 +3,14 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/ledger"
 )
 
-// A node tells its append streams of each change of the members and the charter, and answers on them a question about the head.
+// A node tells its append streams of each change of the members and the charter, shows them that it is still a member (endorsed.go),
+// and answers on them a question about the head.
 // So a quiet client polls for nothing, and needs no other connection. It verifies all this as it would the answers to calls.
 // A gateway-only node, or one of an earlier release, has no news, and is polled.
 
@@ -83,11 +85,12 @@ func (l *newsLine) hear(res *api.AppendStreamResponse) error {
 			return errors.New("it answered a question that was not asked")
 		}
 	}
+	c := l.transport.client
+	c.takeEndorsements(l.node.info.Enrolment.Key, res.GetEndorsements())
 	list := res.GetMembers()
 	if list == nil {
 		return nil
 	}
-	c := l.transport.client
 	c.verifier.fetcher.take(res.GetCharters())
 	if len(list.GetCharter()) == len(ledger.Hash{}) {
 		charter := c.verifier.lineage.Charter(ledger.Hash(list.GetCharter()))
@@ -96,6 +99,6 @@ func (l *newsLine) hear(res *api.AppendStreamResponse) error {
 		}
 		c.nodes.seat(charter)
 	}
-	_, err := c.discovery.adopt(l.transport.link, list)
+	_, err := c.discovery.adopt(l.transport.link, list, time.Time{})
 	return err
 }

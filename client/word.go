@@ -14,6 +14,7 @@ import (
 //
 // Only a member has a word, for old keys are thrown out with their machines. A node is known to be a member
 // if the latest verified charter seats it, or if acceptors list it (members.go). Its own list never counts.
+// The word of one node alone also lapses within seconds, unless others go on saying so (endorsed.go).
 
 // named reports whether the caller has named the node. That chooses the route, and gives another hospital's node no more of a word.
 func (c *core) named(n *node) bool { return c.options.Node != "" && n.name() == c.options.Node }
@@ -31,7 +32,7 @@ func (c *core) hasOwnWord(n *node) bool { return c.namedOwn(n) || c.hasWord(n) &
 
 // believesAlone reports whether a node's refusal needs no second opinion.
 func (c *core) believesAlone(n *node) bool {
-	return c.hasWord(n) && n.info.Enrolment.Hospital == c.credentials.Hospital
+	return c.namedOwn(n) || c.hasWord(n) && n.info.Enrolment.Hospital == c.credentials.Hospital && c.nodes.stillEndorsed(n)
 }
 
 // trusts reports whether the node's word that no entry is left out is enough where no other node can check it.

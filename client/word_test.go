@@ -98,3 +98,19 @@ func TestOneNodeCannotMakeAHistoryIncomplete(t *testing.T) {
 		}
 	}
 }
+
+func TestARevokedNodesWordLapsesThoughItKeepsTheNewsBack(t *testing.T) {
+	t.Parallel()
+	f := newLetters(t, 3) // n1 is of the client's hospital
+	c := f.dial(client.Options{})
+	f.do(func() {
+		f.nodes[0].saysGone(7)
+		for _, n := range f.nodes[1:] {
+			n.onMembers = func(list *api.MembersResponse) { list.GetMembers()[0].Barred = true }
+		}
+	})
+	c.AgeEndorsements(api.EndorsementLasts)
+	if _, err := read(t, c, client.Query{}); err != nil {
+		t.Errorf("the read ends with %v", err)
+	}
+}

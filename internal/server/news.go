@@ -30,6 +30,8 @@ type newsDesk struct {
 	heads    *headServer
 	statuses *statusServer
 
+	endorsements *endorsementFetcher
+
 	mu       sync.Mutex
 	editions map[string]*edition // by the callers' hospital
 }
@@ -70,8 +72,9 @@ type subscription struct {
 	answers  chan *api.AppendStreamResponse // has room for that answer
 
 	// Only the goroutine that sends uses these.
-	told  uint64
-	round ledger.Round // of the last charter that was named
+	endorsed *endorsed
+	told     uint64
+	round    ledger.Round // of the last charter that was named
 }
 
 // subscribe returns nil unless the caller asks for news, and the node has a membership to tell of.
@@ -87,6 +90,20 @@ func (s *subscription) add(res *api.AppendStreamResponse) bool {
 	if s == nil {
 		return false
 	}
+	endorsed, listed := s.addEndorsements(res), s.addMembers(res)
+	return endorsed || listed
+}
+
+func (s *subscription) addEndorsements(res *api.AppendStreamResponse) bool {
+	latest := s.desk.endorsements.latest()
+	if latest == s.endorsed {
+		return false
+	}
+	s.endorsed, res.Endorsements = latest, latest.encoded
+	return true
+}
+
+func (s *subscription) addMembers(res *api.AppendStreamResponse) bool {
 	e := s.desk.latest(s.hospital)
 	if e.number == s.told {
 		return false

@@ -52,6 +52,7 @@ func assemble(config *Config) *server {
 	appends := &appendServer{host: host, activity: activity, quotas: quotas, commits: commits, rights: rights, freshness: freshness}
 	appends.packer = appends.newPacker(config)
 	appends.news = &newsDesk{host: host, quotas: quotas, heads: heads, statuses: statuses, editions: map[string]*edition{}}
+	appends.news.endorsements = &endorsementFetcher{host: host}
 	admin := &adminServer{
 		host: host, activity: activity, quotas: quotas, commits: commits, rights: rights, freshness: freshness,
 		evidence: config.Evidence, exports: make(chan struct{}, maxExports),

@@ -35,7 +35,12 @@ func (s *statusServer) Members(ctx context.Context, req *api.MembersRequest) (*a
 	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
 		call.ResponseHeader().Set(api.IncarnationHeader, strconv.FormatUint(uint64(status.Seat.Incarnation), 10))
 	}
-	return s.listMembers(status, caller(ctx).Hospital, req), nil
+	if req.Endorse {
+		return &api.MembersResponse{Endorsement: s.endorse(status, caller(ctx).Key)}, nil
+	}
+	res := s.listMembers(status, caller(ctx).Hospital, req)
+	res.Time = uint64(time.Now().UnixMilli())
+	return res, nil
 }
 
 // listMembers answers a caller of the given hospital.

@@ -69,7 +69,7 @@ The first five changes were not measured one by one. `TestQuietClients` gives wh
 - **A narrow survey.** To ask only two addresses would lose the distances, by which a client chooses its acceptors, and each dead address would cost a timeout. So only the handshakes take turns.
 - **Two handshakes to start.** It takes four: two acceptors' lists, and two connections to the node, of which the one for calls closes after 30 s.
   A list is not signed, so only an acceptor's own connection shows that the hospital's node is a member. For the same reason a quiet client visits an acceptor every 2 to 4 minutes,
-  and takes a revoked node's word for that long, where it used to be about 5 s. A list that acceptors sign would end both.
+  and takes a revoked node's word for that long, where it used to be about 5 s. A list that acceptors sign would end both. [Endorsements](endorsed-nodes.md) have since ended the second.
 - **Resuming TLS sessions.** Not built, and not measured. Tickets die with the node's process, which is when most clients come back, and a resumed session would present a certificate that has since been replaced.
 
 A quiet client whose hospital has no node at all still keeps a pack stream to every acceptor.

@@ -171,6 +171,16 @@ func TestQuietClients(t *testing.T) {
 				c.t.Errorf("after an order, %d commits are unconfirmed, and it has %d connections", commits, w.open.Load())
 			}
 		}},
+		{"take their node's word while it passes endorsements on", 1, func(c *cluster, wards []*ward) {
+			time.Sleep(api.IdleTimeout + api.EndorsementLasts)
+			before := wards[0].handshakes.Load()
+			_, err := wards[0].client.Gaps(c.ctx)
+			c.must(err)
+			time.Sleep(time.Second)
+			if more := wards[0].handshakes.Load() - before; more > 1 {
+				c.t.Errorf("a client has made %d handshakes, where one at its node would do", more)
+			}
+		}},
 		{"are told of a new charter", 1, func(c *cluster, wards []*ward) {
 			time.Sleep(api.IdleTimeout) // so that any call would need a handshake
 			leader, _ := c.roles()
