@@ -56,7 +56,8 @@ The profile needs the rights to read and to write. docs/use/consumers.md has the
 	flags.IntVar(&f.config.Shards, "shards", 0, "give a new consumer this many shards of keys, each delivered by itself (default 16)")
 	flags.StringVar(&f.metrics, "metrics", "", "serve Prometheus metrics at this `HOST:PORT`")
 	flags.BoolVar(&f.status, "status", false, "print the consumer's saved place, lag and instances, and deliver nothing")
-	once := withClient(cmd, func(c *client.Client, _ []string) error { return f.run(cmd, c) }).RunE
+	// A webhook or a topic keeps no evidence, so each entry waits for a second hospital.
+	once := withOptions(cmd, client.Options{Covered: true}, func(c *client.Client, _ []string) error { return f.run(cmd, c) }).RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if !f.status {
 			cli.Service(cmd)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,7 +23,7 @@ import (
 // a node of another hospital has signed that the block, or a descendant, is on its disk. Evidence of a fork then outlives either disk.
 //
 // Only a round's leader gathers certificates, so only that leader can show a block and drop it. Its hospital's head does not count,
-// unless the log could go on with no third hospital.
+// unless the log is going on with no third hospital (cover_third.go).
 
 const (
 	// coverTimeout bounds the search for one cover. A later caller begins another.
@@ -60,6 +61,8 @@ type CoverConfig struct {
 // A Cover gets blocks covered. Callers that wait for one block share one call. It is safe for concurrent use.
 type Cover struct {
 	config CoverConfig
+	// thirdLacks is nil unless every third hospital is away. It then has the last blocks that were covered without one.
+	thirdLacks atomic.Pointer[[]*ledger.Header]
 
 	mu       sync.Mutex
 	covered  map[ledger.Hash]bool
@@ -97,13 +100,16 @@ func (c *Cover) Lacking(blocks ...*ledger.Header) []*ledger.Header {
 func (c *Cover) lacking(blocks []*ledger.Header) []*ledger.Header {
 	era := c.config.Lineage.Latest()
 	return slices.DeleteFunc(slices.Clone(blocks), func(h *ledger.Header) bool {
-		return h.Round.Generation.Era() < era || settledBy(h, &c.highest) || c.covered[h.Hash()]
+		return h.Round.Generation.Era() < era || c.covered[h.Hash()] || c.settledBy(h, &c.highest)
 	})
 }
 
-func settledBy(block, covered *ledger.Header) bool {
+// settledBy reports whether a block is far below a covered one, on the same branch.
+// To drop a certified block takes a new round that begins below it, so the charters show that, with no headers.
+func (c *Cover) settledBy(block, covered *ledger.Header) bool {
 	sameEra := block.Round.Generation.Era() == covered.Round.Generation.Era()
-	return sameEra && block.Height < covered.Height && block.Time+uint64(settledAfter.Milliseconds()) < covered.Time
+	farBelow := block.Height < covered.Height && block.Time+uint64(settledAfter.Milliseconds()) < covered.Time
+	return sameEra && farBelow && !c.config.Lineage.Diverge(block, covered)
 }
 
 // Begin starts to have verified blocks covered, so that the holder can sync its own disk meanwhile. It returns the wait for that.
@@ -176,11 +182,11 @@ func (c *Cover) Relay(ctx context.Context, blocks []*ledger.Header) (*api.HeadRe
 	return found.proof, err
 }
 
-// fetch asks each source at most once, and returns the first answer that covers one of the blocks.
-func (c *Cover) fetch(ctx context.Context, blocks []*ledger.Header) (none finding, _ error) {
+// fetchAmong asks each source at most once, and returns the first answer that covers one of the blocks.
+func (c *Cover) fetchAmong(ctx context.Context, seats seats, blocks []*ledger.Header) (none finding, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	seats := c.seatsAt(blocks)
+	thirds := seats.awaitedThirds()
 	tries := ask.NewHedged[ledger.Key, finding]()
 	defer tries.End()
 	last := errors.New("none has answered")
@@ -203,20 +209,31 @@ func (c *Cover) fetch(ctx context.Context, blocks []*ledger.Header) (none findin
 				return reply.Value, nil
 			}
 			last = reply.Err
+			if thirds[reply.From] && unreachable(last) {
+				if delete(thirds, reply.From); len(thirds) == 0 {
+					return none, fmt.Errorf("%w: %w", ErrUncovered, errThirdsDown)
+				}
+			}
 		}
 	}
 	return none, fmt.Errorf("%w (%s)", ErrUncovered, last.Error()) // the node's code is not the outcome of the caller's call
 }
 
-// ordered lists the sources: first the last to give a cover, and last those whose own heads would not count.
+// ordered lists the sources: first the last to give a cover, and last those whose own heads would not count, or that are away.
 func (c *Cover) ordered(seats seats) []CoverSource {
 	sources := c.config.Sources()
+	var away map[ledger.Key]bool
+	if seats.thirdAway {
+		away = seats.thirds(seats.leader)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	place := func(s CoverSource) int {
 		switch hospital := seats.hospitals[s.Key]; {
 		case hospital != seats.own && seats.distrusts(hospital, seats.leader):
 			return 2
+		case away[s.Key]:
+			return 3
 		case s.Key == c.source && time.Since(c.sourceAt) < keepToSource:
 			return 0
 		}
@@ -286,7 +303,7 @@ func (c *Cover) judge(proof *api.HeadResponse, seats seats, blocks []*ledger.Hea
 		for _, h := range blocks {
 			if reached[h.Hash()] {
 				found.linked = append(found.linked, h)
-			} else if settledBy(h, top) {
+			} else if c.settledBy(h, top) {
 				found.settled = append(found.settled, h)
 			}
 		}

@@ -11,6 +11,7 @@ type seats struct {
 	own       string // the holder's hospital
 	leader    ledger.Key
 	hospitals map[ledger.Key]string // of the acceptors
+	thirdAway bool                  // see cover_third.go
 }
 
 // seatsAt goes by the latest charter that the holder has, or that one of the blocks names.
@@ -50,10 +51,34 @@ func (s seats) areMajority(hospitals ...string) bool {
 // ownIsMajority reports whether the log may go on with no second hospital, so that no cover can be required.
 func (s seats) ownIsMajority() bool { return s.areMajority(s.own) }
 
-// distrusts reports whether a hospital is a leader's, and every quorum has a third hospital to ask in its place.
+// thirds returns the acceptors that are of neither the holder's hospital nor a leader's.
+func (s seats) thirds(leader ledger.Key) map[ledger.Key]bool {
+	thirds := map[ledger.Key]bool{}
+	for key, hospital := range s.hospitals {
+		if hospital != s.own && hospital != s.hospitals[leader] {
+			thirds[key] = true
+		}
+	}
+	return thirds
+}
+
+// thirdIsDispensable reports whether there is a third hospital, and the log could go on without any.
+func (s seats) thirdIsDispensable() bool {
+	return s.areMajority(s.own, s.hospitals[s.leader]) && len(s.thirds(s.leader)) > 0
+}
+
+// awaitedThirds returns the acceptors whose failure would let the leader's head count.
+func (s seats) awaitedThirds() map[ledger.Key]bool {
+	if s.thirdAway || !s.thirdIsDispensable() {
+		return nil
+	}
+	return s.thirds(s.leader)
+}
+
+// distrusts reports whether a hospital is a leader's, and there is a third hospital to ask in its place.
 func (s seats) distrusts(hospital string, leader ledger.Key) bool {
 	leaders, seated := s.hospitals[leader]
-	return seated && hospital == leaders && !s.areMajority(s.own, leaders)
+	return seated && hospital == leaders && (!s.areMajority(s.own, leaders) || !s.thirdAway && len(s.thirds(leader)) > 0)
 }
 
 func (s seats) count(head *ledger.Head) bool {

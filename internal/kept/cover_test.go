@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/lab/ledgertest"
@@ -29,9 +31,9 @@ func signer(l *ledgertest.Log, node int, calls *atomic.Int32) kept.CoverSource {
 }
 
 // coverAt returns the cover of node 1.
-func coverAt(l *ledgertest.Log, sources ...kept.CoverSource) *kept.Cover {
+func coverAt(t *testing.T, l *ledgertest.Log, sources ...kept.CoverSource) *kept.Cover {
 	return kept.NewCover(kept.CoverConfig{
-		Life: context.Background(), Lineage: l.Lineage, Hospital: l.Nodes[1].Enrolment.Hospital, Charter: l.Charter,
+		Life: t.Context(), Lineage: l.Lineage, Hospital: l.Nodes[1].Enrolment.Hospital, Charter: l.Charter,
 		Barred: func(key ledger.Key) bool { return key == l.Nodes[3].Enrolment.Key }, Sources: func() []kept.CoverSource { return sources },
 	})
 }
@@ -63,7 +65,7 @@ func TestOnlyAnotherHospitalsHeadOnTheSameBranchCoversABlock(t *testing.T) {
 				if c.forged {
 					l.Nodes[c.signer].Private = l.Nodes[0].Private
 				}
-				err := coverAt(l, signer(theirs, c.signer, new(atomic.Int32))).Begin(&block)(t.Context())
+				err := coverAt(t, l, signer(theirs, c.signer, new(atomic.Int32))).Begin(&block)(t.Context())
 				if c.covers && err != nil || !c.covers && !errors.Is(err, kept.ErrUncovered) {
 					t.Errorf("the wait ended with %v", err)
 				}
@@ -81,7 +83,7 @@ func TestCallersShareOneCallAndLeaveASilentSource(t *testing.T) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}}
-		cover := coverAt(l, silent, signer(l, 2, &calls))
+		cover := coverAt(t, l, silent, signer(l, 2, &calls))
 		const blocks = 3
 		for range blocks {
 			block := l.Append("order").Header
@@ -108,9 +110,74 @@ func TestAnOldBlockNeedsNoHeadersFromTheArchive(t *testing.T) {
 			covers bool
 		}{{time.Second, false}, {time.Minute, true}} {
 			l.Blocks[len(l.Blocks)-1].Time = old.Time + uint64(c.age.Milliseconds())
-			if err := coverAt(l, signer(l, 2, new(atomic.Int32))).Begin(&old)(t.Context()); (err == nil) != c.covers {
+			if err := coverAt(t, l, signer(l, 2, new(atomic.Int32))).Begin(&old)(t.Context()); (err == nil) != c.covers {
 				t.Errorf("with no descent to a block that is %v older, the wait ended with %v", c.age, err)
 			}
+		}
+	})
+}
+
+func TestTheLeadersHeadCoversABlockOnlyWhileTheThirdHospitalIsAway(t *testing.T) {
+	for name, away := range map[string]struct {
+		fail  func(context.Context) error
+		costs time.Duration
+	}{
+		"down":   {func(context.Context) error { return connect.NewError(connect.CodeUnavailable, errors.New("refused")) }, 0},
+		"silent": {func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				l := ledgertest.New(1, 3, 1)
+				var isAway atomic.Bool
+				var signed atomic.Int32
+				third := signer(l, 2, &signed)
+				slowThird := kept.CoverSource{Key: third.Key, Head: func(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {
+					if isAway.Load() {
+						return nil, away.fail(ctx)
+					}
+					time.Sleep(700 * time.Millisecond) // the leader starves it
+					return third.Head(ctx, req)
+				}}
+				cover := coverAt(t, l, signer(l, 0, new(atomic.Int32)), slowThird)
+				order := func(byThird bool, within time.Duration) {
+					t.Helper()
+					block, before, began := l.Append("order").Header, signed.Load(), time.Now()
+					err := cover.Begin(&block)(t.Context())
+					if got := signed.Load() > before; err != nil || got != byThird || time.Since(began) > within+10*time.Millisecond {
+						t.Errorf("the wait ended with %v after %v, and the third had signed: %v", err, time.Since(began), got)
+					}
+				}
+				order(true, time.Second)
+				isAway.Store(true)
+				order(false, away.costs)
+				order(false, 0)
+				time.Sleep(time.Minute)
+				order(false, 0)
+				isAway.Store(false)
+				time.Sleep(5 * time.Second)
+				order(true, time.Second)
+			})
+		})
+	}
+}
+
+func TestADroppedBlockIsNotCoveredHoweverLongItIsHeldBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := ledgertest.New(1, 5, 0)
+		sound := l.Append("5 mg").Header
+		dropped := l.Fork().Append("50 mg").Header
+		l.Open(l.ByYield(l.Seat(0), l.Charter().Acceptors))
+		for range 10 {
+			l.Append("later")
+		}
+		latest := &l.Blocks[len(l.Blocks)-1].Header
+		latest.Time = dropped.Time + uint64(time.Minute.Milliseconds())
+		cover := coverAt(t, l, signer(l, 2, new(atomic.Int32)))
+		if err := cover.Begin(latest)(t.Context()); err != nil || len(cover.Lacking(&sound)) > 0 {
+			t.Errorf("a block of the log is not covered: %v", err)
+		}
+		if err := cover.Begin(&dropped)(t.Context()); !errors.Is(err, kept.ErrUncovered) {
+			t.Errorf("the wait for the dropped block ended with %v", err)
 		}
 	})
 }
