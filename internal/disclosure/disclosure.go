@@ -79,6 +79,8 @@ type Config struct {
 	Keeps func() bool
 	// DiscardedBefore returns a time, in Unix milliseconds, before which the log has discarded every entry. It is 0 if that is not known.
 	DiscardedBefore func(context.Context) uint64
+	// LogTime returns the time of the last block that this node has committed, or 0. It is cheap.
+	LogTime func() uint64
 	// Room says how short of room the disk is. It is cheap.
 	Room func() headroom.Level
 	// KeyBytes is how many bytes of records one key may cause in a second. Zero stands for the default.
@@ -312,7 +314,8 @@ func (r *Recorder) seal(c *chain, stops bool) (number, error) {
 func (r *Recorder) sign(c *chain, b *batch) {
 	c.signed++
 	b.Node, b.OutOfScope, b.Run, b.Number = *r.config.Credentials.Enrolment, c.id.outOfScope, r.run.Load(), c.signed
-	b.Previous, b.Time = c.previous, now()
+	// A batch is dropped by its time, so that is never before an entry which it tells of, however slow this node's clock is.
+	b.Previous, b.Time = c.previous, max(now(), r.config.LogTime())
 	c.previous, c.final = b.hash(), b.Final
 	b.Signature = ledger.SignAccess(r.config.Lineage.ID(), c.previous, r.config.Credentials.PrivateKey)
 	c.unsaved = append(c.unsaved, b)

@@ -53,3 +53,14 @@ func TestANodeDropsNoRecordThatTheKeepersLack(t *testing.T) {
 		w.wantWithinBound("n6")
 	})
 }
+
+func TestASlowClockHasNoRecordDroppedBeforeItsEntries(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const behind = 24 * 60 * 60 * 1000 // the nodes' clocks, against the log's
+		w.logTime.Store(now() + behind)
+		w.must(w.give("n6", "dr-a"))
+		w.discardedBefore.Store(w.logTime.Load()) // all but the entries of this moment
+		w.flood()
+		w.want("n1", "n6 ehr dr-a")
+	})
+}

@@ -37,6 +37,7 @@ type world struct {
 
 	onlyGateways    atomic.Bool
 	discardedBefore atomic.Uint64
+	logTime         atomic.Uint64
 
 	archives   []*testArchive // of the nodes that are started from now on
 	exportFile string         // likewise
@@ -116,7 +117,8 @@ func (w *world) start(name string, on *vfs.Mem) {
 	n.Recorder = New(Config{
 		Archives: listing(w.archives, keeps), Copies: func() int { return min(stores, state.DefaultCopies) },
 		Keeps: keeps, DiscardedBefore: func(context.Context) uint64 { return w.discardedBefore.Load() },
-		Room: func() headroom.Level { return headroom.Level(n.room.Load()) }, ExportFile: w.exportFile,
+		LogTime: w.logTime.Load,
+		Room:    func() headroom.Level { return headroom.Level(n.room.Load()) }, ExportFile: w.exportFile,
 		LacksEntries: n.lacksEntries.Load, MustAnnounce: func() bool { return !w.onlyGateways.Load() },
 		Credentials: credentials, Lineage: w.log.Lineage, Folder: disk.Folder{FS: on, Dir: "data", Log: w.log.ID},
 		Keepers: keepers, Group: func() Group { return groupOf(keepers()) },
