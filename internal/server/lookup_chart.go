@@ -57,7 +57,7 @@ func (s *lookupServer) checkLinks(ctx context.Context, l *chartLookup) error {
 	if len(l.chart.Pairs) == 0 {
 		return nil
 	}
-	stranger := s.chargeStranger(ctx, l.LookupRequest)
+	stranger := s.chargeChart(ctx, l.LookupRequest)
 	if l.Links || !l.chart.Linked() {
 		return nil
 	}

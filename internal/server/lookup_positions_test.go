@@ -44,3 +44,34 @@ func TestAnUndoneLinkGivesAScopedKeyNoPositionsOfAStranger(t *testing.T) {
 		}
 	}
 }
+
+// Once the allowance is used up, a stranger with no link is busy too, or "busy" would tell who has one.
+func TestStrangersChartsCountAgainstTheLimitEvenInLookupsOfOwnEntries(t *testing.T) {
+	w := startWards(t)
+	w.treats.Store(true)
+	const charts = 400
+	var end ledger.Position
+	for i := range charts {
+		end = w.pair(ledger.Joins, fmt.Sprint("old ", i), fmt.Sprint("new ", i))
+	}
+	c := w.keyAt(w.url, "north", "reader,scoped")
+	isBusy := func(key string) bool {
+		_, err := c.log.Lookup(t.Context(), &api.LookupRequest{Key: key, Origin: "north", AsOf: fmt.Sprint(end), Links: true})
+		return api.FailureOf(err).GetReason() == api.Reason_REASON_BUSY
+	}
+	for i := range 250 {
+		if isBusy(fmt.Sprint("new patient ", i)) {
+			t.Fatalf("it was stopped at new patient %d, who has no link", i)
+		}
+	}
+	told := 0
+	for told < charts && (!isBusy(fmt.Sprint("old ", told)) || !isBusy("no one")) {
+		told++
+	}
+	if told < 200 || told == charts {
+		t.Errorf("it was told %d strangers' charts", told)
+	}
+	if isBusy("ann") {
+		t.Error("its own patient is busy")
+	}
+}

@@ -33,7 +33,7 @@ var (
 // Whatever tells a scoped key that a patient has an entry which its hospital is not owed is limited and recorded: an answer, a brief or a refusal.
 
 // judgesOthers reports whether the answer to a lookup depends on entries that the caller's hospital may not be owed.
-// A hospital is owed all its own entries, so a lookup of only those is the same whatever others have written.
+// A hospital is owed all its own entries, so a lookup of only those gives the same entries whatever others have written.
 func judgesOthers(ctx context.Context, req *api.LookupRequest) bool {
 	id := caller(ctx)
 	return id.Scoped && req.Origin != id.Hospital
@@ -42,7 +42,11 @@ func judgesOthers(ctx context.Context, req *api.LookupRequest) bool {
 // admitLookup refuses a scoped key that has used up its allowance any patient who is not its hospital's.
 // It runs before the index is asked. A key could otherwise tell who has entries by which lookups are busy.
 func (s *lookupServer) admitLookup(ctx context.Context, req *api.LookupRequest) error {
-	if !judgesOthers(ctx, req) || s.outside.hasRoom(callOf(ctx), pack.HashKey(req.Key)) || s.treats(ctx, req.Key) {
+	allowance := &s.outside
+	if !judgesOthers(ctx, req) { // the answer tells of a stranger only by its chart
+		allowance = &s.charted
+	}
+	if !caller(ctx).Scoped || allowance.hasRoom(callOf(ctx), pack.HashKey(req.Key)) || s.treats(ctx, req.Key) {
 		return nil
 	}
 	return s.quotas.refuse(callOf(ctx), errManyOutside)
@@ -80,6 +84,16 @@ func (s *lookupServer) chargeStranger(ctx context.Context, req *api.LookupReques
 	stranger := judgesOthers(ctx, req) && !s.treats(ctx, req.Key)
 	if stranger {
 		s.outside.charge(callOf(ctx), pack.HashKey(req.Key))
+	}
+	return stranger
+}
+
+// chargeChart is chargeStranger for an answer that tells which keys are linked, even if it has only the hospital's own entries.
+func (s *lookupServer) chargeChart(ctx context.Context, req *api.LookupRequest) bool {
+	stranger := caller(ctx).Scoped && !s.treats(ctx, req.Key)
+	if stranger {
+		s.outside.charge(callOf(ctx), pack.HashKey(req.Key))
+		s.charted.charge(callOf(ctx), pack.HashKey(req.Key))
 	}
 	return stranger
 }
