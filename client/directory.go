@@ -84,6 +84,7 @@ func (n *node) inBackoff() bool {
 // those that could become acceptors, and the one that the caller names. See members.go for whom it believes.
 type directory struct {
 	client    *core
+	madeAt    time.Time
 	cacheFile string
 	seeds     []string                  // addresses at which to look for members, and for nothing else
 	trouble   await.Signal              // a call finds no node, so the members may have changed
@@ -106,7 +107,7 @@ type directory struct {
 
 func newDirectory(c *core, profile *Profile) *directory {
 	d := &directory{
-		client: c, cacheFile: profile.CacheFile, seeds: profile.addresses(), trouble: await.NewSignal(), lapsed: await.NewSignal(),
+		client: c, madeAt: time.Now(), cacheFile: profile.CacheFile, seeds: profile.addresses(), trouble: await.NewSignal(), lapsed: await.NewSignal(),
 		nodes: map[ledger.Key]*node{}, aliases: map[string]*node{}, barred: map[ledger.Key]map[string]bool{},
 	}
 	for _, f := range profile.Genesis.Founders {
@@ -120,6 +121,7 @@ func newDirectory(c *core, profile *Profile) *directory {
 
 func (d *directory) newNode(info ledger.NodeInfo, address string) *node {
 	n := &node{info: info, address: address, order: rand.Uint64(), endorsedAt: new(atomic.Pointer[time.Time])} //nolint:gosec // no secret
+	n.endorsedAt.Store(&d.madeAt)                                                                              // a new client has had no time to hear otherwise
 	n.backoff = pace.NewBackoff(pace.FirstRetry, pace.SlowestRetry)
 	n.link = sync.OnceValue(func() link { return d.linkTo(d.client.sockets, n) })
 	return n

@@ -14,7 +14,7 @@ import (
 // [api.EndorsementLasts] after others last said that the node is a member. Either of these says so:
 //
 //   - the list of an acceptor that the client has chosen, and asked itself;
-//   - signed endorsements, which the node passes on. The node chooses their signers, so those must be of two hospitals.
+//   - signed endorsements, which the node passes on with its news and its lists. The node chooses their signers, so those must be of two hospitals.
 //
 // A node that passes on none loses its say. Its client then goes by two hospitals, and asks an acceptor itself.
 // See journal/design/endorsed-nodes.md.
@@ -29,14 +29,13 @@ func elapsed(since time.Time) time.Duration {
 
 // endorse notes that the node was a member at a time. It needs the directory's lock.
 func (n *node) endorse(at time.Time) {
-	if last := n.endorsedAt.Load(); !at.IsZero() && (last == nil || elapsed(at) < elapsed(*last)) {
+	if !at.IsZero() && elapsed(at) < elapsed(*n.endorsedAt.Load()) {
 		n.endorsedAt.Store(&at)
 	}
 }
 
 func (n *node) endorsedWithin(d time.Duration) bool {
-	at := n.endorsedAt.Load()
-	return n.unendorsable.Load() || at != nil && elapsed(*at) < d
+	return n.unendorsable.Load() || elapsed(*n.endorsedAt.Load()) < d
 }
 
 // stillEndorsed has an acceptor asked, if it reports false. It takes no lock, so a filter may call it.
@@ -99,10 +98,10 @@ func (d *directory) hearEndorsements(member ledger.Key, signed []ledger.Endorsem
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	endorsers := d.endorsers(member)
-	now, known := d.acceptorsTime(endorsers)
-	if !known {
+	if len(endorsers) == 0 {
 		return
 	}
+	now := d.acceptorsTime(endorsers)
 	ages := map[string]time.Duration{} // by hospital
 	for _, a := range signed {
 		// One that is dated far ahead would last that much longer.
@@ -117,8 +116,9 @@ func (d *directory) hearEndorsements(member ledger.Key, signed []ledger.Endorsem
 }
 
 // acceptorsTime returns the time by the foremost clock that the client has read itself, so its own need not be right.
-// An error ahead only makes endorsements lapse early. It needs the lock.
-func (d *directory) acceptorsTime(endorsers map[ledger.Key]string) (now time.Time, known bool) {
+// A client that reaches only its own node has read none, and goes by its own. An error ahead only makes endorsements lapse early. It needs the lock.
+func (d *directory) acceptorsTime(endorsers map[ledger.Key]string) time.Time {
+	now, known := time.Now(), false
 	for _, l := range d.lists {
 		if endorsers[l.from.Key] == "" || l.askedAt.IsZero() || l.GetTime() == 0 {
 			continue
@@ -127,5 +127,5 @@ func (d *directory) acceptorsTime(endorsers map[ledger.Key]string) (now time.Tim
 			now, known = theirs, true
 		}
 	}
-	return now, known
+	return now
 }

@@ -4994,7 +4994,9 @@ type MembersResponse struct {
 	// The node's clock, in Unix milliseconds. A client judges the age of endorsements by it.
 	Time uint64 `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
 	// An encoded ledger.Endorsement that the caller is a member. Empty if it is none, or this node has not heard from a leader lately.
-	Endorsement   []byte `protobuf:"bytes,8,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
+	Endorsement []byte `protobuf:"bytes,8,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
+	// For a caller of the node's own hospital: the latest of those in AppendStreamResponse.
+	Endorsements  [][]byte `protobuf:"bytes,9,rep,name=endorsements,proto3" json:"endorsements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5081,6 +5083,13 @@ func (x *MembersResponse) GetTime() uint64 {
 func (x *MembersResponse) GetEndorsement() []byte {
 	if x != nil {
 		return x.Endorsement
+	}
+	return nil
+}
+
+func (x *MembersResponse) GetEndorsements() [][]byte {
+	if x != nil {
+		return x.Endorsements
 	}
 	return nil
 }
@@ -7400,7 +7409,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0eMembersRequest\x12\x14\n" +
 	"\x05brief\x18\x01 \x01(\bR\x05brief\x12\x12\n" +
 	"\x04also\x18\x02 \x01(\tR\x04also\x12\x18\n" +
-	"\aendorse\x18\x03 \x01(\bR\aendorse\"\xe5\x01\n" +
+	"\aendorse\x18\x03 \x01(\bR\aendorse\"\x89\x02\n" +
 	"\x0fMembersResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x10\n" +
 	"\x03log\x18\x02 \x01(\fR\x03log\x12\x16\n" +
@@ -7409,7 +7418,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\x12\x18\n" +
 	"\acharter\x18\x06 \x01(\fR\acharter\x12\x12\n" +
 	"\x04time\x18\a \x01(\x04R\x04time\x12 \n" +
-	"\vendorsement\x18\b \x01(\fR\vendorsement\"\xe9\x03\n" +
+	"\vendorsement\x18\b \x01(\fR\vendorsement\x12\"\n" +
+	"\fendorsements\x18\t \x03(\fR\fendorsements\"\xe9\x03\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +

@@ -16,7 +16,7 @@ func QuietLifeInterval(waited time.Duration) time.Duration {
 }
 
 const (
-	// EndorseEvery is how often a node has its membership endorsed, while it has streams with news.
+	// EndorseEvery is how often a node has its membership endorsed, while its hospital's clients call it.
 	EndorseEvery = 5 * time.Second
 	// EndorsementLasts is how long a client takes its own node's word, after other nodes last said that it is a member.
 	EndorsementLasts = 15 * time.Second

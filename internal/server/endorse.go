@@ -36,12 +36,12 @@ func (s *statusServer) endorse(status *paxos.Status, key ledger.Key) []byte {
 // An endorsed is the endorsements of one fetch. It never changes.
 type endorsed struct{ encoded [][]byte }
 
-// An endorsementFetcher has no timer: a node whose streams ask for nothing fetches nothing.
+// An endorsementFetcher has no timer: a node whose clients ask for nothing fetches nothing.
 type endorsementFetcher struct {
 	*host
 
 	mu       sync.Mutex
-	last     *endorsed // nil at first
+	last     *endorsed
 	fetching bool
 	nextAt   time.Time
 	answered []ledger.Key // the last fetch's signers, which the next asks first. Only the fetch uses it

@@ -30,8 +30,6 @@ type newsDesk struct {
 	heads    *headServer
 	statuses *statusServer
 
-	endorsements *endorsementFetcher
-
 	mu       sync.Mutex
 	editions map[string]*edition // by the callers' hospital
 }
@@ -95,8 +93,8 @@ func (s *subscription) add(res *api.AppendStreamResponse) bool {
 }
 
 func (s *subscription) addEndorsements(res *api.AppendStreamResponse) bool {
-	latest := s.desk.endorsements.latest()
-	if latest == s.endorsed {
+	latest := s.desk.statuses.endorsements.latest()
+	if latest == s.endorsed || len(latest.encoded) == 0 {
 		return false
 	}
 	s.endorsed, res.Endorsements = latest, latest.encoded

@@ -49,10 +49,10 @@ func assemble(config *Config) *server {
 	reads := &readServer{host: host, activity: activity, quotas: quotas, commits: commits, pacer: pacer, freshness: freshness}
 	lookups := &lookupServer{host: host, quotas: quotas, pacer: pacer, freshness: freshness, reads: reads}
 	statuses := &statusServer{host: host, activity: activity, freshness: freshness, archive: config.Archive, unanswered: config.Unanswered}
+	statuses.endorsements = &endorsementFetcher{host: host, last: new(endorsed)}
 	appends := &appendServer{host: host, activity: activity, quotas: quotas, commits: commits, rights: rights, freshness: freshness}
 	appends.packer = appends.newPacker(config)
 	appends.news = &newsDesk{host: host, quotas: quotas, heads: heads, statuses: statuses, editions: map[string]*edition{}}
-	appends.news.endorsements = &endorsementFetcher{host: host}
 	admin := &adminServer{
 		host: host, activity: activity, quotas: quotas, commits: commits, rights: rights, freshness: freshness,
 		evidence: config.Evidence, exports: make(chan struct{}, maxExports),

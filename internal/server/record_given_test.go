@@ -37,7 +37,7 @@ func startRecorder(t *testing.T, files *vfs.Mem, adjust ...func(*disclosure.Conf
 		c.Credentials.Enrolment = &member.Enrolment
 		self := c.Credentials.Key
 		config := disclosure.Config{
-			LogTime: func() uint64 { return 0 },
+			LogTime:     func() uint64 { return 0 },
 			Credentials: c.Credentials, Lineage: c.Lineage, Folder: disk.Folder{FS: files, Dir: "data", Log: c.Lineage.ID()},
 			Keepers:         func() []disclosure.Member { return []disclosure.Member{{Key: self}} },
 			Group:           func() disclosure.Group { return disclosure.Group{self} },

@@ -23,8 +23,9 @@ const maxOwnProblems = 32 // of all members together
 // A statusServer describes the cluster and its members.
 type statusServer struct {
 	*host
-	activity  *activity
-	freshness *freshness
+	endorsements *endorsementFetcher
+	activity     *activity
+	freshness    *freshness
 
 	archive    func(*paxos.Status) *api.ArchiveStatus
 	unanswered func(time.Duration) []ledger.Key
@@ -40,6 +41,9 @@ func (s *statusServer) Members(ctx context.Context, req *api.MembersRequest) (*a
 	}
 	res := s.listMembers(status, caller(ctx).Hospital, req)
 	res.Time = uint64(time.Now().UnixMilli())
+	if id := caller(ctx); id.Hospital == s.credentials.Hospital && !id.Node {
+		res.Endorsements = s.endorsements.latest().encoded
+	}
 	return res, nil
 }
 

@@ -30,8 +30,12 @@ Only a call that wants the word has an acceptor asked, and it goes by two hospit
 
 ## What it costs
 
-A client that has reached no other hospital for 15 s no longer believes its own node alone, just as a new one does not. `--node` names a node that is believed regardless.
-Nodes of `55d34d04`, and gateway-only nodes, send no endorsements, so their quiet clients use the fallback. Python has no stream, and already asks the acceptors at any call that comes 10 s after it last did.
+While a hospital is cut off from all others for over 15 s, its clients no longer believe their own node alone. `--node` names a node that is believed regardless.
+Nodes of `55d34d04`, and gateway-only nodes, send no endorsements, so their clients use the fallback.
+Python has no stream, and asks the acceptors at any call that comes 10 s after it last did. But it kept their last lists for ever if it reached none. Those now lapse too.
+
+**A wrong guess** was that every client reaches some acceptor. Two tests have one that reaches only its own, and it never had a word. So a new client gives its node the first 15 s,
+the node's lists carry endorsements as its news does, and a client that has read no acceptor's clock goes by its own.
 
 **Two handshakes at a start** were not built. A new client has read no acceptor's clock, and has no fresh charter to say who may endorse. It would have to trust its own clock, or a replay would pass.
 

@@ -32,6 +32,7 @@ MAX_FIRST_TIMEOUT_SECONDS = 5  # it allows for round trips of 3 s
 MAX_TIMEOUT_SECONDS = 15  # longer than a node waits for a quorum
 FIRST_PAUSE_SECONDS, MAX_PAUSE_SECONDS = 0.05, 1  # after all have been tried
 BACKOFF_SECONDS = 10  # for how long a node that failed is tried last
+WORD_SECONDS = 15  # how long other hospitals' lists show that a node is a member
 DISCOVERY_SECONDS = 10  # how often the members are asked for while all is well
 MAX_LISTED = 256  # members taken from one node's list
 MAX_KNOWN = 1024
@@ -90,6 +91,8 @@ class Nodes:
         self._acceptors, self._proved_at = {}, -math.inf
         self._trusted = trusted  # the name of the node to try first, which is taken for a member if it is of the client's hospital
         self._witnesses = []  # the latest lists of acceptors
+        self._witnessed_at = -math.inf
+        self._lapsed = False  # those lists are too old to give a node its word: it may have been revoked since
         self._known = {a: Node(a) for a in profile.remembered()[:MAX_LISTED] + profile.addresses}
         self._barred = set()  # names
         self.lacked: Lacked = Lacked()
@@ -179,11 +182,14 @@ class Nodes:
             acceptors = self.acceptors(node, seconds)
         except (Refused, *NODE_FAULTS):
             return False
-        listing = {w.hospital for w in self._witnesses if w.sender in acceptors and node.name in w.names}
+        listing = {w.hospital for w in self._witnesses if w.sender in acceptors and node.name in w.names and not self._lapsed}
         return node.name in acceptors or self._profile.hospital in listing or listing == set(acceptors.values())
 
     def _standing(self, node):
-        return Standing.MEMBER if self.is_trusted(node) else standing_of(node.name, self._witnesses)
+        if self.is_trusted(node):
+            return Standing.MEMBER
+        standing = standing_of(node.name, self._witnesses)
+        return Standing.UNKNOWN if self._lapsed and standing is Standing.MEMBER else standing
 
     def back_off(self, node, fault):
         node.failed_at = time.monotonic()
@@ -281,6 +287,7 @@ class Nodes:
         try:
             if time.monotonic() - self._discovered_at < age:
                 return
+            self._lapsed = time.monotonic() - self._witnessed_at > WORD_SECONDS
             lists, witnesses = {}, []  # the first by the hospital that gave each
             waits, timed_out = [], False
             queue = self._ranked()
@@ -315,8 +322,8 @@ class Nodes:
                 self.first_timeout = min(max(2 * min(waits), FIRST_TIMEOUT_SECONDS), MAX_FIRST_TIMEOUT_SECONDS)
             elif timed_out:
                 self.first_timeout = min(2 * self.first_timeout, MAX_FIRST_TIMEOUT_SECONDS)
-            if {w.hospital for w in witnesses} - {self._profile.hospital} or not self._witnesses:
-                self._witnesses = witnesses
+            if {w.hospital for w in witnesses} - {self._profile.hospital} or not self._witnesses or (witnesses and self._lapsed):
+                self._witnesses, self._witnessed_at, self._lapsed = witnesses, time.monotonic(), False
             self._discovered_at = time.monotonic()
         finally:
             self._discovering.release()

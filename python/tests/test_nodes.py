@@ -10,7 +10,7 @@ import unittest
 from types import SimpleNamespace
 
 from kestrel.encoding import Invalid
-from kestrel.nodes import MAX_ANSWER_BYTES, Node, Nodes
+from kestrel.nodes import MAX_ANSWER_BYTES, WORD_SECONDS, Node, Nodes
 
 MAX_SPAN_BYTES = 64 << 20  # docs/design/protocol.md
 
@@ -58,6 +58,34 @@ class DiscoveryTest(unittest.TestCase):
         nodes._discover(0, math.inf)
         self.assertEqual({witness.sender for witness in nodes._witnesses}, set(acceptors))
         self.assertLessEqual(len(silent), 2)
+
+    def test_a_nodes_word_lapses_once_no_acceptor_lists_it(self):
+        hospitals = {"own:1": "north", "a1:1": "south", "a2:1": "east"}
+        reached = set(hospitals)
+        profile = SimpleNamespace(remembered=list, addresses=list(hospitals), hospital="north", remember=lambda addresses: None)
+        nodes = Nodes(profile, lambda node, seconds: {"a1:1": "south", "a2:1": "east"})
+        members = [{"name": address, "client_address": address, "hospital": hospital, "barred": False, "standing": "STANDING_SERVING",
+                    "acceptor": address != "own:1", "voting": address != "own:1", "replica": address == "own:1", "gateway_only": False}
+                   for address, hospital in hospitals.items()]
+
+        def call(node, method, request, seconds):
+            if node.address not in reached:
+                raise TimeoutError
+            node.name, node.hospital = node.address, hospitals[node.address]
+            return {"members": members, "leader": "a1:1"}
+
+        def has_word():
+            nodes._discover(0, math.inf)
+            return nodes.has_own_word(nodes._known["own:1"], 1)
+
+        nodes.call = call
+        self.assertTrue(has_word())
+        reached.intersection_update({"own:1"})
+        self.assertTrue(has_word())
+        nodes._witnessed_at -= WORD_SECONDS + 1
+        self.assertFalse(has_word())
+        reached.update(hospitals)
+        self.assertTrue(has_word())
 
     def test_silent_addresses_before_the_first_live_one_are_asked_together(self):
         addresses = [*(f"gone{i}:1" for i in range(20)), "own:1"]
