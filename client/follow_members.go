@@ -144,9 +144,12 @@ func (f *memberFollower) renewEndorsement() {
 	if time.Now().Before(f.renewAt) {
 		return
 	}
+	f.renewAt = time.Now().Add(refreshEvery + f.tempo.patience())
 	if n := f.nodes.endorserToAsk(); n != nil {
-		f.renewAt = time.Now().Add(refreshEvery + f.tempo.patience())
 		f.running.Go(func() { f.refresh(n) })
+	}
+	if !f.tempo.busy() && !f.hasNews() { // it may be the only node in reach
+		f.running.Go(func() { f.refresh(f.nodes.nearest()) })
 	}
 }
 
