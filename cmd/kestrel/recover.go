@@ -29,7 +29,7 @@ func signRecoveryCommand(dir *string) *cobra.Command {
 	var proof, profile string
 	var losses *lossFlags
 	cmd := &cobra.Command{
-		Use:   "recover --dir DIR --key FILE [--keep DATA,...] [--archive URL]... [--evidence SOURCE,...] --nodes NAME=SEAT,...",
+		Use:   "recover --dir DIR --shares FILE,... [--keep DATA,...] [--archive URL]... [--evidence SOURCE,...] --nodes NAME=SEAT,...",
 		Short: "The last resort: sign that the log goes on in a new era, from what is left of it",
 		Long: `Sign that the log goes on from the last block that survives whole in some nodes'
 data folders and the archive, with the named nodes as its acceptors and
@@ -66,7 +66,7 @@ See "The last resort" in docs/operate/runbook.md.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&r.KeyFile, "key", "", "the recovery key's `FILE` (default: where found left it)")
+	keySourceFlags(cmd, &r.KeySource)
 	flags.StringSliceVar(&r.Folders, "keep", nil, "the `DATA` folders, or copies, of stopped nodes on the branch to keep")
 	flags.StringArrayVar(&r.Stores, "archive", nil, "the `URL` of a store that holds that branch; repeat it for each, so that what one lacks comes from another")
 	flags.StringSliceVar(&r.Nodes, "nodes", nil, "the next acceptors and matchmakers, each as the `NAME=SEAT` from kestrel node draw-seat; a dry run needs only names")
@@ -75,6 +75,7 @@ See "The last resort" in docs/operate/runbook.md.`,
 	// Ends the use of a lost or stolen root key. Off, since every holder then needs new files; turn it on only for such a key. No gain was measured. See
 	// journal/bugs/recovery/bug-recovery-put-old-root-back.md.
 	flags.BoolVar(&r.NewRoot, "new-root", false, "replace a root key that is lost or stolen, and enrol every other key again")
+	signerFlag(cmd, &r.Signer, "with --new-root, the `COMMAND` that has the new root keys")
 	flags.StringVar(&profile, "profile", "", "the `FILE` of a client with which to ask the old log's nodes (default: the root key enrols one)")
 	flags.StringSliceVar(&r.Despite, "despite", nil, "the `NAME`s of running nodes that cannot be asked, or whose claim to hold more is not believed")
 	flags.UintSliceVar(&r.Disown, "disown", nil, "the `ERA`s that a drill or a mistake began: the log goes on from the end of the branch that never followed them")

@@ -18,7 +18,7 @@ import (
 
 const (
 	rootKeyFile = "root-key.pem"
-	// RecoveryKeyFile is where the recovery key is made. It is to be moved offline.
+	// RecoveryKeyFile holds a recovery key that is not split, as a trial's is not.
 	RecoveryKeyFile    = "recovery-key.pem"
 	recoveryPublicFile = "recovery-public.json"
 	issuedDir          = "issued"
@@ -32,57 +32,29 @@ type Consortium struct {
 	cache     issuedCache
 }
 
-// Found makes a consortium's root key and recovery key.
-func Found(dir, name string) (*Consortium, error) {
-	if name == "" {
-		return nil, inputf("a consortium needs a name")
-	}
-	lock, err := lockFolder(dir)
-	if err != nil {
-		return nil, err
-	}
-	defer lock.Close()
-	for _, name := range []string{rootKeyFile, RecoveryKeyFile, recoveryPublicFile, rootFile} { // either private key may be kept elsewhere
-		if err := refuseToOverwrite(filepath.Join(dir, name)); err != nil {
-			return nil, err
-		}
-	}
-	authority, err := enrol.NewAuthority(name, enrol.NewKey())
-	if err != nil {
-		return nil, err
-	}
-	recoveryKey := enrol.NewKey()
-	err = writeFiles(dir,
-		file{RecoveryKeyFile, enrol.EncodeKey(recoveryKey), secret},
-		jsonFile(recoveryPublicFile, ledger.KeyOf(recoveryKey)),
-		file{rootFile, enrol.EncodeCertificate(authority.Root), public},
-		file{scopedFile, []byte(scopedText), public},
-		file{rootKeyFile, enrol.EncodeKey(authority.PrivateKey), secret})
-	if err != nil {
-		return nil, err
-	}
-	return &Consortium{dir: dir, authority: authority}, nil
-}
-
-// Open reads a consortium's folder.
-func Open(dir string) (*Consortium, error) {
-	key, err := enrol.ReadKey(filepath.Join(dir, rootKeyFile))
-	if err != nil {
-		return nil, inputf("%w: give the folder that `kestrel consortium found` made", err)
-	}
-	return open(dir, key)
-}
+// Open reads a consortium's folder. It does not run the signer, if the folder names one.
+func Open(dir string) (*Consortium, error) { return open(dir, false) }
 
 // OpenToRecover is Open for a folder whose root key may be lost.
-func OpenToRecover(dir string) (*Consortium, error) {
-	key, _ := enrol.ReadKey(filepath.Join(dir, rootKeyFile)) // Recover then needs a new one
-	return open(dir, key)
-}
+func OpenToRecover(dir string) (*Consortium, error) { return open(dir, true) }
 
-func open(dir string, key ed25519.PrivateKey) (*Consortium, error) {
+func open(dir string, keyMayBeLost bool) (*Consortium, error) {
+	const advice = "give the folder that `kestrel consortium found` made"
 	root, err := enrol.ReadCertificate(filepath.Join(dir, rootFile))
 	if err != nil {
-		return nil, inputf("%w: give the folder that `kestrel consortium found` made", err)
+		return nil, inputf("%w: %s", err, advice)
+	}
+	signer, err := readSigner(dir)
+	if err != nil {
+		return nil, err
+	}
+	if signer != nil {
+		authority, err := signer.Authority(root)
+		return &Consortium{dir: dir, authority: authority}, err
+	}
+	key, err := enrol.ReadKey(filepath.Join(dir, rootKeyFile))
+	if err != nil && !keyMayBeLost {
+		return nil, inputf("%w: %s", err, advice)
 	}
 	return &Consortium{dir: dir, authority: &enrol.Authority{PrivateKey: key, Root: root}}, nil
 }
