@@ -21,7 +21,7 @@ The first three were judged by reading, and not built.
 A block is covered once another hospital's node has signed a head that is the block, or descends from it. The answering node syncs its own copy meanwhile.
 
 **Any two hospitals are not enough.** The liar is the leader, and it would gladly sign a head for the block that it means to drop. So the leader's hospital does not count.
-With three acceptors that would stop JSON callers while the log has a quorum. So the leader is ruled out only where every quorum has a third hospital. There the rule costs no availability.
+With three acceptors that would stop JSON callers while the log has a quorum. So at first the leader was ruled out only where every quorum has a third hospital. There the rule costs no availability.
 
 **Old blocks.** A patient's old entries would each need a descent, and old headers may be only in the archive, which an order must not wait for.
 So a block needs no descent if it is over 10 s older than a covered one, by the blocks' own times. The wall clock would not do: a leader can hold its blocks' times back, and so make all of them look old.
@@ -43,10 +43,24 @@ Five acceptors as processes on four cores of a shared machine, whose load averag
 So it adds 0.4 to 1.0 ms to an append, 1.0 to a read at the log's end, and 1.3 to 1.7 to an order. Between sites, add one round trip to an acceptor. Neither that nor the peak's load was measured.
 A node with such callers makes at most one search for each block. A gateway-only node or a bridge has no chain to go by, so it also asks once for each page of an old range that it reads.
 
+## The three gaps, closed later
+
+**The leader counted as the second hospital** wherever it and the caller's hospital held most seats, which is every log of three acceptors.
+
+| Option | Verdict |
+|---|---|
+| Always wait for a third | One dead acceptor of three would stop every JSON and HL7 caller |
+| Hand the third the commit, and have it sign for that | A new call and a new store. Not needed: an acceptor that the leader starves already fetches from the others |
+| **Wait for a third, until it is away** | Built (`cover_third.go`). Away is a refused connection, or 2 s with no cover. It is then asked each second in the background, and waited for again once it answers |
+
+A third that falls silent so costs callers 2 s, once. The first version still asked it first while it was away, which added 150 ms to a call in every 10 s. The test caught that.
+
+**A dropped block that was held back for 10 s** passed as old. But a leader can drop a certified block only by a new round that begins below it, and the holder has those charters. `settledBy` now asks the lineage, which takes no call and no header.
+
+**Webhooks and Kafka.** `kestrel consume` is now a covered client, as the bridges are. Each batch waits one more round trip. Python has no such sinks.
+
 ## What is left
 
-- Where the caller's hospital and the leader's hold most seats, the leader's head counts. A lying leader and a lost disk can then still take the evidence.
-- A leader that holds a dropped block back for 10 s, and then shows it to a gateway-only node or a bridge, gets it passed with no cover. It is kept, and is found out about a second later, as before. A node with a chain finds the conflict at once.
-- A consumer's webhook or Kafka topic does not wait.
+While every third hospital is away from a log that can go on without one, only two disks can have a block. A lying leader and the loss of the other then take the evidence: three faults, where such a log bears one.
 
 The tests are `TestAPlainJSONCallerIsAnsweredOnlyUpToABlockThatASecondHospitalHas`, `TestAGatewayGivesNoPlainEntryThatNoSecondHospitalHas`, `TestACoveredClientActsOnlyOnBlocksThatASecondHospitalHas`, and those of `internal/kept/cover_test.go`.

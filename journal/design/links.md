@@ -50,6 +50,6 @@ The packer and the client only never cut a request, a step or a pack inside a pa
 
 ## What it costs, and what is left
 
-- A scoped key's lookup of its own hospital's entries tells it a stranger's chart, and does not count against its limit. It is recorded, and outlines show the same today.
+- A scoped key's lookup of its own hospital's entries tells it a stranger's chart. That is recorded, and [counts against its limit](../bugs/scopes/bug-own-lookups-told-strangers-charts.md).
 - Whether a system follows links is known only by its certificate's name. One old instance of a system hides behind no newer one, but an upgraded system stays listed for a week.
 - A link or an undo is conditional on both charts. A writer that appends to one without a break can hold it off, as it can any condition.

@@ -45,7 +45,17 @@ The call `Gaps` gives the declared ranges as positions, from the replicated stat
 
 **Not chosen.** To give each recovery's changes too. The state has every write-off, the operators' `lost=` among them, and the era's first block may have been discarded.
 
-**Limits.** A recovery at protocol version 6 can record a loss only as a trim. The command says how far entries have been let go, and exits 0, since a log that discards says the same.
-A loss that an earlier recovery declared is named again after each later one.
+**Limits.** A loss that an earlier recovery declared is named again after each later one.
 
 **Tests.** `TestOrphansNamesADeclaredLossWithNoNodesFolder`, `TestAScopedKeyNamesADeclaredLossWhateverOtherFoldersHave`, `TestOrphansNameJustWhatTheLogHasWrittenOff`, `TestGapsGivesThePositionsThatAreWrittenOff`.
+
+## A loss at protocol 6 passed for a discard
+
+A recovery at protocol version 6 can record a loss only as a trim. The command said how far entries had been let go, and exited 0.
+
+**Fix.** A recovery trims for no other reason, and its changes are in its era's first block. If the log begins just where such a trim put it, `Gaps` calls all before that lost, and the command fails.
+That the first block may have been discarded, which ruled this out before, does no harm: the log has then discarded past the loss, and would have let those entries go anyway.
+
+**Not chosen.** To have such a recovery lift the protocol and write the blocks off. That helps no recovery that has been made. The trim does not say where the loss began, so the run is named from position 0.
+
+**Test.** `TestGapsTellsARecoverysTrimFromADiscard`.

@@ -51,3 +51,5 @@ Scoped keys, and records of access. These causes recur:
 - [The status said healthy while a scoped node could not get its entries](bug-healthy-with-a-stuck-scoped-node.md)
 - [What stays open in scopes and the records of access, and why](bug-what-stays-open.md)
 - [What the fixes cost a lookup](cost-to-a-lookup.md)
+- [A slow clock had a node's records of access dropped early](bug-slow-clock-dropped-records.md)
+- [Lookups of a hospital's own entries told it strangers' charts, with no limit](bug-own-lookups-told-strangers-charts.md)

@@ -40,7 +40,7 @@ Put in their own node's chain, they would close it, and a thief's refusal could 
 ## What is left
 
 A disk that is destroyed while its node is cut off leaves only the `missing` line. A node that hears nothing cannot tell an outage from its revocation, and a plain read needs no quorum.
-A node whose clock is over ten minutes behind can have its records dropped that much too early, in a log that discards.
+[A slow clock](bug-slow-clock-dropped-records.md) once had records dropped early.
 
 **Tests.** `TestARecordIsDroppedOnlyAfterTheEntriesThatItTellsOf`, `TestANodeDropsNoRecordThatTheKeepersLack`, `TestAnExhaustedDiskTakesNoMoreRecordsAndNoneIsLost`, `TestAPharmacyAndEveryReaderAtThePeakAreNeverBusy`,
 `TestAPowerCutLosesNoLineOfTheExport`, `TestAKeyCannotPushItsOwnLookupOutOfTheRecords`, `TestAPipeIsGivenEachLineOnce`, `TestWhatARevokedNodeGaveWhileItWasCutOffCanBeImported`.
