@@ -47,7 +47,7 @@ func (n *node) holdsBackAHolder() bool {
 	})
 }
 
-// offerProblems asks for an operator, once a scoped hospital or a release waits for sets of patients that only one hospital has.
+// offerProblems says what an operator can do, once a scoped hospital or a release waits for sets of patients that only one hospital has.
 func (n *node) offerProblems() []string {
 	offer := n.setsOffer()
 	if len(offer.Holders) == 0 || !n.patients.Missed() && !n.holdsBackAHolder() {
@@ -58,7 +58,7 @@ func (n *node) offerProblems() []string {
 			n.config.Name, strings.Join(offer.Holders, " or "), offer.Through, strings.Join(silent, " or "))}
 	}
 	return []string{fmt.Sprintf("%s: no second hospital bears out the sets of patients that %s has up to block %d: "+
-		"scoped reads and that node's release wait until an operator of another hospital runs kestrel scope accept %[2]s",
+		"give scoped hospitals keys for the whole log for one period, and to replace that node waive its release",
 		n.config.Name, strings.Join(offer.Holders, " or "), offer.Through)}
 }
 

@@ -25,7 +25,7 @@ func Inherit(other, dataDir string) error {
 	} else if err := errors.Join(err, vfs.OS{}.MkdirAll(filepath.Join(to, runsDir))); err != nil {
 		return err
 	}
-	names := []string{originsFile, signedFile, unprovedFile}
+	names := []string{originsFile, signedFile}
 	for _, run := range runs {
 		names = append(names, filepath.Join(runsDir, run.Name()))
 	}

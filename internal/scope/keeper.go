@@ -219,7 +219,7 @@ func (k *Keeper) MayBeOwn(key pack.KeyHash) func(ledger.Position) bool {
 		covered, visits = append(covered, e), append(visits, more...)
 	}
 	return func(p ledger.Position) bool {
-		return p < v.unprovedBefore || !slices.ContainsFunc(covered, func(e extent) bool { return e.From <= p && p < e.End }) ||
+		return !slices.ContainsFunc(covered, func(e extent) bool { return e.From <= p && p < e.End }) ||
 			slices.ContainsFunc(visits, func(v visit) bool { return v.first <= p })
 	}
 }

@@ -81,3 +81,16 @@ func TestKnownBugVisitsOutlastTheScopeAndTheRetention(t *testing.T) {
 		knownbug.Expect(t, err, "the sets still have")
 	})
 }
+
+func TestKnownBugALoneCopyOfTheSetsThatNothingProvesRefusesScopedReads(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.beforeTheSwitch().commit(0, w.listing("west", "ann"))
+		holder, others := w.loseAllSetsButOne()
+		for _, n := range others {
+			n.start()
+		}
+		b := w.commit(0, w.listing("south", "ann"))
+		_, err := others[0].awaitSets().awaitOffer(holder).patients.Load().Owed(t.Context(), "west", b, positionsOf(b))
+		knownbug.Expect(t, err, "it lacks blocks")
+	})
+}

@@ -90,11 +90,8 @@ type view struct {
 	signed  *signedSets  // of this era
 	moved   chan struct{}
 
-	unprovedBefore ledger.Position // the sets below may be a copy that an operator accepted
-
 	gone     map[ledger.Height]bool // the tops of the holes that are declared gaps
 	uncopied noCopyError            // why the highest hole could not be copied, when that was last tried
-	consent  *consent               // an operator's latest, or nil
 }
 
 // A verdict is all that this node's own hospital is owed of a block. The node's walk and each of its readers ask for it.

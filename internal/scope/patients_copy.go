@@ -24,7 +24,7 @@ import (
 
 // A new node copies the sets as of some block. That is far less to read than the outlines, and those may have been discarded.
 // Each page takes the word of the node's own hospital, or of two others. A copy that only one other hospital has
-// must match a second hospital's signature (patients_proved.go), or be accepted by an operator (patients_offer.go).
+// must match a second hospital's signature (patients_proved.go).
 
 const (
 	copyPageRows       = 1 << 14
@@ -71,8 +71,6 @@ type copyPage struct {
 	covered  extent // by all the pages together
 	hospital string
 	rows     []row
-
-	unprovedBefore ledger.Position // as in the source's view; it is not coded
 }
 
 func (p *copyPage) Code(c *ledger.Codec) {
@@ -128,7 +126,7 @@ func (p *Patients) CopyPatients(ctx context.Context, req *api.CopyPatientsReques
 			return nil, err
 		}
 	}
-	return &api.CopyPatientsResponse{Page: ledger.Marshal(&page), UnprovedBefore: uint64(v.unprovedBefore)}, nil
+	return &api.CopyPatientsResponse{Page: ledger.Marshal(&page)}, nil
 }
 
 // keepsNone reports whether this node has no sets, and no reason to begin them.
@@ -164,7 +162,7 @@ func (c *copier) agree(a, b *copyPage) (*copyPage, bool) {
 	if a.covered != b.covered || a.hospital != b.hospital || len(a.rows) != len(b.rows) {
 		return nil, false
 	}
-	both := &copyPage{a.covered, a.hospital, make([]row, len(a.rows)), max(a.unprovedBefore, b.unprovedBefore)}
+	both := &copyPage{a.covered, a.hospital, make([]row, len(a.rows))}
 	for i, earlier := range a.rows {
 		later := b.rows[i]
 		if min(earlier.first, later.first) <= a.covered.From && max(earlier.began, later.began) <= a.covered.Since+visitGapMillis && a.covered.From > 0 {
@@ -211,9 +209,7 @@ type copier struct {
 	narrowings int             // how often low has been raised
 	recovered  bool            // the log has been
 	parted     parting
-	hole       hole          // which the copy is to fill
-	holeLow    ledger.Height // where an accepted copy is cut, or 0 if that header is gone
-	accepted   string        // the node whose copy an operator has accepted for this hole, if any
+	hole       hole // which the copy is to fill
 }
 
 // copyThrough replaces the runs up to the top of a hole, as far down as other nodes' sets are unbroken.
@@ -227,14 +223,6 @@ func (p *Patients) copyThrough(ctx context.Context, h hole) error {
 	}
 	c := newCopier(&p.config)
 	c.lacking, c.hole = &p.lacking, h
-	if given := p.view.Load().consent; given != nil && given.through == height {
-		c.accepted = given.holder
-	}
-	if h.low > 1 {
-		if _, err := p.header(ctx, h.low); !isGone(err) {
-			c.holeLow = h.low
-		}
-	}
 	err = p.copyAgreed(ctx, c, last)
 	// A silent node may yet bear out a copy, which would have the visits' exact ends.
 	if why, ok := errors.AsType[noCopyError](err); ok && len(why.silent) == 0 && p.copyProved(ctx, c, why.sources) {
@@ -260,8 +248,8 @@ func (p *Patients) copyAgreed(ctx context.Context, c *copier, last *ledger.Heade
 	}
 	file, err := writeRun(ctx, p.config.Folder, covered, func(w *runWriter) error {
 		for {
-			if err := p.noteUnproved(min(page.unprovedBefore, covered.End)); err != nil || len(page.rows) == 0 {
-				return err
+			if len(page.rows) == 0 {
+				return nil
 			}
 			for _, r := range page.rows {
 				w.add(page.hospital, r)
@@ -311,7 +299,7 @@ func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*c
 	var silent, holders []string
 	var sources []*state.Member
 	var lows []ledger.Height // of each page that is given
-	var accepted, loose *copyPage
+	var loose *copyPage
 	for _, m := range slices.Clone(c.sources) {
 		page, err := c.askOne(ctx, m, req)
 		remembered, _ := c.lacking.Load(m.Key())
@@ -332,9 +320,6 @@ func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*c
 		if !m.Scoped && c.hole.isWorthOffering(page.covered) {
 			holders = append(holders, m.Name())
 		}
-		if m.Name() == c.accepted {
-			accepted = page
-		}
 		sources, lows = append(sources, m), append(lows, page.covered.Low)
 		if agreed, ok := tally.Add(c.speaker(m), page); ok {
 			return agreed, nil
@@ -349,16 +334,6 @@ func (c *copier) page(ctx context.Context, tip ledger.Tip, before *copyPage) (*c
 	if i := slices.IndexFunc(lows, func(low ledger.Height) bool { return low > max(lows[0], c.low) }); i > 0 && c.narrowings < maxNarrowings && len(before.rows) == 0 {
 		c.low = lows[i]
 		c.narrowings++
-		return c.page(ctx, tip, before)
-	}
-	switch {
-	case accepted == nil:
-	case accepted.covered.Low >= c.holeLow: // so it replaces nothing that this node has
-		page, _ := c.agree(accepted, accepted) // which cuts the visits at the first block
-		page.unprovedBefore = page.covered.End
-		return page, nil
-	case c.low < c.holeLow && len(before.rows) == 0:
-		c.low = c.holeLow
 		return c.page(ctx, tip, before)
 	}
 	slices.Sort(silent)
@@ -382,7 +357,7 @@ func (c *copier) askOne(ctx context.Context, m *state.Member, req *api.CopyPatie
 	} else if res.GetNotYet() {
 		return nil, errNotYet
 	}
-	page := &copyPage{unprovedBefore: ledger.Position(res.GetUnprovedBefore())}
+	page := new(copyPage)
 	return page, ledger.Unmarshal(res.GetPage(), page)
 }
 

@@ -32,7 +32,6 @@ type filler struct {
 	step       ledger.Height
 	unreadable bool      // the last step failed
 	copyAt     time.Time // not before
-	heeded     *consent  // the last that has brought copyAt forward
 }
 
 func (p *Patients) fill(ctx context.Context) error {
@@ -96,9 +95,6 @@ func (f *filler) nextHole(v *view) (h hole, top ledger.Height, awaited, ok bool)
 
 // fillHole fills some of the next hole that it can, and reports whether it got anywhere.
 func (f *filler) fillHole(ctx context.Context, v *view) bool {
-	if v.consent != f.heeded {
-		f.heeded, f.copyAt = v.consent, time.Time{}
-	}
 	h, top, awaited, ok := f.nextHole(v)
 	if top < h.high { // a run just above the gap parts the hole in two
 		if f.note(ctx, f.read(ctx, top, top)) {

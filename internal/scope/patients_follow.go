@@ -100,7 +100,7 @@ func (p *Patients) keep(ctx context.Context) error {
 	if err := p.open(ctx); err != nil {
 		return err
 	}
-	defer p.change(func(v *view) { v.runs, v.high, v.gone, v.uncopied, v.consent = nil, 0, nil, noCopyError{}, nil })
+	defer p.change(func(v *view) { v.runs, v.high, v.gone, v.uncopied = nil, 0, nil, noCopyError{} })
 	tasks, running := errgroup.WithContext(ctx)
 	full := make(chan *memoryRun, 1)
 	tasks.Go(func() error {

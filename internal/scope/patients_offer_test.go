@@ -30,12 +30,7 @@ func (n *node) awaitOffer(holders ...*node) *node {
 	return n
 }
 
-func (n *node) accept(holder *node) {
-	n.t.Helper()
-	n.must(n.awaitOffer(holder).patients.Load().Accept(holder.self.Name))
-}
-
-func TestOnlyTheSetsFromBeforeTheSwitchWaitForAnOperator(t *testing.T) {
+func TestOnlyTheSetsFromBeforeTheSwitchCannotBeCopiedFromOneHospital(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		nodes := w.beforeTheSwitch().discardingAcceptors()
 		w.setDays(365)
@@ -56,28 +51,26 @@ func TestOnlyTheSetsFromBeforeTheSwitchWaitForAnOperator(t *testing.T) {
 		if offer := nodes[1].awaitOffer(nodes[0]).patients.Load().Offer(); offer.Through != parted.Height-1 {
 			t.Errorf("it is offered %+v, and visits are parted from block %d", offer, parted.Height)
 		}
-		nodes[1].accept(nodes[0])
-		nodes[2].awaitOffer()
-		nodes[0].release()
-		nodes[1].wantRule()
-		nodes[2].wantRule()
 	})
 }
 
-func TestNoLookupRestsOnAnAcceptedCopyOrOnACopyOfIt(t *testing.T) {
+func TestALoneCopyThatLacksAPatientHidesNoOrder(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		first := w.beforeTheSwitch().commit(0, w.listing("west", "ann"))
 		holder, others := w.loseAllSetsButOne()
 		holder.bendPage = func(page *copyPage) {
 			page.rows = slices.DeleteFunc(page.rows, func(r row) bool { return r.key == pack.HashKey("ann") })
 		}
-		others[0].start().accept(holder)
-		time.Sleep(time.Minute)
-		others[1].start().awaitSets().powerOff()
-		others[1].start().awaitSets()
 		for _, n := range others {
-			p := n.patients.Load()
-			w.must(p.Whole())
+			n.start()
+		}
+		order := w.commit(0, w.listing("south", "ann"))
+		time.Sleep(time.Minute)
+		for _, n := range others {
+			p := n.awaitSets().patients.Load()
+			if owed, err := p.Owed(t.Context(), "west", order, positionsOf(order)); !errors.Is(err, ErrIncomplete) {
+				t.Errorf("%s says that %v are owed, %v", n.self.Name, owed, err)
+			}
 			if !p.Visited(pack.HashKey("ann"), first.End())(stretch.Stretch{End: first.End(), Since: first.Time}) {
 				t.Errorf("%s would not search a stretch that has the key", n.self.Name)
 			}
@@ -104,8 +97,8 @@ func TestOneHospitalsCopyOfTheSetsIsNotBelieved(t *testing.T) {
 	})
 }
 
-func TestAnOperatorChoosesBetweenTwoCopiesThatDiffer(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
+func TestNeitherOfTwoCopiesThatDifferIsTaken(t *testing.T) {
+	inWorld(t, func(_ *testing.T, w *world) {
 		nodes := w.beforeTheSwitch().discardingAcceptors()
 		w.grow(10)
 		w.discardSpared(nodes)
@@ -113,37 +106,11 @@ func TestAnOperatorChoosesBetweenTwoCopiesThatDiffer(t *testing.T) {
 		emptied := nodes[2]
 		emptied.powerOff()
 		emptied.files = vfs.NewMem()
-		p := emptied.start().awaitOffer(nodes[0], nodes[1]).patients.Load()
-		if err := p.Accept("nobody"); !errors.Is(err, ErrNoOffer) {
-			t.Errorf("an operator who names no holder gets %v", err)
-		}
-		w.must(p.Accept(nodes[1].self.Name))
-		emptied.wantRule()
+		emptied.start().awaitOffer(nodes[0], nodes[1]).wantIncomplete(hospitals[3])
 	})
 }
 
-func TestAnAcceptedCopyFillsOnlyItsHole(t *testing.T) {
-	inWorld(t, func(_ *testing.T, w *world) {
-		nodes := w.beforeTheSwitch().discardingAcceptors()
-		holder, n := nodes[0], nodes[1]
-		nodes[2].release()
-		w.commit(time.Hour, w.listing("west", "ann"))
-		w.commit(time.Hour)
-		w.discardSpared(nodes[:2])
-		n.powerOff()
-		w.commit(24*time.Hour, w.listing("west", "bea"))
-		w.commit(time.Hour)
-		w.discardSpared(nodes[:1])
-		holder.bendPage = func(page *copyPage) {
-			page.rows = slices.DeleteFunc(page.rows, func(r row) bool { return r.first == 0 })
-		}
-		n.start().accept(holder)
-		w.commit(time.Hour, w.listing("south", "ann", "bea", "cy"))
-		n.wantRule()
-	})
-}
-
-func TestAShortCopyAboveAHoleThatStaysWaitsForNoOperator(t *testing.T) {
+func TestAShortCopyAboveAHoleThatStaysHoldsUpNoRelease(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.discards = true
 		w.grow(10)

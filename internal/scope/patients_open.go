@@ -52,12 +52,8 @@ func (p *Patients) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	unproved, err := p.readUnproved()
-	if err != nil {
-		return err
-	}
 	p.change(func(v *view) {
-		v.runs, v.era, v.origins, v.signed, v.unprovedBefore = runs, era, known, signed, unproved
+		v.runs, v.era, v.origins, v.signed = runs, era, known, signed
 		v.known = new(knownVisits)
 		if len(runs) > 0 {
 			v.high = runs[len(runs)-1].extent().Tip.Height

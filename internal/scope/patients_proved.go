@@ -83,7 +83,7 @@ func (p *Patients) copySigned(ctx context.Context, c *copier, holder *state.Memb
 		if totalOf(sum.sums()) != s.sum {
 			return errNotAsSigned
 		}
-		return p.noteUnproved(min(s.unprovedBefore, covered.End))
+		return nil
 	})
 	if err != nil {
 		return err

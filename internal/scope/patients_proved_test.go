@@ -75,8 +75,8 @@ func TestAScopedNodeIsNotBelievedAloneAboutTheSets(t *testing.T) {
 		if err := nodes[0].awaitSets().patients.Load().Whole(); !errors.Is(err, ErrIncomplete) {
 			t.Errorf("got %v", err)
 		}
-		if err := nodes[0].patients.Load().Accept(scoped.self.Name); !errors.Is(err, ErrNoOffer) {
-			t.Errorf("an operator who accepts the scoped node's copy gets %v", err)
+		if offer := nodes[0].patients.Load().Offer(); offer.Holders != nil {
+			t.Errorf("it is offered %+v", offer)
 		}
 	})
 }

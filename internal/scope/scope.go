@@ -13,7 +13,7 @@
 //	  _follow    adds each new block to the sets; _fill adds the old ones, and _copy takes those from other nodes
 //	  _custody   says what a discard and a release must wait for; _origins learns for whom a hole does not count
 //	  _sum       hashes the sets; _countersign has a second hospital sign that hash, and _proved takes a lone copy that matches it
-//	  _offer     holds back any other lone copy, until an operator of a second hospital accepts it
+//	  _offer     names the holders of any other lone copy, which no node takes
 //	visited.go   which stretches of the index a key may be in
 //	keys.go      the keys of a block's entries
 //	charts.go    the keys that were linked to those

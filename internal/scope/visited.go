@@ -34,7 +34,7 @@ func (p *Patients) Visited(key pack.KeyHash, until ledger.Position) func(stretch
 		}
 	}
 	return func(s stretch.Stretch) bool {
-		return s.From < v.unprovedBefore || !slices.ContainsFunc(covered, func(e extent) bool { return e.From <= s.From && s.End <= e.End }) ||
+		return !slices.ContainsFunc(covered, func(e extent) bool { return e.From <= s.From && s.End <= e.End }) ||
 			slices.ContainsFunc(visits, func(v visit) bool { return v.first < s.End && v.last+visitGapMillis >= s.Since })
 	}
 }

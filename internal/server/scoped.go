@@ -35,8 +35,6 @@ type Scopes interface {
 	// Treats reports whether a key is the hospital's patient now. It fails if it cannot tell.
 	Treats(ctx context.Context, hospital string, key pack.KeyHash) (bool, error)
 	CopyPatients(context.Context, *api.CopyPatientsRequest) (*api.CopyPatientsResponse, error)
-	// Accept passes on an operator's word that a holder's copy of the sets may be taken alone.
-	Accept(holder string) error
 }
 
 // Held is the entries that a node has, as scope.Entries is at a scoped node.

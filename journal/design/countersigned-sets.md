@@ -8,7 +8,7 @@ A test gave them empty sets, and they called those whole. A scoped hospital woul
 ## Options
 
 **Never believe one hospital, and ask an operator.** This was built first. All twelve seeds of the two tests that strike with every fault in turn then failed: with three acceptors, one lost disk after a discard that the third had missed needed a person.
-The tests were right, and are unchanged. The command stays, for sets that no signature covers.
+The tests were right, and are unchanged. The command stayed for sets that no signature covers, and [was later removed](../bugs/scopes/bug-accepted-copy-was-unchecked.md).
 
 **A hash in the trim, with a visit as the first entry of a UTC day.** Not built. Every witness must hash the day's visits at the leader's height before each trim, and trims come several times a second.
 Trims of whole days avoid that, and keep a day of the peak on each disk: 12 TB. It also lengthens every scope, and covers no expiry, which is not a trim.
@@ -43,8 +43,7 @@ This is arithmetic, but for the rate of a sum, which is `BenchmarkASumOfTheSets`
 ## What is left
 
 - A proved copy's scopes last up to twelve hours longer, as after a recovery. If only two hospitals then answer a copier, either can lengthen a visit to its half-day's end.
-- A lone copy still needs an operator for visits up to the first noon or midnight after the switch, for a write-off in the present half-day, and after a recovery that gives up over half of the retention.
-  Two hospitals then stand behind it, though nothing has checked it. Each node that takes it, at any remove, notes that, and searches every stretch of the index below.
+- A lone copy cannot be taken for visits up to the first noon or midnight after the switch, for a write-off in the present half-day, and after a recovery that gives up over half of the retention.
 - A lone copy of under twelve hours, above a hole that stays, is not offered. Nodes that began their sets a moment apart would otherwise ask for an operator for ever.
 
-**Tests.** `TestALoneCopyThatNoSecondHospitalSignedIsRefused`, `TestALoneCopyCannotEndAVisitEarly`, `TestNoLookupRestsOnAnAcceptedCopyOrOnACopyOfIt`, and with real nodes `TestTheLastCopyOfTheSetsIsTakenOnASecondHospitalsWord`.
+**Tests.** `TestALoneCopyThatNoSecondHospitalSignedIsRefused`, `TestALoneCopyCannotEndAVisitEarly`, and with real nodes `TestTheLastCopyOfTheSetsIsTakenOnASecondHospitalsWord`.
