@@ -92,8 +92,6 @@ const (
 	AdminActionsProcedure = "/kestrel.v1.Admin/Actions"
 	// AdminLinkersProcedure is the fully-qualified name of the Admin's Linkers RPC.
 	AdminLinkersProcedure = "/kestrel.v1.Admin/Linkers"
-	// AdminAcceptSetsProcedure is the fully-qualified name of the Admin's AcceptSets RPC.
-	AdminAcceptSetsProcedure = "/kestrel.v1.Admin/AcceptSets"
 )
 
 // LogClient is a client for the kestrel.v1.Log service.
@@ -863,9 +861,6 @@ type AdminClient interface {
 	Actions(context.Context, *ActionsRequest) (*ActionsResponse, error)
 	// Linkers lists the systems that may link keys, and those whose lookups at this node a link would refuse.
 	Linkers(context.Context, *LinkersRequest) (*LinkersResponse, error)
-	// AcceptSets has this node copy sets of patients that only one other hospital has, and whose outlines are gone.
-	// A node obeys only its own hospital's operators. It fails if the node waits for no such word.
-	AcceptSets(context.Context, *AcceptSetsRequest) (*AcceptSetsResponse, error)
 }
 
 // NewAdminClient constructs a client for the kestrel.v1.Admin service. By default, it uses the
@@ -909,23 +904,16 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("Linkers")),
 			connect.WithClientOptions(opts...),
 		),
-		acceptSets: connect.NewClient[AcceptSetsRequest, AcceptSetsResponse](
-			httpClient,
-			baseURL+AdminAcceptSetsProcedure,
-			connect.WithSchema(adminMethods.ByName("AcceptSets")),
-			connect.WithClientOptions(opts...),
-		),
 	}
 }
 
 // adminClient implements AdminClient.
 type adminClient struct {
-	submit     *connect.Client[SubmitRequest, SubmitResponse]
-	vouch      *connect.Client[VouchRequest, VouchResponse]
-	shutOut    *connect.Client[ShutOutRequest, ShutOutResponse]
-	actions    *connect.Client[ActionsRequest, ActionsResponse]
-	linkers    *connect.Client[LinkersRequest, LinkersResponse]
-	acceptSets *connect.Client[AcceptSetsRequest, AcceptSetsResponse]
+	submit  *connect.Client[SubmitRequest, SubmitResponse]
+	vouch   *connect.Client[VouchRequest, VouchResponse]
+	shutOut *connect.Client[ShutOutRequest, ShutOutResponse]
+	actions *connect.Client[ActionsRequest, ActionsResponse]
+	linkers *connect.Client[LinkersRequest, LinkersResponse]
 }
 
 // Submit calls kestrel.v1.Admin.Submit.
@@ -969,15 +957,6 @@ func (c *adminClient) Linkers(ctx context.Context, req *LinkersRequest) (*Linker
 	return nil, err
 }
 
-// AcceptSets calls kestrel.v1.Admin.AcceptSets.
-func (c *adminClient) AcceptSets(ctx context.Context, req *AcceptSetsRequest) (*AcceptSetsResponse, error) {
-	response, err := c.acceptSets.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // AdminHandler is an implementation of the kestrel.v1.Admin service.
 type AdminHandler interface {
 	// Submit hands in an operator's signed command: to replace, add or remove members, to
@@ -997,9 +976,6 @@ type AdminHandler interface {
 	Actions(context.Context, *ActionsRequest) (*ActionsResponse, error)
 	// Linkers lists the systems that may link keys, and those whose lookups at this node a link would refuse.
 	Linkers(context.Context, *LinkersRequest) (*LinkersResponse, error)
-	// AcceptSets has this node copy sets of patients that only one other hospital has, and whose outlines are gone.
-	// A node obeys only its own hospital's operators. It fails if the node waits for no such word.
-	AcceptSets(context.Context, *AcceptSetsRequest) (*AcceptSetsResponse, error)
 }
 
 // NewAdminHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -1039,12 +1015,6 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("Linkers")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminAcceptSetsHandler := connect.NewUnaryHandlerSimple(
-		AdminAcceptSetsProcedure,
-		svc.AcceptSets,
-		connect.WithSchema(adminMethods.ByName("AcceptSets")),
-		connect.WithHandlerOptions(opts...),
-	)
 	return "/kestrel.v1.Admin/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminSubmitProcedure:
@@ -1057,8 +1027,6 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminActionsHandler.ServeHTTP(w, r)
 		case AdminLinkersProcedure:
 			adminLinkersHandler.ServeHTTP(w, r)
-		case AdminAcceptSetsProcedure:
-			adminAcceptSetsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1086,8 +1054,4 @@ func (UnimplementedAdminHandler) Actions(context.Context, *ActionsRequest) (*Act
 
 func (UnimplementedAdminHandler) Linkers(context.Context, *LinkersRequest) (*LinkersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.Linkers is not implemented"))
-}
-
-func (UnimplementedAdminHandler) AcceptSets(context.Context, *AcceptSetsRequest) (*AcceptSetsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.AcceptSets is not implemented"))
 }

@@ -3915,10 +3915,8 @@ type CopyPatientsResponse struct {
 	NotYet bool `protobuf:"varint,4,opt,name=not_yet,json=notYet,proto3" json:"not_yet,omitempty"`
 	// The answer to sign or countersignatures, each in the encoding of the package internal/scope.
 	Countersignatures [][]byte `protobuf:"bytes,5,rep,name=countersignatures,proto3" json:"countersignatures,omitempty"`
-	// With a page: the sets below this position may be a copy that an operator accepted unchecked.
-	UnprovedBefore uint64 `protobuf:"varint,6,opt,name=unproved_before,json=unprovedBefore,proto3" json:"unproved_before,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CopyPatientsResponse) Reset() {
@@ -3984,13 +3982,6 @@ func (x *CopyPatientsResponse) GetCountersignatures() [][]byte {
 		return x.Countersignatures
 	}
 	return nil
-}
-
-func (x *CopyPatientsResponse) GetUnprovedBefore() uint64 {
-	if x != nil {
-		return x.UnprovedBefore
-	}
-	return 0
 }
 
 type ReceiptRequest struct {
@@ -6535,87 +6526,6 @@ func (x *ShutOutResponse) GetAnyHospital() bool {
 	return false
 }
 
-type AcceptSetsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The name of the node that has the sets.
-	Holder        string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AcceptSetsRequest) Reset() {
-	*x = AcceptSetsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AcceptSetsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AcceptSetsRequest) ProtoMessage() {}
-
-func (x *AcceptSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AcceptSetsRequest.ProtoReflect.Descriptor instead.
-func (*AcceptSetsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
-}
-
-func (x *AcceptSetsRequest) GetHolder() string {
-	if x != nil {
-		return x.Holder
-	}
-	return ""
-}
-
-type AcceptSetsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AcceptSetsResponse) Reset() {
-	*x = AcceptSetsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AcceptSetsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AcceptSetsResponse) ProtoMessage() {}
-
-func (x *AcceptSetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AcceptSetsResponse.ProtoReflect.Descriptor instead.
-func (*AcceptSetsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
-}
-
 type LinkersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -6624,7 +6534,7 @@ type LinkersRequest struct {
 
 func (x *LinkersRequest) Reset() {
 	*x = LinkersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6636,7 +6546,7 @@ func (x *LinkersRequest) String() string {
 func (*LinkersRequest) ProtoMessage() {}
 
 func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6649,7 +6559,7 @@ func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersRequest.ProtoReflect.Descriptor instead.
 func (*LinkersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
 }
 
 type LinkersResponse struct {
@@ -6668,7 +6578,7 @@ type LinkersResponse struct {
 
 func (x *LinkersResponse) Reset() {
 	*x = LinkersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6680,7 +6590,7 @@ func (x *LinkersResponse) String() string {
 func (*LinkersResponse) ProtoMessage() {}
 
 func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6693,7 +6603,7 @@ func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersResponse.ProtoReflect.Descriptor instead.
 func (*LinkersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *LinkersResponse) GetAllowed() []*Linker {
@@ -6738,7 +6648,7 @@ type Linker struct {
 
 func (x *Linker) Reset() {
 	*x = Linker{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6750,7 +6660,7 @@ func (x *Linker) String() string {
 func (*Linker) ProtoMessage() {}
 
 func (x *Linker) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6763,7 +6673,7 @@ func (x *Linker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Linker.ProtoReflect.Descriptor instead.
 func (*Linker) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Linker) GetName() string {
@@ -6799,7 +6709,7 @@ type PlainLookup struct {
 
 func (x *PlainLookup) Reset() {
 	*x = PlainLookup{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6811,7 +6721,7 @@ func (x *PlainLookup) String() string {
 func (*PlainLookup) ProtoMessage() {}
 
 func (x *PlainLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6824,7 +6734,7 @@ func (x *PlainLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlainLookup.ProtoReflect.Descriptor instead.
 func (*PlainLookup) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *PlainLookup) GetName() string {
@@ -6852,7 +6762,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6864,7 +6774,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6877,7 +6787,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -6905,7 +6815,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6917,7 +6827,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6930,7 +6840,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{84}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -6979,7 +6889,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6991,7 +6901,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7004,7 +6914,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{85}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -7341,14 +7251,13 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"writers_by\x18\x06 \x01(\x04R\twritersBy\x12\x12\n" +
 	"\x04sign\x18\a \x01(\bR\x04sign\x12,\n" +
-	"\x11countersignatures\x18\b \x01(\bR\x11countersignatures\"\xca\x01\n" +
+	"\x11countersignatures\x18\b \x01(\bR\x11countersignatures\"\xa1\x01\n" +
 	"\x14CopyPatientsResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x18\n" +
 	"\awriters\x18\x02 \x03(\tR\awriters\x12\x14\n" +
 	"\x05lacks\x18\x03 \x01(\bR\x05lacks\x12\x17\n" +
 	"\anot_yet\x18\x04 \x01(\bR\x06notYet\x12,\n" +
-	"\x11countersignatures\x18\x05 \x03(\fR\x11countersignatures\x12'\n" +
-	"\x0funproved_before\x18\x06 \x01(\x04R\x0eunprovedBefore\"O\n" +
+	"\x11countersignatures\x18\x05 \x03(\fR\x11countersignatures\"O\n" +
 	"\x0eReceiptRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fwith_lineage\x18\x02 \x01(\bR\vwithLineage\"+\n" +
@@ -7549,10 +7458,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\"4\n" +
 	"\x0fShutOutResponse\x12!\n" +
-	"\fany_hospital\x18\x01 \x01(\bR\vanyHospital\"+\n" +
-	"\x11AcceptSetsRequest\x12\x16\n" +
-	"\x06holder\x18\x01 \x01(\tR\x06holder\"\x14\n" +
-	"\x12AcceptSetsResponse\"\x10\n" +
+	"\fany_hospital\x18\x01 \x01(\bR\vanyHospital\"\x10\n" +
 	"\x0eLinkersRequest\"\xbf\x01\n" +
 	"\x0fLinkersResponse\x12,\n" +
 	"\aallowed\x18\x01 \x03(\v2\x12.kestrel.v1.LinkerR\aallowed\x12(\n" +
@@ -7645,15 +7551,13 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\x12G\n" +
 	"\bEvidence\x12\x1b.kestrel.v1.EvidenceRequest\x1a\x1c.kestrel.v1.EvidenceResponse0\x01\x12B\n" +
 	"\aMembers\x12\x1a.kestrel.v1.MembersRequest\x1a\x1b.kestrel.v1.MembersResponse\x12?\n" +
-	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xa1\x03\n" +
+	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xd4\x02\n" +
 	"\x05Admin\x12A\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse0\x01\x12<\n" +
 	"\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x19.kestrel.v1.VouchResponse\x12B\n" +
 	"\aShutOut\x12\x1a.kestrel.v1.ShutOutRequest\x1a\x1b.kestrel.v1.ShutOutResponse\x12B\n" +
 	"\aActions\x12\x1a.kestrel.v1.ActionsRequest\x1a\x1b.kestrel.v1.ActionsResponse\x12B\n" +
-	"\aLinkers\x12\x1a.kestrel.v1.LinkersRequest\x1a\x1b.kestrel.v1.LinkersResponse\x12K\n" +
-	"\n" +
-	"AcceptSets\x12\x1d.kestrel.v1.AcceptSetsRequest\x1a\x1e.kestrel.v1.AcceptSetsResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
+	"\aLinkers\x12\x1a.kestrel.v1.LinkersRequest\x1a\x1b.kestrel.v1.LinkersResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
 
 var (
 	file_kestrel_v1_kestrel_proto_rawDescOnce sync.Once
@@ -7668,7 +7572,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -7752,16 +7656,14 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*VouchResponse)(nil),        // 79: kestrel.v1.VouchResponse
 	(*ShutOutRequest)(nil),       // 80: kestrel.v1.ShutOutRequest
 	(*ShutOutResponse)(nil),      // 81: kestrel.v1.ShutOutResponse
-	(*AcceptSetsRequest)(nil),    // 82: kestrel.v1.AcceptSetsRequest
-	(*AcceptSetsResponse)(nil),   // 83: kestrel.v1.AcceptSetsResponse
-	(*LinkersRequest)(nil),       // 84: kestrel.v1.LinkersRequest
-	(*LinkersResponse)(nil),      // 85: kestrel.v1.LinkersResponse
-	(*Linker)(nil),               // 86: kestrel.v1.Linker
-	(*PlainLookup)(nil),          // 87: kestrel.v1.PlainLookup
-	(*ActionsRequest)(nil),       // 88: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 89: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 90: kestrel.v1.Action
-	nil,                          // 91: kestrel.v1.TraceResponse.OthersEntry
+	(*LinkersRequest)(nil),       // 82: kestrel.v1.LinkersRequest
+	(*LinkersResponse)(nil),      // 83: kestrel.v1.LinkersResponse
+	(*Linker)(nil),               // 84: kestrel.v1.Linker
+	(*PlainLookup)(nil),          // 85: kestrel.v1.PlainLookup
+	(*ActionsRequest)(nil),       // 86: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 87: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 88: kestrel.v1.Action
+	nil,                          // 89: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -7781,7 +7683,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 14: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 15: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 16: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	91, // 17: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	89, // 17: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 18: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	34, // 19: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 20: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -7812,10 +7714,10 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	72, // 45: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
 	75, // 46: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
 	4,  // 47: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	86, // 48: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
-	86, // 49: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
-	87, // 50: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
-	90, // 51: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	84, // 48: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	84, // 49: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	85, // 50: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	88, // 51: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
 	7,  // 52: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
 	9,  // 53: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
 	12, // 54: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
@@ -7840,38 +7742,36 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	76, // 73: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
 	78, // 74: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
 	80, // 75: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	88, // 76: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	84, // 77: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	82, // 78: kestrel.v1.Admin.AcceptSets:input_type -> kestrel.v1.AcceptSetsRequest
-	8,  // 79: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 80: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 81: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 82: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 83: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 84: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 85: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	39, // 86: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 87: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	41, // 88: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	43, // 89: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
-	45, // 90: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	47, // 91: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	49, // 92: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	56, // 93: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	52, // 94: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	54, // 95: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	59, // 96: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	63, // 97: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	65, // 98: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	68, // 99: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	77, // 100: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	79, // 101: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	81, // 102: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	89, // 103: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	85, // 104: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	83, // 105: kestrel.v1.Admin.AcceptSets:output_type -> kestrel.v1.AcceptSetsResponse
-	79, // [79:106] is the sub-list for method output_type
-	52, // [52:79] is the sub-list for method input_type
+	86, // 76: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	82, // 77: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	8,  // 78: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 79: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 80: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 81: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 82: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 83: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 84: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	39, // 85: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 86: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	41, // 87: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	43, // 88: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
+	45, // 89: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	47, // 90: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	49, // 91: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	56, // 92: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	52, // 93: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	54, // 94: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	59, // 95: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	63, // 96: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	65, // 97: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	68, // 98: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	77, // 99: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	79, // 100: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	81, // 101: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	87, // 102: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	83, // 103: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	78, // [78:104] is the sub-list for method output_type
+	52, // [52:78] is the sub-list for method input_type
 	52, // [52:52] is the sub-list for extension type_name
 	52, // [52:52] is the sub-list for extension extendee
 	0,  // [0:52] is the sub-list for field type_name
@@ -7894,7 +7794,7 @@ func file_kestrel_v1_kestrel_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   87,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -3,7 +3,6 @@ package scope
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,9 +35,8 @@ const (
 // A countersignature is one node's word on the sum of the sets as of a block.
 type countersignature struct {
 	setsSum
-	unprovedBefore ledger.Position // as in the signer's view
-	signer         ledger.Key
-	signature      ledger.Signature
+	signer    ledger.Key
+	signature ledger.Signature
 }
 
 // A setsSum is the same at all honest nodes.
@@ -58,12 +56,11 @@ func (s *setsSum) Code(c *ledger.Codec) {
 
 // hash is what the signature is of.
 func (s *countersignature) hash() ledger.Hash {
-	return sha256.Sum256(binary.BigEndian.AppendUint64(ledger.Marshal(&s.setsSum), uint64(s.unprovedBefore)))
+	return sha256.Sum256(ledger.Marshal(&s.setsSum))
 }
 
 func (s *countersignature) Code(c *ledger.Codec) {
 	s.setsSum.Code(c)
-	ledger.Uint64(c, &s.unprovedBefore)
 	s.signer.Code(c)
 	c.Fixed(s.signature[:])
 }
@@ -173,7 +170,6 @@ func (p *Patients) sign(ctx context.Context, req *api.CopyPatientsRequest) (*api
 	if own.setsSum, err = p.sumAt(ctx, signed, last); err != nil {
 		return nil, err
 	}
-	own.unprovedBefore = p.view.Load().unprovedBefore
 	own.signature = ledger.SignSets(p.config.Folder.Log, own.hash(), p.config.PrivateKey)
 	return &api.CopyPatientsResponse{Countersignatures: [][]byte{ledger.Marshal(&own)}}, nil
 }
