@@ -210,7 +210,8 @@ func (c *Cover) fetchAmong(ctx context.Context, seats seats, blocks []*ledger.He
 			}
 			last = reply.Err
 			if thirds[reply.From] && unreachable(last) {
-				if delete(thirds, reply.From); len(thirds) == 0 {
+				delete(thirds, reply.From)
+				if len(thirds) == 0 {
 					return none, fmt.Errorf("%w: %w", ErrUncovered, errThirdsDown)
 				}
 			}

@@ -62,7 +62,8 @@ func (c *Cover) probeThird() {
 		blocks := *c.thirdLacks.Load()
 		ctx, cancel := context.WithTimeout(c.config.Life, thirdAwayAfter)
 		_, err := c.fetchAmong(ctx, c.seatsAt(blocks), blocks)
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			c.thirdLacks.Store(nil)
 			return
 		}

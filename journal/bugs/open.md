@@ -46,7 +46,7 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | False objects hold up readings | partly fixed | [Fixed unless they keep coming](archive/bug-dropped-without-reading-back.md) |
 | A leader can backdate a request | partly fixed | [Acceptors go by their own clocks, with a day's grace](keys/bug-request-outlives-certificate.md#what-is-left) |
 | A leader can starve a member that no witness watches | partly fixed | [Fixed for a member that is watched](consensus/bug-leader-starved-a-member.md) |
-| A scoped key learns a stranger's chart | not tried | [Only noted](../design/links.md#what-it-costs-and-what-is-left) |
+| A scoped key learns a stranger's chart | not tried | [Fixed since this count](scopes/bug-own-lookups-told-strangers-charts.md) |
 | Off Linux, a local caller acts as the hospital | partly fixed | [Fixed on Linux](fhir/bug-any-caller-cancels-any-order.md). The rest was not tried |
 | A copied scope lasts twelve hours longer | not tried | [Only noted](../design/countersigned-sets.md#what-is-left) |
 | A writer can hold off a link | not tried | [Only noted](../design/links.md#what-it-costs-and-what-is-left) |
