@@ -100,6 +100,7 @@ func TestOneHospitalsCopyOfTheSetsIsNotBelieved(t *testing.T) {
 func TestNeitherOfTwoCopiesThatDifferIsTaken(t *testing.T) {
 	inWorld(t, func(_ *testing.T, w *world) {
 		nodes := w.beforeTheSwitch().discardingAcceptors()
+		w.commit(0, w.listing(hospitals[3], "ann"))
 		w.grow(10)
 		w.discardSpared(nodes)
 		nodes[0].bendPage = func(page *copyPage) { page.hospital, page.rows = "", nil }
