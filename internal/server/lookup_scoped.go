@@ -79,16 +79,14 @@ func (s *lookupServer) charge(ctx context.Context, key string) bool {
 }
 
 // chargeStranger charges for an answer that tells where another hospital's patient has entries, and does not judge those entries.
-// It reports whether the patient is such a stranger.
-func (s *lookupServer) chargeStranger(ctx context.Context, req *api.LookupRequest) bool {
-	stranger := judgesOthers(ctx, req) && !s.treats(ctx, req.Key)
-	if stranger {
+func (s *lookupServer) chargeStranger(ctx context.Context, req *api.LookupRequest) {
+	if judgesOthers(ctx, req) && !s.treats(ctx, req.Key) {
 		s.outside.charge(callOf(ctx), pack.HashKey(req.Key))
 	}
-	return stranger
 }
 
 // chargeChart is chargeStranger for an answer that tells which keys are linked, even if it has only the hospital's own entries.
+// It reports whether the patient is a stranger.
 func (s *lookupServer) chargeChart(ctx context.Context, req *api.LookupRequest) bool {
 	stranger := caller(ctx).Scoped && !s.treats(ctx, req.Key)
 	if stranger {
