@@ -31,7 +31,7 @@ Only a call that wants the word has an acceptor asked, and it goes by two hospit
 ## What it costs
 
 While a hospital is cut off from all others for over 15 s, its clients no longer believe their own node alone. `--node` names a node that is believed regardless.
-Nodes of `55d34d04`, and gateway-only nodes, send no endorsements, so their clients use the fallback.
+Nodes of `55d34d04`, and gateway-only nodes, send no endorsements, so their clients use the fallback. So does a quiet client that only looks up: that is one more handshake for a lookup, and was not measured.
 Python has no stream, and asks the acceptors at any call that comes 10 s after it last did. But it kept their last lists for ever if it reached none. Those now lapse too.
 
 **A wrong guess** was that every client reaches some acceptor. Two tests have one that reaches only its own, and it never had a word. So a new client gives its node the first 15 s,
