@@ -188,7 +188,7 @@ func (r *evidenceRead) take(ctx context.Context, c *cursor) error {
 	case errors.Is(err, ErrWithheld) && kind == Evidence:
 		r.withheld = err
 		return nil
-	case errors.Is(err, ErrWithheld):
+	case errors.Is(err, ErrWithheld), errors.Is(err, ErrNoKey):
 		r.refused = err
 		return nil
 	case Lacks(err):

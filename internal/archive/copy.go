@@ -25,14 +25,14 @@ func (o Object) IsLaterThan(block *ledger.Header) bool {
 	switch o.Kind {
 	case Records, OldRecords:
 		return o.High > ledger.Height(block.Time/1000)
-	case snapshots, chunks, replay, Headers:
+	case snapshots, chunks, replay, Headers, wraps:
 		return o.High > block.Height && o.Era >= block.Round.Generation.Era()
 	}
 	return false
 }
 
 // looseKinds is every kind of object that is no part of a segment. The recoveries come first, since they say which segments are given up.
-var looseKinds = []Kind{eras, charters, Headers, chunks, snapshots, replay, OldRecords, Records}
+var looseKinds = []Kind{eras, wraps, charters, Headers, chunks, snapshots, replay, OldRecords, Records}
 
 // Loose yields every object that no copying of the log's blocks would bring to another store, whatever its size in this one:
 // those that are no part of a segment, and the segments that a recovery has given up.
@@ -85,22 +85,24 @@ func (a *Archive) CheckCopy(ctx context.Context, from *Archive, o Object) error 
 }
 
 // CopyObject stores what [Archive.CheckCopy] would find lacking, and reports whether it has. The caller checks the marker.
-// The copy keeps the object's name, unless a rotten or false object has that here.
+// The copy keeps the object's name, unless it is sealed on the way, or a rotten or false object has that name here.
 func (a *Archive) CopyObject(ctx context.Context, from *Archive, o Object) (wrote bool, _ error) {
 	kind, n := o.Kind, o.Name
 	data, err := a.lackedObject(ctx, from, kind, n)
 	if data == nil {
 		return false, err
 	}
-	err = a.putBytes(ctx, kind, n, data)
-	if err == nil {
-		return true, nil
-	} else if !errors.Is(err, fs.ErrExist) {
-		return false, err
-	} else if _, err := a.getBytes(ctx, kind, n); !Unusable(err) { // another node may have copied it meanwhile
-		return false, err
+	if toBeSealed := kind.isConfidential() && !a.isSealed(kind, data) && a.keys != nil && a.keys.Expected(); !toBeSealed {
+		if err := a.putBytes(ctx, kind, n, data); !errors.Is(err, fs.ErrExist) {
+			return err == nil, err
+		} else if _, err := a.getBytes(ctx, kind, n); !Unusable(err) { // another node may have copied it meanwhile
+			return false, err
+		}
 	}
-	_, err = a.putSalted(ctx, kind, n, append(a.newHead(), data[headBytes:]...))
+	content, err := a.content(ctx, kind, data)
+	if err == nil {
+		_, err = a.putSalted(ctx, kind, n, append(a.newHead(), content...))
+	}
 	return err == nil, err
 }
 
@@ -110,20 +112,15 @@ func (a *Archive) lackedObject(ctx context.Context, from *Archive, kind Kind, n 
 		return nil, err
 	}
 	data, err := from.getBytes(ctx, kind, n)
-	if Lacks(err) || err == nil && (len(data) < headBytes || !bytes.HasPrefix(data, a.label())) {
+	if Lacks(err) || err == nil && !a.isSealed(kind, data) && (len(data) < headBytes || !bytes.HasPrefix(data, a.label())) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
 	found := false
 	listErr := merge(ctx, rightSized(func(twin Name) bool {
-		if twin.Range == n.Range && twin.Era == n.Era && twin.Bytes == n.Bytes && twin.Hash != n.Hash {
-			var own []byte
-			if own, err = a.getBytes(ctx, kind, twin); err == nil {
-				found = bytes.HasPrefix(own, a.label()) && bytes.Equal(own[headBytes:], data[headBytes:])
-			} else if Unusable(err) {
-				err = nil
-			}
+		if twin.Range == n.Range && twin.Era == n.Era && mayBeTwins(twin.Bytes, n.Bytes) && twin.Hash != n.Hash {
+			found, err = a.isTwin(ctx, kind, twin, data)
 		}
 		return twin.High == n.High && !found && err == nil
 	}), a.oneEra(kind, n.Era, n.High))
@@ -131,6 +128,18 @@ func (a *Archive) lackedObject(ctx context.Context, from *Archive, kind Kind, n 
 		return nil, err
 	}
 	return data, nil
+}
+
+// isTwin reports whether this store's object with a name has the same content as another object. Either may be sealed.
+func (a *Archive) isTwin(ctx context.Context, kind Kind, n Name, other []byte) (bool, error) {
+	own, err := a.getContent(ctx, kind, n)
+	if err == nil {
+		other, err = a.content(ctx, kind, other)
+	}
+	if Unusable(err) {
+		return false, nil
+	}
+	return err == nil && bytes.Equal(own, other), err
 }
 
 // CopyEvidence stores the evidence of a segment that a reader has verified, without its outlines and bodies.

@@ -48,12 +48,11 @@ func (r *Reader) otherCopies(depth Depth) []copyGetter {
 // getOutlinesFromBodies reads only the end of the bodies, if that will do. Only the whole object shows that the copy is lost.
 func (r *Reader) getOutlinesFromBodies(ctx context.Context, p *Segment) error {
 	const head = uint64(headBytes)
-	if p.outlines.Bytes <= head || p.outlines.Bytes > p.bodies.Bytes || p.bodies.Bytes > maxBytes[Bodies] {
+	if p.outlines.Bytes <= head || p.outlines.Bytes > p.bodies.Bytes || p.bodies.Bytes > Bodies.maxStoredBytes() {
 		return damaged(Bodies, p.bodies, errors.New("they cannot hold their outlines"))
 	}
 	var copied Segment
-	size := p.outlines.Bytes - head
-	data, err := r.archive.bucket.getPart(ctx, p.bodies.path(Bodies), part{p.bodies.Bytes - size, size})
+	data, err := r.archive.getEndOfBodies(ctx, p)
 	if err == nil && ledger.Unmarshal(data, outlinesOf{&copied}) == nil && p.takeOutlines(r.lineage, &copied) == nil {
 		return nil
 	}
@@ -61,6 +60,20 @@ func (r *Reader) getOutlinesFromBodies(ctx context.Context, p *Segment) error {
 		return err
 	}
 	return damaged(Bodies, p.bodies, p.takeOutlines(r.lineage, &copied))
+}
+
+// getEndOfBodies returns as many of the last bytes of a segment's bodies as its outlines hold.
+func (a *Archive) getEndOfBodies(ctx context.Context, p *Segment) ([]byte, error) {
+	bodies := p.bodies.ranged(Bodies)
+	end, err := a.sizeInClear(ctx, p.bodies.Bytes, bodies)
+	if err != nil {
+		return nil, err
+	}
+	size, err := a.sizeInClear(ctx, p.outlines.Bytes, bodies)
+	if size -= uint64(headBytes); err != nil || size == 0 || size > end {
+		return nil, cmp.Or(err, errShort)
+	}
+	return a.getRange(ctx, bodies, part{end - size, size})
 }
 
 // getCopiedOutlines reads a whole object of bodies for the outlines at its end, and returns the size of their own object. It verifies nothing.
@@ -92,7 +105,7 @@ func (p *Segment) takeOutlines(lineage *ledger.Lineage, copied *Segment) error {
 func (r *Reader) getKeptOutlines(ctx context.Context, p *Segment) error {
 	failure := ErrNotArchived
 	listErr := r.archive.each(ctx, replay, p.Name.High, func(n Name) bool {
-		if n.Range == p.Name.Range && n.Bytes == p.outlines.Bytes {
+		if n.Range == p.Name.Range && mayBeTwins(n.Bytes, p.outlines.Bytes) {
 			var copied Segment
 			err := r.archive.get(ctx, replay, n, outlinesOf{&copied})
 			if err == nil {

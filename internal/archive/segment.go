@@ -348,7 +348,7 @@ func (a *Archive) getNamedBodies(ctx context.Context, p *Segment) error {
 	for _, l := range listings {
 		most += l.Bytes + bodySlackBytes
 	}
-	if p.bodies.Bytes > most {
+	if p.bodies.Bytes > onceSealed(most) {
 		return damaged(Bodies, p.bodies, errors.New("they are larger than their packs"))
 	}
 	bodies := countedBodies{want: len(listings)}

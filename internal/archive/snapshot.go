@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -100,7 +101,9 @@ func (r *Reader) Snapshot(ctx context.Context, n Name) (*state.Snapshot, error) 
 		name.Range = n.Range
 		name.Era = n.Era
 		var part state.Snapshot
-		if err := r.archive.get(ctx, chunks, name, &part); err != nil {
+		if err := r.archive.get(ctx, chunks, name, &part); Lacks(err) {
+			return r.archive.completeSnapshot(ctx, n, snapshot, err)
+		} else if err != nil {
 			return nil, err
 		}
 		// Each part must be of use, or a false list could keep a reader busy for long.
@@ -112,6 +115,27 @@ func (r *Reader) Snapshot(ctx context.Context, n Name) (*state.Snapshot, error) 
 	}
 	if snapshot.Lacks() > 0 {
 		return nil, damaged(snapshots, n, errors.New("it lacks some of its chunks"))
+	}
+	return snapshot, nil
+}
+
+// completeSnapshot takes what a snapshot lacks from every object of chunks at its height. An object that was sealed
+// on its way to this store no longer has the name that the snapshot lists. If they do not suffice, it returns why they were needed.
+func (a *Archive) completeSnapshot(ctx context.Context, n Name, snapshot *state.Snapshot, why error) (*state.Snapshot, error) {
+	var err error
+	listErr := a.each(ctx, chunks, n.High, func(name Name) bool {
+		var part state.Snapshot
+		if name.Range != n.Range {
+			return name.High == n.High
+		} else if err = a.get(ctx, chunks, name, &part); err == nil {
+			snapshot = snapshot.With(slices.Concat(snapshot.Held(), part.Held()))
+		} else if Unusable(err) {
+			err = nil
+		}
+		return err == nil && snapshot.Lacks() > 0
+	})
+	if snapshot.Lacks() > 0 {
+		return nil, cmp.Or(err, listErr, why)
 	}
 	return snapshot, nil
 }

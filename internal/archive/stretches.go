@@ -15,7 +15,7 @@ import (
 
 // Index holds the parts of the index's closed stretches, which package stretch lays out.
 //
-// The log's root gives a part's name, so a reader needs no listing, and every byte of it, so it has no label and no salt.
+// The log's root gives a part's name, so a reader needs no listing, and every byte of it, so in the clear it has no label and no salt.
 // A name ends in a slot, which is 0 unless the earlier slots hold rotten or false objects.
 const Index Kind = "index"
 
@@ -119,9 +119,12 @@ func (a *Archive) getIndexObject(ctx context.Context, p IndexPart, name string) 
 		return nil, err
 	}
 	defer end()
-	err = a.getSound(ctx, name, stretch.MaxObjectBytes, func(stored []byte) error {
-		object = stored
-		return ifFalse(p.CheckObject(p.Part, stored))
+	a.heads.forget(name) // a store that is filled again has another object under the name
+	err = a.getSound(ctx, name, sealedSize(stretch.MaxObjectBytes), func(stored []byte) (err error) {
+		if object, err = a.content(ctx, Index, stored); err != nil {
+			return err
+		}
+		return ifFalse(p.CheckObject(p.Part, object))
 	})
 	if err != nil {
 		return nil, err
@@ -137,11 +140,15 @@ func (a *Archive) PutIndexPart(ctx context.Context, p IndexPart, object []byte) 
 			return err
 		}
 		tried = free
-		end, err := a.traffic.begin(ctx, uint64(len(object)))
+		stored, err := a.seal(ctx, Index, object)
 		if err != nil {
 			return err
 		}
-		err = a.bucket.put(ctx, p.path(free), object, false)
+		end, err := a.traffic.begin(ctx, uint64(len(stored)))
+		if err != nil {
+			return err
+		}
+		err = a.bucket.put(ctx, p.path(free), stored, false)
 		end()
 		if err != nil && !errors.Is(err, fs.ErrExist) { // another node has been quicker
 			return err
@@ -154,7 +161,7 @@ func (a *Archive) givesIndexHead(ctx context.Context, p IndexPart) bool {
 	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
 	defer cancel()
 	_, err := p.inSlots(func(name string) error {
-		head, err := a.bucket.getPart(ctx, name, part{0, stretch.HeadBytes})
+		head, err := a.getRange(ctx, rangedObject{kind: Index, name: name}, part{0, stretch.HeadBytes})
 		if err != nil {
 			return err
 		}
@@ -167,7 +174,9 @@ func (a *Archive) givesIndexHead(ctx context.Context, p IndexPart) bool {
 func (a *Archive) indexProof(ctx context.Context, s stretch.Stretch, b stretch.Bucket) (proof []byte, err error) {
 	p := IndexPart{s, int(b[0])}
 	_, err = p.inSlots(func(name string) (err error) {
-		proof, err = s.ReadProof(b, func(offset, bytes uint64) ([]byte, error) { return a.bucket.getPart(ctx, name, part{offset, bytes}) })
+		proof, err = s.ReadProof(b, func(offset, bytes uint64) ([]byte, error) {
+			return a.getRange(ctx, rangedObject{kind: Index, name: name}, part{offset, bytes})
+		})
 		if !Unusable(ifFalse(err)) && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -11,6 +11,8 @@
 //  4. The log records that a store lacks a block only when a majority of the acceptors have each looked.
 //  5. A store is begun afresh only while the others are present and have all that it had.
 //  6. Every store is given each round. A process speaks for an old seat only once a store has shown it no later round than its disk's.
+//  7. The log records a key of a sealed archive only once a majority of the acceptors have each synced it, and read back their own wrap of it from `copies` stores.
+//  8. A store counts for blocks, or as an heir, only on the word of acceptors whose wraps it has. A release waits for acceptors that have every key.
 //
 // Until the log lists its stores there is one, and rule 3 also needs the node's own reading of the block.
 // Who does which work is only an agreement among honest nodes. No rule rests on it.
@@ -23,6 +25,7 @@
 //	vouchers.go   an acceptor's table of what the workers have said
 //	findings.go   what this node would witness
 //	groups.go     giving each store the present round; recall.go asks the stores whether this node's disk is old
+//	keys.go       drawing log keys, and passing them on; wraps.go keeps them in the stores
 //	verdict.go    what may go; problems.go has the sentences for the status
 //	archivers.go  who takes part, and which pairs count for which store
 //	report.go     the messages

@@ -1,7 +1,10 @@
 package custody
 
 import (
+	"time"
+
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/logkey"
 	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/ledger"
 )
@@ -22,6 +25,8 @@ type Observed struct {
 	Round                ledger.Round  // of the last committed block
 	RoundBegan, EraBegan ledger.Height // the first blocks of that round, and of its era
 	Recalls              bool          // the node may be asked to speak for an earlier process's seat
+
+	Clock time.Time // the node's own, by which a log key ages
 }
 
 // Holding is what this node has on its disk. It replaces the last Holding.
@@ -83,6 +88,8 @@ type Done struct {
 	Wrote bool
 	// Groups is the outcome of a task on groups/.
 	Groups Groups
+	// Keys is those that a DrawKey or a SaveKeys has synced.
+	Keys []logkey.Key
 	// Err says why the task could not go on. Sound and Missing still count.
 	Err error
 }
@@ -130,7 +137,7 @@ type Envelope struct {
 type TaskID uint64
 
 // A Task is slow work on a store. It has no deadline: the machine cancels a task that is no longer wanted.
-// Every kind but Mark and FindLater fails unless the store has the task's marker, both before and after.
+// Every kind that names a store, but Mark and FindLater, fails unless the store has the task's marker, both before and after.
 type Task struct {
 	ID     TaskID
 	Kind   TaskKind
@@ -140,6 +147,9 @@ type Task struct {
 	// A task on groups/ is of a round, and begins at Blocks.Low. FindLater begins in the era Era, and goes on through later ones.
 	Round ledger.Round
 	Era   uint64
+	// Keys is for SaveKeys and KeepWrap, and ArchiveKey for the latter.
+	Keys       []logkey.Key
+	ArchiveKey ledger.Hash
 	// Sources is the other stores to take from, the likeliest first.
 	Sources []string
 	// Check says that a trim, a drop or a finding of damage waits for the task. Other tasks share what uploads and checks leave.
@@ -170,6 +180,11 @@ const (
 	KeepRound TaskKind = 8
 	// FindLater looks under groups/ for a round above the task's.
 	FindLater TaskKind = 9
+	// DrawKey draws a log key, and adds it to this node's file. SaveKeys adds the task's. Neither is of a store.
+	DrawKey  TaskKind = 10
+	SaveKeys TaskKind = 11
+	// KeepWrap reads back this node's wrap of the task's keys, and first stores one if the store lacks it.
+	KeepWrap TaskKind = 12
 )
 
 // OfGroups reports whether a task of the kind is on groups/.

@@ -25,17 +25,22 @@ func (m *Machine) findings(listed []*store) (found state.Findings) {
 	if !m.log.Following {
 		return append(found, m.declarations()...)
 	}
+	found = append(found, m.keyFindings(listed)...)
 	for _, s := range listed {
 		found = append(found, s.markerFindings(without(listed, s))...)
 		found = append(found, s.rounds.findings()...)
-		found = append(found, s.uploadFindings()...)
+		if m.opens(s) {
+			found = append(found, s.uploadFindings()...)
+		}
 	}
 	found = append(found, m.sealFindings(listed)...)
 	var mended state.Findings
 	for _, s := range listed {
 		found = append(found, s.damageFindings()...)
 		found = append(found, m.leavingFindings(s)...)
-		mended = append(mended, s.vouchers.findings()...)
+		if m.opens(s) {
+			mended = append(mended, s.vouchers.findings()...)
+		}
 	}
 	return slices.Concat(found, m.declarations(), mended)
 }
@@ -95,7 +100,7 @@ func (m *Machine) leavingFindings(s *store) state.Findings {
 	}
 	var heirs []state.Store
 	for _, record := range m.log.Membership.Heirs() {
-		if heir := m.store(record.Name); heir.reliable() {
+		if heir := m.store(record.Name); heir.reliable() && m.opens(heir) {
 			record.Has = heir.has().Minus(heir.unlisted)
 			heirs = append(heirs, record)
 		}

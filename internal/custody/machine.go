@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/logkey"
 	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/ledger"
 )
@@ -29,6 +30,10 @@ type Config struct {
 	// Volumes is the file system on which this node last found each folder's marker, before it started. See [Looked].
 	Volumes map[string]uint64
 
+	// Keys is the log keys on this node's disk. ArchiveKey is the one that the node was issued, or zero.
+	Keys       logkey.Ring
+	ArchiveKey ledger.Hash
+
 	Discard bool // the operator lets entries go that no store has
 	// Deletable lets the node rely on a store that any one node's keys can destroy.
 	Deletable bool
@@ -43,6 +48,7 @@ type Machine struct {
 	stores []*store // those of the settings, and any others that the log lists
 
 	recall  *recall
+	keys    *keyring
 	expiry  expiry
 	trims   []trim // KeepFrom at about each second, oldest first
 	waiters []waiter
@@ -79,6 +85,7 @@ type waiter struct {
 func New(config Config) *Machine {
 	m := &Machine{node: node{config: config, running: map[TaskID]func(Done){}}}
 	m.recall = newRecall(&m.node)
+	m.keys = &keyring{node: &m.node, ring: config.Keys}
 	for _, name := range config.Stores {
 		m.stores = append(m.stores, newStore(&m.node, name))
 	}
@@ -200,6 +207,12 @@ func (m *Machine) tick() {
 		s.rounds.tick()
 	}
 	m.recall.tick()
+	needed, present := m.wrapsNeeded(listed)
+	m.keys.tick(len(present) >= needed)
+	owed := m.keys.owedIDs()
+	for _, s := range listed {
+		s.wraps.tick(m.keys, owed)
+	}
 	if m.now >= m.tellAt && m.log.Following {
 		m.tellAt = m.now + tellEvery
 		m.tell(listed)
@@ -228,6 +241,10 @@ func (m *Machine) tell(listed []*store) {
 func (m *Machine) hear(from ledger.Key, r Report) {
 	membership := m.log.Membership
 	if membership == nil || !m.log.Following || membership.Member(from) == nil || membership.IsRevoked(from) {
+		return
+	}
+	if r.Kind.ofKeys() {
+		m.keys.hear(from, r)
 		return
 	}
 	if r.Kind == Waiting && m.leads() {

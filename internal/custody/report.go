@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"example.com/kestrel/internal/consensus/state"
+	"example.com/kestrel/internal/logkey"
 	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/ledger"
 )
@@ -23,6 +24,10 @@ type Report struct {
 	Job    Job           // a report that is of no job has only the Store and the Marker, or nothing
 	Blocks ranges.Ranges // at most 64 runs
 	Wrote  bool          // in Finished: the sender stored something, so its word is no reading
+
+	// Each has at most 64.
+	Keys   []logkey.Key  // in KeyOffered and KeysGiven
+	KeyIDs []ledger.Hash // in KeysWanted
 }
 
 // A ReportKind says what a report means. The zero kind is ignored.
@@ -39,7 +44,13 @@ const (
 
 	// SuspectedOld is Suspected for one run, in the format of protocol version 8. Nothing else is sent until the log lists its stores.
 	SuspectedOld ReportKind = 7
+
+	KeyOffered ReportKind = 8  // leader to acceptors: it drew this log key after the block Job.At
+	KeysWanted ReportKind = 9  // any full member to another: it lacks the log keys with these ids
+	KeysGiven  ReportKind = 10 // the answer
 )
+
+func (k ReportKind) ofKeys() bool { return k == KeyOffered || k == KeysWanted || k == KeysGiven }
 
 // A Job is a task that the leader gives to an archiver.
 type Job struct {
@@ -94,6 +105,10 @@ func (r *Report) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &r.Job.At)
 	r.Blocks.Code(c)
 	c.Bool(&r.Wrote)
+	if r.Kind.ofKeys() {
+		ledger.List(c, &r.Keys)
+		ledger.List(c, &r.KeyIDs)
+	}
 	if c.Decoding() && (r.Kind == SuspectedOld || !isSet(r.Blocks)) {
 		c.Reject("its kind has another format, or its blocks are out of order")
 	}

@@ -46,6 +46,7 @@ type store struct {
 	worker   worker
 	vouchers vouchers
 	rounds   roundKeeper
+	wraps    wrapKeeper
 }
 
 // A sight is what this node has found at a store's address.
@@ -76,10 +77,11 @@ func (s *store) reset() {
 		s.chores.stop()
 		s.worker.stop()
 		s.cancel(s.rounds.task)
+		s.wraps.forget()
 	}
 	*s = store{node: s.node, name: s.name, sight: s.sight, attested: s.attested, archivers: s.archivers}
 	s.chores, s.filler, s.worker, s.vouchers = chores{store: s}, filler{store: s}, worker{store: s}, vouchers{store: s}
-	s.rounds = roundKeeper{store: s}
+	s.rounds, s.wraps = roundKeeper{store: s}, wrapKeeper{store: s}
 }
 
 func (s *store) unlist() {
@@ -135,6 +137,7 @@ func (s *store) noteLook(look Looked) {
 	if wasPresent != s.present() { // it may not come back as it was
 		s.doubtRecent()
 		s.chores.forgetReadings()
+		s.wraps.forget()
 		s.worker.stop()
 		s.vouchers = vouchers{store: s}
 	}
@@ -167,6 +170,7 @@ func (s *store) noteReading(f Found) {
 	}
 	if f.Missing.Common(s.record.Has).Count() > 0 {
 		s.rounds.doubt()
+		s.wraps.doubt()
 	}
 }
 

@@ -43,9 +43,10 @@ type Verdict struct {
 	// Problems says in sentences what is wrong with the archive. Caveats says what a sound archive does not protect against.
 	Problems, Caveats []string
 
-	keepFrom ledger.Height
-	kept     ranges.Ranges // under any pressure
-	spared   ranges.Ranges // while there is room: they would be short if the stores that are away never came back
+	lacksKeys bool
+	keepFrom  ledger.Height
+	kept      ranges.Ranges // under any pressure
+	spared    ranges.Ranges // while there is room: they would be short if the stores that are away never came back
 }
 
 // A StoreVerdict is what this node makes of one store.
@@ -72,6 +73,8 @@ func (v *Verdict) MayRelease() error {
 	switch n := len(v.Doubted); {
 	case v.keepFrom == 0:
 		return errors.New("this node has yet to see the log")
+	case v.lacksKeys:
+		return errors.New("this node lacks some of the archive's log keys")
 	case n > 0:
 		return fmt.Errorf("no store has %v (gaps in all: %d), so a leaver may have the last copy", v.Doubted[n-1], n)
 	}
@@ -86,7 +89,7 @@ func (m *Machine) Verdict(now time.Duration) *Verdict {
 		return new(Verdict)
 	}
 	listed := m.listed()
-	v := &Verdict{Findings: m.findings(listed), keepFrom: membership.KeepFrom}
+	v := &Verdict{Findings: m.findings(listed), keepFrom: membership.KeepFrom, lacksKeys: len(m.keys.lacking) > 0}
 	v.MayRecall, v.Later = m.recall.cleared, m.recall.later
 	v.Dispensable, v.Archive = m.dispensable(listed)
 	present := 0
@@ -104,8 +107,13 @@ func (m *Machine) Verdict(now time.Duration) *Verdict {
 	}
 	v.Problems, v.Caveats = m.problems(v, listed), m.caveats(listed)
 	for _, s := range listed {
-		v.Problems = append(v.Problems, s.rounds.problems()...)
+		v.Problems = slices.Concat(v.Problems, s.rounds.problems(), s.wraps.problems())
+		if s.record.Marker != (ledger.Hash{}) && s.record.MarkedAt < membership.Sealing.ClearUntil {
+			v.Caveats = append(v.Caveats, fmt.Sprintf("the store %s was in use before the archive was sealed, so it has entries in the clear: "+
+				"add a new store, drop this one, and have its owner destroy it", s.name))
+		}
 	}
+	v.Problems = append(v.Problems, m.keys.problems()...)
 	return v
 }
 

@@ -48,7 +48,7 @@ func (n *node) withArchive(h paxos.Holding) paxos.Holding {
 		h.ArchiveFault = n.Status().Membership.HasArchive() && !n.scoped()
 	}
 	h.ArchiveFault = h.ArchiveFault || history.CutsOff() // which no copying can mend
-	h.Unsure = history.LacksLastCopies()
+	h.Unsure = history.LacksLastCopies() || n.archiver != nil && n.archiver.LacksKeys()
 	h.Lacking = history.Lacking()
 	h.Oldest = history.Oldest()
 	return h

@@ -42,6 +42,7 @@ type store struct {
 
 	lookNow     await.Signal
 	markFailure atomic.Pointer[error] // of this node's last attempt to write a marker
+	wrap        atomic.Pointer[ownWrap]
 	backup      backup
 
 	// These belong to tick.

@@ -101,6 +101,9 @@ func (d *driver) cancel(id custody.TaskID) {
 
 // perform does one of the machine's tasks.
 func (a *Archiver) perform(ctx context.Context, task custody.Task) custody.Done {
+	if task.Kind == custody.DrawKey || task.Kind == custody.SaveKeys {
+		return a.performOnKeys(task)
+	}
 	s := a.stores[task.Store]
 	if s == nil {
 		return custody.Done{Err: fmt.Errorf("this node has no address for the store %s", task.Store)}
@@ -108,6 +111,9 @@ func (a *Archiver) perform(ctx context.Context, task custody.Task) custody.Done 
 	if task.Kind.OfGroups() { // as an upload, it never waits its turn: it is small, and a release or a start waits for it
 		groups, err := s.performOnGroups(archive.Upload.Apply(ctx), task)
 		return custody.Done{Groups: groups, Err: err}
+	}
+	if task.Kind == custody.KeepWrap { // likewise
+		return custody.Done{Err: s.keepWrap(archive.Upload.Apply(ctx), task)}
 	}
 	if task.Check {
 		ctx = a.config.CheckPace.Apply(archive.Check.Apply(ctx))
