@@ -19,9 +19,9 @@ const (
 	rotateAfter = 30 * 24 * time.Hour
 	clockSlack  = 24 * time.Hour
 
-	// offerEvery is how often the leader repeats its candidate, and askEvery how often a node asks one more peer for the keys that it lacks.
+	// offerEvery is how often the leader repeats its candidate, and wantEvery how often a node asks one more peer for the keys that it lacks.
 	offerEvery = 250 * time.Millisecond
-	askEvery   = 500 * time.Millisecond
+	wantEvery   = 500 * time.Millisecond
 	// candidateLasts is how long an acceptor takes no other candidate from the same leader. Each stays in its file for good.
 	candidateLasts = 5 * time.Second
 	// reclaimFor is how long a new era's key waits for those of the recovery to be recorded.
@@ -106,7 +106,7 @@ func (k *keyring) ask() {
 		k.send(Report{Kind: KeysWanted, KeyIDs: slices.Clone(k.lacking[:min(len(k.lacking), maxReportKeys)])}, peers[k.asks%len(peers)])
 	}
 	k.asks++
-	k.askAt = k.now + askEvery
+	k.askAt = k.now + wantEvery
 }
 
 func (k *keyring) rank(peer ledger.Key) int {
