@@ -101,6 +101,13 @@ type ArchiveStatus struct {
 	TrimmedBlocks uint64     `json:"trimmed_blocks"`
 	ShortBlocks   uint64     `json:"short_blocks"`
 	Asks          []StoreAsk `json:"asks"`
+
+	// ArchiveKey is the public half, in hex, of the key to which log keys are wrapped. It is empty while the archive is in the clear.
+	ArchiveKey string `json:"archive_key,omitempty"`
+	// LogKeys counts those that the log has recorded. LogKeyDue says that the present one, which is of LogKeySince, is about to be replaced.
+	LogKeys     int       `json:"log_keys,omitempty"`
+	LogKeySince time.Time `json:"log_key_since,omitzero"`
+	LogKeyDue   bool      `json:"log_key_due,omitempty"`
 }
 
 // A Member is a node that the log has admitted.

@@ -26,8 +26,9 @@ const (
 )
 
 func archiveCommand() *cobra.Command {
-	return cli.Group("archive", "Change the archive's stores, or use one with no cluster",
-		archiveAddCommand(), archiveDropCommand(), archiveWaiveCommand(), archiveCopiesCommand(), archiveReadCommand(), archiveDrillCommand(), archiveMarkCommand())
+	return cli.Group("archive", "Change the archive's stores and keys, or use one with no cluster",
+		archiveAddCommand(), archiveDropCommand(), archiveWaiveCommand(), archiveCopiesCommand(), archiveSealCommand(), archiveRotateCommand(),
+		withKeys(archiveReadCommand()), withKeys(archiveDrillCommand()), archiveUnlockCommand(), archiveMarkCommand())
 }
 
 // withArchive makes a command of what is done to the archive that its one argument names.

@@ -23,8 +23,9 @@ func archiveDrillCommand() *cobra.Command {
 		Short: "Rehearse a restore from one store, and say how long it took and what it would lose",
 		Long: `Do the work of a restore from one store's archive alone: find the last block to go
 on from, replay the log's state, and write a node's data folder, which is then
-removed. Then read and verify every entry. It takes no key, begins no era, asks no
-node and writes nothing to the archive, so it is safe while the log runs.
+removed. Then read and verify every entry. It takes no recovery key, begins no era,
+asks no node and writes nothing to the archive, so it is safe while the log runs.
+For a sealed archive give --shares, so that the drill tries those too.
 
 A stale archive looks like a whole one, so give the newest receipts. It exits with 1
 if a restore would lose entries or could not be sure, and with 3 at a fork.`,

@@ -137,8 +137,9 @@ func countStores(n int) string {
 
 // describeStores has a line for each store that the log lists, and for each open ask.
 func describeStores(a *admin.ArchiveStatus) (text string) {
+	text = describeSealing(a)
 	if len(a.Stores) > 0 {
-		text = fmt.Sprintf("Entries leave the nodes once they are in %s.\n", countStores(a.Copies))
+		text += fmt.Sprintf("Entries leave the nodes once they are in %s.\n", countStores(a.Copies))
 	}
 	for i := range a.Stores {
 		text += fmt.Sprintf("  - store %s: %s\n", a.Stores[i].Name, describeStore(&a.Stores[i], a.TrimmedBlocks))

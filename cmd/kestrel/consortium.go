@@ -16,7 +16,7 @@ func consortiumCommand() *cobra.Command {
 	dir := new(string)
 	cmd := cli.Group("consortium", "Hold the root key: enrol nodes and clients, and begin the log",
 		foundCommand(dir), inviteCommand(dir), enrolCommand(dir), listCommand(dir), hostsCommand(dir),
-		genesisCommand(dir), anchorCommand(dir), signRecoveryCommand(dir), splitCommand(dir))
+		genesisCommand(dir), anchorCommand(dir), archiveKeyCommand(dir), withKeys(signRecoveryCommand(dir)), splitCommand(dir))
 	for _, child := range cmd.Commands() {
 		child.Flags().StringVar(dir, "dir", "", "the consortium's folder")
 		cli.Require(child, "dir")
@@ -27,11 +27,13 @@ func consortiumCommand() *cobra.Command {
 func foundCommand(dir *string) *cobra.Command {
 	var name string
 	var founding setup.Founding
+	var inClear bool
 	cmd := &cobra.Command{
 		Use:   "found --dir DIR --name NAME",
-		Short: "Make a consortium's root key, and the shares of its recovery key",
+		Short: "Make a consortium's root key, and the shares of its recovery and archive keys",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			founding.Sealed = !inClear
 			c, err := founding.Found(*dir, name)
 			if err != nil {
 				return setupError(err)
@@ -49,6 +51,9 @@ func foundCommand(dir *string) *cobra.Command {
 	}
 	cmd.Flags().StringVar(&name, "name", "", "the consortium's name")
 	custodyFlags(cmd, &founding.Custody)
+	// Saves a fifth of a core at the peak, and the archive key's shares. Off, since any credential for a store then reads every order; turn it on
+	// only where the stores are trusted as the nodes are. See journal/design/sealed-archive.md.
+	cmd.Flags().BoolVar(&inClear, "unsealed", false, "make no archive key: the stores are given entries in the clear")
 	cli.Require(cmd, "name")
 	return cmd
 }

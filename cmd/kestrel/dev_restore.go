@@ -34,5 +34,5 @@ func (f *devFlags) restoreCommand() *cobra.Command {
 			return printRestored(cmd, restored, "Every node has it: run `kestrel dev up`.")
 		})
 	losses = addLossFlags(cmd, &r)
-	return cmd
+	return withKeys(cmd)
 }

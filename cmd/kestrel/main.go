@@ -27,7 +27,7 @@ func rootCommand() *cobra.Command {
 		statusCommand(), targetsCommand(), consoleCommand(), memberCommand(), upgradeCommand(), vouchCommand(), revokeCommand(), shutOutCommand(), actionsCommand(),
 		scopeCommand(), accessCommand(),
 		// Checking and blaming.
-		verifyCommand(), auditCommand(), archiveCommand(), orphansCommand(),
+		verifyCommand(), withKeys(auditCommand()), archiveCommand(), withKeys(orphansCommand()),
 		cli.Group("evidence", "Keep evidence for an auditor", exportCommand(), reportCommand()),
 		versionCommand(),
 	)

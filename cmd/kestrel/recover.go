@@ -15,6 +15,7 @@ import (
 
 	"example.com/kestrel/audit"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/forkdetector"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/recovery"
@@ -223,7 +224,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 			text += fmt.Sprintf("\nRECORDS OF ACCESS ARE IN %s TOO. Unless each is the data_dir of a named node, give one of those nodes `--history %s`.",
 				strings.Join(r.Damage.Records, ", "), strings.Join(history, ","))
 		}
-		text += fmt.Sprintf("\nWrote %s, which begins era %d and holds patient data. %s", r.File, r.Plan.Era(), next)
+		text += fmt.Sprintf("\nWrote %s, which begins era %d and holds patient data%s. %s", r.File, r.Plan.Era(), only(len(r.Plan.Keys) > 0, " and the archive's log keys"), next)
 	}
 	if r.ScopedFile != "" {
 		result["scoped_recovery"] = r.ScopedFile
@@ -327,7 +328,7 @@ the seat only for that. Make no backup of that folder until the node is recovere
 
 func applyRecoveryCommand() *cobra.Command {
 	var path string
-	var history []string
+	var history, keyFiles []string
 	cmd := &cobra.Command{
 		Use:   "recover --config FILE RECOVERY",
 		Short: "Bring a stopped node into the new era that the consortium has signed",
@@ -345,7 +346,14 @@ evidence and for ` + "`kestrel orphans`" + `. It is safe to repeat.`,
 			if err = cmp.Or(err, ledger.Unmarshal(data, &plan)); err != nil {
 				return cli.Usagef("%s is no recovery: %v", args[0], err)
 			}
+			var given archive.Keychain
+			if err := (setup.ArchiveKeys{Files: keyFiles}).AddTo(&given); err != nil {
+				return setupError(err)
+			}
 			outcome, err := setup.RecoverNode(&plan, c, filepath.Dir(path), history...)
+			if ring, _, _ := given.Ring(); err == nil {
+				err = setup.AddLogKeys(c, ring)
+			}
 			if err != nil {
 				return setupError(err)
 			}
@@ -358,6 +366,7 @@ evidence and for ` + "`kestrel orphans`" + `. It is safe to repeat.`,
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the node's configuration file")
+	cmd.Flags().StringSliceVar(&keyFiles, "keys", nil, "a `FILE` of log keys to add to those that the recovery carries")
 	cmd.Flags().StringSliceVar(&history, "history", nil, "copy the history from these `DATA` folders of stopped nodes too, even if this one has been recovered already")
 	cli.Require(cmd, "config")
 	return cmd

@@ -5678,8 +5678,15 @@ type ArchiveStatus struct {
 	// The commands on the stores that await another hospital's.
 	Asks []*StoreAsk `protobuf:"bytes,9,rep,name=asks,proto3" json:"asks,omitempty"`
 	// The stores that this node's settings give an address, and the copies that it would have a log begin with.
-	OwnStores     []string `protobuf:"bytes,10,rep,name=own_stores,json=ownStores,proto3" json:"own_stores,omitempty"`
-	OwnCopies     uint32   `protobuf:"varint,11,opt,name=own_copies,json=ownCopies,proto3" json:"own_copies,omitempty"`
+	OwnStores []string `protobuf:"bytes,10,rep,name=own_stores,json=ownStores,proto3" json:"own_stores,omitempty"`
+	OwnCopies uint32   `protobuf:"varint,11,opt,name=own_copies,json=ownCopies,proto3" json:"own_copies,omitempty"`
+	// The public half of the key to which log keys are wrapped. Empty while the archive is in the clear.
+	ArchiveKey []byte `protobuf:"bytes,12,opt,name=archive_key,json=archiveKey,proto3" json:"archive_key,omitempty"`
+	// How many log keys the log has recorded, and when it recorded the present one, in milliseconds since 1970, or 0.
+	LogKeys      uint32 `protobuf:"varint,13,opt,name=log_keys,json=logKeys,proto3" json:"log_keys,omitempty"`
+	LogKeyTimeMs uint64 `protobuf:"varint,14,opt,name=log_key_time_ms,json=logKeyTimeMs,proto3" json:"log_key_time_ms,omitempty"`
+	// A command or a revocation has called for a new log key, which the log has yet to record.
+	LogKeyDue     bool `protobuf:"varint,15,opt,name=log_key_due,json=logKeyDue,proto3" json:"log_key_due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5789,6 +5796,34 @@ func (x *ArchiveStatus) GetOwnCopies() uint32 {
 		return x.OwnCopies
 	}
 	return 0
+}
+
+func (x *ArchiveStatus) GetArchiveKey() []byte {
+	if x != nil {
+		return x.ArchiveKey
+	}
+	return nil
+}
+
+func (x *ArchiveStatus) GetLogKeys() uint32 {
+	if x != nil {
+		return x.LogKeys
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetLogKeyTimeMs() uint64 {
+	if x != nil {
+		return x.LogKeyTimeMs
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetLogKeyDue() bool {
+	if x != nil {
+		return x.LogKeyDue
+	}
+	return false
 }
 
 // A StoreStatus says how far one store of the archive has got. Each store is a whole archive.
@@ -7435,7 +7470,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\rMemberTrouble\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\xa6\x03\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\xa9\x04\n" +
 	"\rArchiveStatus\x12\x15\n" +
 	"\x06lag_ms\x18\x01 \x01(\x04R\x05lagMs\x12(\n" +
 	"\x10keep_from_height\x18\x02 \x01(\x04R\x0ekeepFromHeight\x12\x18\n" +
@@ -7450,7 +7485,12 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"own_stores\x18\n" +
 	" \x03(\tR\townStores\x12\x1d\n" +
 	"\n" +
-	"own_copies\x18\v \x01(\rR\townCopiesB\x12\n" +
+	"own_copies\x18\v \x01(\rR\townCopies\x12\x1f\n" +
+	"\varchive_key\x18\f \x01(\fR\n" +
+	"archiveKey\x12\x19\n" +
+	"\blog_keys\x18\r \x01(\rR\alogKeys\x12%\n" +
+	"\x0flog_key_time_ms\x18\x0e \x01(\x04R\flogKeyTimeMs\x12\x1e\n" +
+	"\vlog_key_due\x18\x0f \x01(\bR\tlogKeyDueB\x12\n" +
 	"\x10_only_copy_below\"\xbb\x02\n" +
 	"\vStoreStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

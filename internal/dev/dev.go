@@ -53,6 +53,7 @@ type Options struct {
 	Archive                     string            // the main store; with no Stores and no Copies, the cluster adds [OwnStore]
 	Stores                      map[string]string // the archive's others
 	Copies                      int               // 0 is the default
+	Sealed                      bool              // the archive is sealed from its first object
 	ReplaceAfter                time.Duration     // 0 turns self-healing off
 }
 

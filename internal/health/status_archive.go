@@ -2,6 +2,7 @@ package health
 
 import (
 	"encoding/hex"
+	"time"
 
 	"example.com/kestrel/admin"
 	"example.com/kestrel/internal/api"
@@ -16,6 +17,10 @@ func describeArchive(a *api.ArchiveStatus) *admin.ArchiveStatus {
 	status := &admin.ArchiveStatus{
 		LagSeconds: float64(a.GetLagMs()) / 1000, KeepFrom: ledger.Height(a.GetKeepFromHeight()), Caveats: append([]string{}, a.GetCaveats()...),
 		Stores: []admin.StoreStatus{}, Copies: int(a.GetCopies()), TrimmedBlocks: a.GetTrimmedBlocks(), ShortBlocks: a.GetShortBlocks(), Asks: []admin.StoreAsk{},
+	}
+	status.ArchiveKey, status.LogKeys, status.LogKeyDue = hex.EncodeToString(a.GetArchiveKey()), int(a.GetLogKeys()), a.GetLogKeyDue()
+	if ms := a.GetLogKeyTimeMs(); ms > 0 {
+		status.LogKeySince = time.UnixMilli(int64(ms)).UTC() //nolint:gosec // a time
 	}
 	if a.OnlyCopyBelow != nil {
 		status.OnlyCopyBelow = new(ledger.Position(a.GetOnlyCopyBelow()))

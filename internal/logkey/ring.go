@@ -43,6 +43,15 @@ func (r Ring) With(recovered bool, keys ...Key) Ring {
 	return next
 }
 
+// Union returns a ring that also has another's keys.
+func (r Ring) Union(other Ring) Ring {
+	next := r.With(false)
+	for id, held := range other {
+		next[id] = Held{held.Key, held.Recovered || r[id].Recovered}
+	}
+	return next
+}
+
 // Has reports whether the ring has the key with an id.
 func (r Ring) Has(id ledger.Hash) bool {
 	_, has := r[id]

@@ -27,6 +27,10 @@ func (n *node) archiveStatus(status *paxos.Status) *api.ArchiveStatus {
 		TrimmedBlocks: membership.Trimmed().Count(), ShortBlocks: membership.ShortOfCopies().Count(), Asks: describeStoreAsks(membership),
 		OwnStores: settings.List(), OwnCopies: uint32(settings.Copies),
 	}
+	if sealing := &membership.Sealing; sealing.IsSealed() {
+		res.ArchiveKey, res.LogKeyTimeMs, res.LogKeyDue = new(sealing.ArchiveKey())[:], sealing.Present().Time, sealing.IsDue()
+		res.LogKeys = uint32(len(sealing.LogKeys)) //nolint:gosec // bounded
+	}
 	if isArchiver {
 		res.LagMs = uint64(n.archiver.Standing().Lag.Milliseconds()) //nolint:gosec // not negative
 		res.Caveats = append(n.archiver.Caveats(), upgradeSteps(membership, settings)...)
@@ -76,6 +80,13 @@ func describeStoreAsks(membership *state.Membership) (asks []*api.StoreAsk) {
 			ledger.VerbCopies:        fmt.Sprint("copies ", a.Order.Copies),
 		}
 		asks = append(asks, &api.StoreAsk{Hospital: a.Hospital, Command: "kestrel archive " + arguments[a.Order.Verb]})
+	}
+	for _, a := range membership.SealingAsks() {
+		command := "kestrel archive rotate"
+		if a.ArchiveKey != "" {
+			command = fmt.Sprintf("kestrel archive seal FILE-OF-%.12s", a.ArchiveKey)
+		}
+		asks = append(asks, &api.StoreAsk{Hospital: a.Hospital, Command: command})
 	}
 	return asks
 }

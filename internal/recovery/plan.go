@@ -17,6 +17,7 @@ import (
 	"example.com/kestrel/internal/consensus/chain"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/disclosure"
+	"example.com/kestrel/internal/logkey"
 	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/ledger"
 )
@@ -30,6 +31,7 @@ type Plan struct {
 	Spans    []ledger.Span   // from there to the base, with every body that survives
 	Earlier  []ledger.Span   // blocks before those, which the holder lacks, or at which a folder of old history ends
 	Links    []ledger.Header // lead from the base to those, and to the highest block of such a folder that can be linked
+	Keys     []logkey.Key    // of a sealed archive, for full nodes. No signature covers them, since each is named by its own id
 
 	// Holder is the data folder that has the rest of the history, or empty if only the archive has. It is not encoded.
 	Holder string
@@ -318,6 +320,9 @@ func (p *Plan) Code(c *ledger.Codec) {
 	ledger.List(c, &p.Spans)
 	ledger.List(c, &p.Earlier)
 	ledger.List(c, &p.Links)
+	if len(p.Keys) > 0 || c.Decoding() && c.Left() > 0 { // the plan of a log in the clear ends here
+		ledger.List(c, &p.Keys)
+	}
 	if len(p.Spans) == 0 || slices.ContainsFunc(slices.Concat(p.Spans, p.Earlier), func(s ledger.Span) bool { return len(s.Blocks) == 0 }) {
 		c.Reject("a plan with no blocks")
 	}

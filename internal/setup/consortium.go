@@ -253,6 +253,12 @@ func (c *Consortium) complete(id enrol.Identity, genesis *ledger.Genesis) error 
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
+	} else if !id.Scoped {
+		archiveKey, err := c.firstArchiveKey(genesis)
+		if err != nil {
+			return err
+		}
+		files = append(archiveKey, files...) // no node can start before it has genesis
 	}
 	return writeFiles(c.Issued(id.Name), files...)
 }

@@ -12,6 +12,8 @@ type Founding struct {
 	Custody
 	// WholeRecoveryKey leaves the recovery key in RecoveryKeyFile. That suits only a trial, whose every key is on one machine.
 	WholeRecoveryKey bool
+	// Sealed also makes an archive key, which is kept as the recovery key is. The log's archive is then sealed from its first object.
+	Sealed bool
 }
 
 // Found makes the consortium of a trial.
@@ -44,6 +46,11 @@ func (f Founding) Found(dir, name string) (*Consortium, error) {
 			return nil, err
 		}
 	}
+	archiveShares, archiveFiles, err := f.foundArchiveKey(name)
+	if err != nil {
+		return nil, err
+	}
+	dealt, files = append(dealt, archiveShares...), append(archiveFiles, files...)
 	if err := writeNewConsortium(dir, dealt, files); err != nil {
 		return nil, err
 	}
@@ -57,7 +64,7 @@ func writeNewConsortium(dir string, dealt, files []file) error {
 		return err
 	}
 	defer lock.Close()
-	for _, name := range []string{rootKeyFile, RecoveryKeyFile, recoveryPublicFile, rootFile, SharesDir} { // any private key may be kept elsewhere
+	for _, name := range []string{rootKeyFile, RecoveryKeyFile, ArchiveKeyFile, recoveryPublicFile, rootFile, SharesDir} { // any private key may be kept elsewhere
 		if err := refuseToOverwrite(filepath.Join(dir, name)); err != nil {
 			return err
 		}

@@ -21,6 +21,7 @@ import (
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/dial"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/logkey"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/ledger"
 )
@@ -38,7 +39,7 @@ var errWrongRegistrar = inputf("another key than the registrar's answers at the 
 
 // issuedFiles are all that a registrar may write in a member's folder.
 var issuedFiles = []string{
-	rootFile, certificateFile, enrol.P256RootFile, enrol.P256CertificateFile, enrolmentFile, GenesisFile, ProfileFile, charterFile,
+	rootFile, certificateFile, enrol.P256RootFile, enrol.P256CertificateFile, enrolmentFile, logkey.PublicFile, GenesisFile, ProfileFile, charterFile,
 }
 
 // A Joiner sets up one member's folder, on the member's own machine.

@@ -125,6 +125,9 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	if err := c.addOwnEvidence(&r); err != nil {
 		return nil, err
 	}
+	if ctx, err = c.gatherKeys(ctx, genesis, &r); err != nil {
+		return nil, err
+	}
 	survivors, err := r.openSurvivors(ctx, genesis, eras)
 	if err != nil {
 		return nil, inputError{err}
@@ -163,6 +166,9 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 		}
 	}
 	if err := c.checkRoot(genesis, latest, r); err != nil {
+		return nil, err
+	}
+	if draft.Keys, err = keysForEra(ctx, &draft.Membership.Sealing); err != nil {
 		return nil, err
 	}
 	r.Verdict = eras.passOnForks(draft, r.Verdict)

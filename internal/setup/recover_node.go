@@ -5,9 +5,12 @@ import (
 	"path/filepath"
 	"slices"
 
+	"example.com/kestrel/internal/logkey"
 	"example.com/kestrel/internal/node/birthmark"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/recovery"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/disk/vfs"
 	"example.com/kestrel/ledger"
 )
 
@@ -23,7 +26,14 @@ func RecoverNode(plan *recovery.Plan, n *config.Node, keyDir string, history ...
 	} else if !n.GatewayOnly && plan.IsOutlinesOnly(n.Genesis) {
 		return recovery.Outcome{}, inputf("this is the copy for scoped nodes, which has no entries, and %s is not scoped: ask the registrar for "+recoveryFile, n.Name, plan.Era())
 	}
+	keys, err := logkey.Load(disk.Folder{FS: vfs.OS{}, Dir: n.DataDir}) // the folder may be about to be set aside
+	if err != nil {
+		return recovery.Outcome{}, err
+	}
 	outcome, err := plan.Apply(n.Genesis, n.Credentials.Key, n.DataDir, keyDir, history...)
+	if err == nil {
+		err = AddLogKeys(n, keys.With(true, plan.Keys...))
+	}
 	if err == nil {
 		err = inherit(plan, n, history)
 	}
@@ -46,6 +56,7 @@ func withoutEntries(plan *recovery.Plan) *recovery.Plan {
 	}
 	stripped := *plan
 	stripped.Spans, stripped.Earlier = outlines(plan.Spans), outlines(plan.Earlier)
+	stripped.Keys = nil
 	return &stripped
 }
 
