@@ -49,6 +49,8 @@ func planCommand(dir *string) *cobra.Command {
 	flags.Var(&p.Retain, "retain", "how much of the log each node keeps")
 	flags.Var(&p.Preallocate, "preallocate", "how much each acceptor and spare fills with blank files at its start")
 	flags.Var(&p.Link, "link", "what each node is told that its link carries in a second; nothing is capped")
+	// Off, so that a run compares with earlier ones; turn it on to measure a log as a new consortium has it. See journal/design/sealed-archive.md.
+	flags.BoolVar(&p.Sealed, "sealed", false, "seal the archive")
 	// Sets one_copy, to compare it with five copies. Off as it is in node.toml; journal/design/five-copies.md has the figures.
 	flags.BoolVar(&p.OneCopy, "one-copy", false, "hospitals send one copy of each pack, and acceptors make the rest")
 	flags.DurationVar(&p.Expire, "expire", time.Minute, "how long the archive, which is in memory, keeps entries")

@@ -76,7 +76,7 @@ func (f *devFlags) upCommand() *cobra.Command {
 	flags.Var((*config.Size)(&o.Retain), "retain", "how much of the log each node keeps; without --archive, the rest is discarded for good")
 	stores := &storesFlag{main: &o.Archive, others: &o.Stores}
 	// Shows sealing as a real consortium has it. Off, so that a trial's archive can be read with no key. See journal/design/sealed-archive.md.
-	flags.BoolVar(&o.Sealed, "sealed", false, "seal a new cluster's archive; its archive key is consortium/"+setup.ArchiveKeyFile+" in --dir")
+	flags.BoolVar(&o.Sealed, "sealed", false, "seal a new cluster's archive; consortium/archive-key.pem in --dir then opens it")
 	stores.addFlags(flags, &o.Copies, "a store for old entries, such as file:///PATH; given once and with no --copies, a second is kept in --dir")
 	flags.DurationVar(&o.ReplaceAfter, "replace-after", 0, "give a spare the roles of a member that is dead for this long (default never)")
 	return cmd

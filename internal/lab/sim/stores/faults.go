@@ -31,7 +31,7 @@ func (w *World) scheduleFaults() {
 func (w *World) endFaults() {
 	w.faulty = false
 	for _, s := range w.stores {
-		s.awayUntil, s.exposedUntil = 0, 0
+		s.awayUntil, s.exposedUntil, s.refusesWrapsUntil = 0, 0, 0
 	}
 	for _, n := range w.nodes {
 		n.downUntil, n.laggingUntil, n.cutOff = 0, 0, nil

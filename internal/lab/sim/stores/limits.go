@@ -1,6 +1,7 @@
 package stores
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/kestrel/internal/ranges"
@@ -23,11 +24,19 @@ type ghost struct {
 	spent   ranges.Ranges // blocks that are promised no survival of another strike
 	liedOf  ranges.Ranges // those of them whose only strike is the word of two hospitals
 	objects ledger.Height // the objects other than segments have been stored up to this height
+
+	leastCopies int // the fewest that the log has ever required
 }
 
 // judge checks the invariant. It also makes the best move that the limits allow, so that no run need wait for it to be drawn.
 func (w *World) judge() {
 	membership := w.log.membership
+	if copies := min(membership.CopiesNeeded(), len(membership.Stores)); copies > 0 {
+		w.ghost.leastCopies = min(cmp.Or(w.ghost.leastCopies, copies), copies)
+	}
+	if w.Sealed {
+		w.judgeKeys()
+	}
 	if !membership.HasArchive() {
 		return
 	}

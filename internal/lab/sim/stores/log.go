@@ -145,6 +145,7 @@ func (l *log) command(command ledger.Command, operators ...string) bool {
 
 func (l *log) witnessed(deed state.Deed, by []ledger.Seat) state.Change {
 	change := deed.Change()
+	change.Time = uint64(l.clock().UnixMilli()) //nolint:gosec // not negative
 	for _, seat := range by[:l.charter.Acceptors.Majority()] {
 		change.Witnesses = append(change.Witnesses, deed.Testimony(l.charter.Round).Sign(l.founded.ID, seat, l.founded.Member(seat.Node).Private))
 	}
@@ -232,6 +233,9 @@ func (l *log) proposeLies() {
 	for _, s := range l.membership.Stores {
 		l.seek(state.Deed{Kind: state.Attest, Finding: state.Finding{Fact: state.Stored, Store: s.Name, Marker: s.Marker, At: l.height, Blocks: l.someOf(span(1, l.height))}})
 	}
+	if l.Sealed { // a key that no one has
+		l.seek(state.Deed{Kind: state.Attest, Finding: state.Finding{Fact: state.Keyed, Marker: l.newMarker(), At: l.height}})
+	}
 	if l.membership.HasArchive() {
 		l.seek(state.Deed{Kind: state.Trim, KeepFrom: l.height})
 	}
@@ -259,11 +263,13 @@ func (l *log) pursue(p *petition) {
 var factNames = map[state.Fact]string{
 	state.Checked: "Checked", state.Damaged: "Damaged", state.Sealed: "Sealed", state.Configured: "Configured",
 	state.Marked: "Marked", state.Stored: "Stored", state.Wanting: "Wanting", state.Stocked: "Stocked", state.Chartered: "Chartered", state.Inherited: "Inherited",
+	state.Escrowed: "Escrowed", state.Keyed: "Keyed",
 }
 
 func (l *log) noteDeed(deed state.Deed) {
 	if f := deed.Finding; deed.Kind == state.Attest {
 		l.note(factNames[f.Fact], "%s %v, dated %d, in block %d", f.Store, f.Blocks, f.At, l.height)
+		l.judgeFinding(f)
 	} else {
 		l.note("trim", "%d", deed.KeepFrom)
 	}

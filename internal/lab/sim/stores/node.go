@@ -7,6 +7,7 @@ import (
 
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/custody"
+	"example.com/kestrel/internal/logkey"
 	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/ledger"
 )
@@ -29,6 +30,7 @@ type node struct {
 	view         *state.Membership
 	viewHeight   ledger.Height
 	held         ranges.Ranges
+	ring         logkey.Ring
 	pinned, read ranges.Ranges // see [ghost]
 
 	// These are in its memory.
@@ -60,7 +62,7 @@ func (n *node) restart() {
 	if !n.log.membership.ReadsBack() {
 		stores = len(n.stores)
 	}
-	n.machine = custody.New(custody.Config{Self: n.key, Stores: n.names(stores), Copies: n.Copies})
+	n.machine = custody.New(custody.Config{Self: n.key, Stores: n.names(stores), Copies: n.Copies, Keys: n.ring, ArchiveKey: n.issuedKey()})
 	n.verdict, n.tasks, n.attested, n.lookAt = noVerdict, map[custody.TaskID]bool{}, map[string]custody.Attested{}, 0
 }
 
@@ -73,7 +75,7 @@ func (n *node) tick(follows bool) {
 		n.follow()
 	}
 	n.step(custody.Holding{Held: n.held, Due: n.due()})
-	n.step(custody.Observed{Membership: n.view, Height: n.viewHeight, Leader: n.log.leader.key, Following: true, Seated: n.seated(), Round: n.log.charter.Round, RoundBegan: 1, EraBegan: 1})
+	n.step(custody.Observed{Membership: n.view, Height: n.viewHeight, Leader: n.log.leader.key, Following: true, Seated: n.seated(), Round: n.log.charter.Round, RoundBegan: 1, EraBegan: 1, Clock: n.clock()})
 	if n.now >= n.lookAt {
 		n.lookAt = n.now + time.Second
 		for _, s := range n.stores {

@@ -13,7 +13,9 @@ const (
 	lossOfLiveness = "after the last fault"
 )
 
-var plantedBugs = []struct{ name, file, old, new, breach string }{
+type plantedBug struct{ name, file, old, new, breach string }
+
+var plantedBugs = []plantedBug{
 	{"a short block is dropped under pressure", "custody/verdict.go", "v.kept = v.Short", "v.kept = nil", lossOfSafety},
 	{"one pair checks both stores", "consensus/state/deal.go", "if d.Shares() == 1 {", "if true {", lossOfSafety},
 	{"a pair is enough across a new deal", "custody/archivers.go", `if a.deal.Shares() == 1 || a.deal.Sole != "" {`, "if true {", lossOfSafety},
@@ -27,15 +29,27 @@ var plantedBugs = []struct{ name, file, old, new, breach string }{
 	{"a suspicion is not followed up", "custody/chores.go", "case witnesses && c.confirm():", "case false:", lossOfLiveness},
 }
 
-func TestTheSimulatorCatchesPlantedBugs(t *testing.T) {
-	for _, bug := range plantedBugs {
+var plantedKeyBugs = []plantedBug{
+	{"a key is recorded with no wraps", "custody/keys.go", "len(having) >= needed", "len(having)+needed >= 0", lossOfSafety},
+	{"a store counts without its wraps", "custody/wraps.go", "return present == ledger.Hash{} || ", "return true || present == ledger.Hash{} || ", lossOfSafety},
+	{"a key never ages", "custody/keys.go", "|| outworn)", "|| outworn && false)", lossOfLiveness},
+}
+
+func TestTheSimulatorCatchesPlantedBugs(t *testing.T) { catchEach(t, plantedBugs, "LastCopy$") }
+
+func TestTheSimulatorCatchesPlantedBugsInTheKeys(t *testing.T) {
+	catchEach(t, plantedKeyBugs, "Unopenable$")
+}
+
+func catchEach(t *testing.T, bugs []plantedBug, test string) {
+	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			edits := []plant.Edit{{File: "internal/" + bug.file, Old: bug.old, New: bug.new}}
 			if err := plant.Applies(t.Context(), edits); err != nil {
 				t.Fatal(err)
 			}
 			slowtest.Mark(t)
-			err := plant.Go(t.Context(), edits, "test", "-vet=off", "-run", "LastCopy$", plant.Module+"/internal/lab/sim/stores", "-seeds", "1000")
+			err := plant.Go(t.Context(), edits, "test", "-vet=off", "-run", test, plant.Module+"/internal/lab/sim/stores", "-seeds", "1000")
 			if err == nil {
 				t.Fatal("no seed caught it")
 			}

@@ -21,6 +21,9 @@ type store struct {
 
 	awayUntil, exposedUntil time.Duration
 	struck, unrecorded      ranges.Ranges // see [ghost]
+
+	refusesWrapsUntil time.Duration
+	everWrapped       map[ledger.Hash]bool
 }
 
 type contents struct {
@@ -28,9 +31,11 @@ type contents struct {
 	listed, sound ranges.Ranges // a block that has rotted is still listed
 	groupsAt      ledger.Height // the highest block under groups/. The log has one round; package sim has the others
 	objects       ranges.Ranges // those that are no segments, such as records of access, by the heights at which they were made
+	sealedContents
 }
 
-func (s *store) put(blocks ranges.Ranges) {
+func (s *store) put(blocks ranges.Ranges, key ledger.Hash) {
+	s.seal(blocks, key)
 	s.listed, s.sound, s.struck = s.listed.Union(blocks), s.sound.Union(blocks), s.struck.Minus(blocks)
 }
 
@@ -80,6 +85,10 @@ func (w *World) upload() {
 			continue
 		}
 		blocks = ranges.Ranges{blocks[0].Bottom(uploadBlocks)}
+		key, hasKey := uploader.sealingKey()
+		if !hasKey {
+			continue
+		}
 		signers := []ledger.Key{uploader.key}
 		for !archivers.Suffice(blocks[0], signers...) {
 			checker := pick(w, w.nodes, func(n *node) bool { return able(n) && archivers.Adds(blocks[0], signers, n.key) })
@@ -89,7 +98,7 @@ func (w *World) upload() {
 			signers = append(signers, checker.key)
 		}
 		if archivers.Suffice(blocks[0], signers...) {
-			s.put(blocks)
+			s.put(blocks, key)
 			w.attest(s, blocks, signers...)
 		}
 	}
@@ -129,14 +138,22 @@ func (w *World) scrub() {
 
 // perform stands for package verify. It reports false for a task that hangs.
 func (n *node) perform(task custody.Task) (done custody.Done, ends bool) {
+	if task.Kind == custody.DrawKey || task.Kind == custody.SaveKeys {
+		return n.performOnKeys(task), true
+	}
+	key, hasKey := n.sealingKey()
 	s, blocks := n.store(task.Store), ranges.Ranges{}.With(task.Blocks)
 	switch {
 	case n.liar && n.faulty && n.Liars == 1: // it does nothing, and says that all is well or never answers
 		return custody.Done{Sound: blocks}, n.chance(0.7)
 	case !n.reaches(s), task.Kind != custody.Mark && task.Marker != s.marker, n.faulty && n.chance(0.02):
 		return custody.Done{Err: errAway}, n.chance(0.9)
+	case task.Kind == custody.Copy && !hasKey, (task.Kind == custody.Copy || task.Kind == custody.Read) && !n.opens(task.Blocks):
+		return custody.Done{Err: errAway}, true
 	}
 	switch task.Kind {
+	case custody.KeepWrap:
+		done = n.keepWrap(s, task)
 	case custody.Mark:
 		if s.marker == (ledger.Hash{}) {
 			s.marker = n.newMarker()
@@ -153,7 +170,7 @@ func (n *node) perform(task custody.Task) (done custody.Done, ends bool) {
 		done = n.stock(s, task)
 	case custody.Copy:
 		if found := n.fetch(blocks.Minus(s.sound), task.Sources); len(found) > 0 {
-			s.put(found)
+			s.put(found, key)
 			done.Wrote = true
 			n.note("copy", "%v to %s by %s", found, s.name, n.name)
 		}
@@ -204,6 +221,9 @@ func (n *node) stock(s *store, task custody.Task) (done custody.Done) {
 		source := n.source(name)
 		if source == nil {
 			return custody.Done{Err: errAway, Wrote: done.Wrote}
+		}
+		if task.Kind == custody.Stock && n.now >= s.refusesWrapsUntil {
+			s.addWraps(source.wrapped)
 		}
 		lacking := source.objects.Minus(s.objects)
 		if task.Kind == custody.CheckStock && len(lacking) > 0 && lacking[0].Low <= due {

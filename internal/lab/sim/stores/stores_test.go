@@ -25,7 +25,15 @@ var reached = []string{
 	string(ledger.VerbAddStore), string(ledger.VerbDropStore), string(ledger.VerbWriteOffStore), string(ledger.VerbCopies), string(ledger.VerbUpgrade),
 }
 
-func TestNoBlockLosesItsLastCopy(t *testing.T) {
+func TestNoBlockLosesItsLastCopy(t *testing.T) { runSeeds(t, Run, "LastCopy", reached) }
+
+func TestNoBlockBecomesUnopenable(t *testing.T) {
+	runSeeds(t, RunSealed, "Unopenable", []string{
+		"Escrowed", "Keyed", "Inherited", "wipe", "release", "month", "loss of keys", "refusal of wraps", string(ledger.VerbSeal), string(ledger.VerbRotate),
+	})
+}
+
+func runSeeds(t *testing.T, run func(uint64, io.Writer) (*World, error), name string, reached []string) {
 	first, last, trace := uint64(1), *seeds, io.Writer(nil)
 	if *oneSeed != 0 {
 		first, last, trace = *oneSeed, *oneSeed, os.Stdout
@@ -38,9 +46,9 @@ func TestNoBlockLosesItsLastCopy(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		runs.Go(func() {
 			for seed := next.Add(1) - 1; seed <= last && (*keepGoing || !t.Failed()); seed = next.Add(1) - 1 {
-				w, err := Run(seed, trace)
+				w, err := run(seed, trace)
 				if err != nil {
-					t.Errorf("%v\nreplay it with: go test ./internal/lab/sim/stores -run LastCopy -seed %d", err, seed)
+					t.Errorf("%v\nreplay it with: go test ./internal/lab/sim/stores -run %s -seed %d", err, name, seed)
 				}
 				mu.Lock()
 				for what, count := range w.Counts {

@@ -9,6 +9,7 @@
 //	node.go    a node: its machine, its disk and its messages
 //	store.go   a store, the uploads to it, and the machines' tasks
 //	faults.go  what goes wrong, and what operators do
+//	keys.go    a sealed archive: its keys, their faults, and their invariant
 //	limits.go  which faults are within the promise, and the invariant
 package stores
 
@@ -42,6 +43,7 @@ type Shape struct {
 	Stores, Copies      int
 	Liars               int           // how many hospitals are corrupt: at most two, and a minority of the acceptors
 	Upgrades            bool          // the log begins at protocol version 8, and has only the store main until the switch
+	Sealed              bool          // from the start, or by command if the log has a past
 	Age                 ledger.Height // how many blocks the stores have at the start
 	Loss                float64       // the share of reports that are lost while there are faults
 	TaskTime            time.Duration // the longest that a task usually takes
@@ -53,6 +55,8 @@ type World struct {
 	rand  *rand.Rand
 	now   time.Duration
 	queue agenda
+
+	skipped time.Duration // by the nodes' clocks, so that keys age
 
 	log    *log
 	nodes  []*node
@@ -106,11 +110,23 @@ func New(seed uint64, shape Shape, trace io.Writer) *World {
 }
 
 // Run takes a seed's world through its faults, its recovery and its rest. It returns the first breach.
-func Run(seed uint64, trace io.Writer) (*World, error) {
-	w := New(seed, Draw(seed), trace)
+func Run(seed uint64, trace io.Writer) (*World, error) { return run(seed, Draw(seed), trace) }
+
+// RunSealed is Run with a sealed archive.
+func RunSealed(seed uint64, trace io.Writer) (*World, error) {
+	shape := Draw(seed)
+	shape.Sealed = true
+	return run(seed, shape, trace)
+}
+
+func run(seed uint64, shape Shape, trace io.Writer) (*World, error) {
+	w := New(seed, shape, trace)
 	w.note("begin", "%+v", w.Shape)
 	w.faulty, w.loaded = true, true
 	w.scheduleFaults()
+	if w.Sealed {
+		w.scheduleKeyFaults()
+	}
 	w.runUntil(faultsFor, nil)
 	w.endFaults()
 	w.runUntil(w.now+10*time.Second, nil)
@@ -147,6 +163,9 @@ func (w *World) unsettled() string {
 		case len(n.verdict.Problems) > 0:
 			return fmt.Sprintf("%s says %q", n.name, n.verdict.Problems)
 		}
+	}
+	if w.Sealed {
+		return w.unkeyed()
 	}
 	return ""
 }
