@@ -169,7 +169,7 @@ func TestLogKeysOutliveTheLeaderAndEveryAcceptor(t *testing.T) {
 	check(t, d.Start(deadline(t), leader))
 	for i := 1; i <= 3; i++ {
 		d.appendOrders(5)
-		d.run("", fmt.Sprintf("member replace n%d n%d", i, i+3)).exits(cli.ExitDone)
+		d.run("", fmt.Sprintf("member replace n%d=n%d", i, i+3)).exits(cli.ExitDone)
 	}
 	d.agree("revoke", filepath.Join(filepath.Dir(d.node("n7").Config), "certificate.pem"))
 	d.awaitKey(3)
@@ -210,7 +210,7 @@ func TestAnOldArchiveIsSealedByFillingNewStores(t *testing.T) {
 	if found := leaks(t, main); len(found) != 3 {
 		t.Fatalf("the search finds only %v in a store in the clear", found)
 	}
-	d.run("", "archive rotate").exits(cli.ExitFailed, "in the clear")
+	d.run("", "archive rotate").exits(cli.ExitUsage, "in the clear")
 	dealt := t.TempDir()
 	d.consortium("archive-key", "--out", dealt).exits(cli.ExitDone)
 	d.consortium("archive-key", "--out", dealt).exits(cli.ExitUsage, "never overwritten")

@@ -16,7 +16,7 @@ func consortiumCommand() *cobra.Command {
 	dir := new(string)
 	cmd := cli.Group("consortium", "Hold the root key: enrol nodes and clients, and begin the log",
 		foundCommand(dir), inviteCommand(dir), enrolCommand(dir), listCommand(dir), hostsCommand(dir),
-		genesisCommand(dir), anchorCommand(dir), archiveKeyCommand(dir), withKeys(signRecoveryCommand(dir)), splitCommand(dir))
+		genesisCommand(dir), anchorCommand(dir), withKeys(signRecoveryCommand(dir)), splitCommand(dir), archiveKeyCommand(dir), exportRootCommand(dir), useSignerCommand(dir))
 	for _, child := range cmd.Commands() {
 		child.Flags().StringVar(dir, "dir", "", "the consortium's folder")
 		cli.Require(child, "dir")
@@ -50,6 +50,7 @@ func foundCommand(dir *string) *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&name, "name", "", "the consortium's name")
+	signerFlag(cmd, &founding.Signer, "the `COMMAND` that has the root keys, such as \"kestrel-pkcs11 token.toml\" (default: the key is a file)")
 	custodyFlags(cmd, &founding.Custody)
 	// Saves a fifth of a core at the peak, and the archive key's shares. Off, since any credential for a store then reads every order; turn it on
 	// only where the stores are trusted as the nodes are. See journal/design/sealed-archive.md.

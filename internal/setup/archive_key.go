@@ -53,7 +53,7 @@ func (c Custody) dealArchiveKey(consortium string, key logkey.ArchiveKey) ([]fil
 
 // signedArchiveKey returns the file that has the root key's word for a public half.
 func (c *Consortium) signedArchiveKey(genesis *ledger.Genesis, half ledger.Hash) (file, error) {
-	signed, err := ledger.SignArchiveKey(genesis.ID(), half, c.authority.PrivateKey), error(nil)
+	signed, err := ledger.SignArchiveKey(genesis.ID(), half, c.authority.Signer())
 	return jsonFile(logkey.PublicFile, signed), err
 }
 

@@ -10,6 +10,7 @@ import (
 // A Founding says how a new consortium keeps its keys.
 type Founding struct {
 	Custody
+	Signer string // the command of an [enrol.ExternalSigner] that has the root keys; empty draws a key, for a file
 	// WholeRecoveryKey leaves the recovery key in RecoveryKeyFile. That suits only a trial, whose every key is on one machine.
 	WholeRecoveryKey bool
 	// Sealed also makes an archive key, which is kept as the recovery key is. The log's archive is then sealed from its first object.
@@ -26,7 +27,11 @@ func (f Founding) Found(dir, name string) (*Consortium, error) {
 	if name == "" {
 		return nil, inputf("a consortium needs a name")
 	}
-	authority, err := enrol.NewAuthority(name, enrol.NewKey())
+	root, err := makeRoot(f.Signer)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := root.NewAuthority(name)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +40,7 @@ func (f Founding) Found(dir, name string) (*Consortium, error) {
 		jsonFile(recoveryPublicFile, ledger.KeyOf(recoveryKey)),
 		{rootFile, enrol.EncodeCertificate(authority.Root), public},
 		{scopedFile, []byte(scopedText), public},
-		{rootKeyFile, enrol.EncodeKey(authority.PrivateKey), secret},
+		root.file,
 	}
 	var dealt []file
 	if f.WholeRecoveryKey {
@@ -64,7 +69,7 @@ func writeNewConsortium(dir string, dealt, files []file) error {
 		return err
 	}
 	defer lock.Close()
-	for _, name := range []string{rootKeyFile, RecoveryKeyFile, ArchiveKeyFile, recoveryPublicFile, rootFile, SharesDir} { // any private key may be kept elsewhere
+	for _, name := range []string{rootKeyFile, SignerFile, RecoveryKeyFile, ArchiveKeyFile, recoveryPublicFile, rootFile, SharesDir} { // any private key may be kept elsewhere
 		if err := refuseToOverwrite(filepath.Join(dir, name)); err != nil {
 			return err
 		}

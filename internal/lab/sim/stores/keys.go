@@ -115,8 +115,9 @@ func (w *World) scheduleKeyFaults() {
 
 func (w *World) sealByCommand() {
 	l := w.log
-	command := ledger.SealingTo(ledger.SignArchiveKey(l.founded.ID, archiveKey, l.founded.Root))
-	if !l.live() || l.membership.Protocol < ledger.Protocol9 || !l.command(command, "x", "y") {
+	signed, err := ledger.SignArchiveKey(l.founded.ID, archiveKey, l.founded.Root)
+	l.must(err)
+	if !l.live() || l.membership.Protocol < ledger.Protocol9 || !l.command(ledger.SealingTo(signed), "x", "y") {
 		w.after(time.Second, w.sealByCommand)
 	}
 }
