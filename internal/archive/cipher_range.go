@@ -71,7 +71,8 @@ func (a *Archive) getRange(ctx context.Context, o rangedObject, p part) ([]byte,
 	case known:
 		chunks, chunksErr = a.getChunks(ctx, o.name, run, head.contentBytes)
 	case o.bytes == 0:
-		if head, headErr = a.getHead(ctx, o); head != nil {
+		head, headErr = a.getHead(ctx, o)
+		if head != nil {
 			chunks, chunksErr = a.getChunks(ctx, o.name, run, head.contentBytes)
 		}
 	default:

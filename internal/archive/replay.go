@@ -70,7 +70,8 @@ func (a *Archive) getEndOfBodies(ctx context.Context, p *Segment) ([]byte, error
 		return nil, err
 	}
 	size, err := a.sizeInClear(ctx, p.outlines.Bytes, bodies)
-	if size -= uint64(headBytes); err != nil || size == 0 || size > end {
+	size -= uint64(headBytes)
+	if err != nil || size == 0 || size > end {
 		return nil, cmp.Or(err, errShort)
 	}
 	return a.getRange(ctx, bodies, part{end - size, size})

@@ -130,7 +130,8 @@ func (k *keyring) save(task Task, c candidate) {
 		return
 	}
 	k.saving.task = k.start(task, func(d Done) {
-		if k.failure = d.Err; d.Err != nil {
+		k.failure = d.Err
+		if d.Err != nil {
 			k.saving.restUntil = k.now + retryAfter
 			return
 		}
