@@ -21,7 +21,7 @@ const (
 
 	// offerEvery is how often the leader repeats its candidate, and wantEvery how often a node asks one more peer for the keys that it lacks.
 	offerEvery = 250 * time.Millisecond
-	wantEvery   = 500 * time.Millisecond
+	wantEvery  = 500 * time.Millisecond
 	// candidateLasts is how long an acceptor takes no other candidate from the same leader. Each stays in its file for good.
 	candidateLasts = 5 * time.Second
 	// reclaimFor is how long a new era's key waits for those of the recovery to be recorded.

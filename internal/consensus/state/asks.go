@@ -35,7 +35,8 @@ func (r *Membership) askOf(order Order, operator *ledger.Enrolment) ask {
 	}
 	if order.Verb == ledger.VerbSeal {
 		a.store = hex.EncodeToString(order.ArchiveKey.Public[:])
-	} else if order.Verb == ledger.VerbRotate {
+	}
+	if order.Verb == ledger.VerbRotate {
 		a.number = uint64(order.LogKey)
 	}
 	if m := r.Named(order.Leaver); order.Verb == ledger.VerbWaive && m != nil {
