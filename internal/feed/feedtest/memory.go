@@ -48,7 +48,7 @@ func (m *Memory) Add(header *ledger.Header, owed map[string][]ledger.Position) *
 	for _, hospital := range slices.Sorted(maps.Keys(m.tallies)) {
 		tallies = append(tallies, feed.Tally{Hospital: hospital, FeedTally: m.tallies[hospital]})
 	}
-	tick := feed.NewTick(header, ledger.FeedRoot{}, tallies)
+	tick := feed.NewTick(header, ledger.FeedRoot{After: feed.EpochEnd(header.Height) - ledger.FeedEpoch}, tallies)
 	for _, key := range m.keys {
 		node := ledger.Key(key[ed25519.SeedSize:])
 		tick.Signatures = append(tick.Signatures, ledger.FeedSignature{Node: node, Signature: tick.Root.Sign(m.log, key)})
@@ -88,4 +88,17 @@ func (m *Memory) Owed(hospital string, after, through ledger.Height) ([]feed.Owe
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(m.owed[hospital]), func(o feed.Owed) bool { return o.Height <= after || o.Height > through }), nil
+}
+
+// Awake is that of [feed.Source].
+func (m *Memory) Awake() bool { return true }
+
+// Own is that of [feed.Source].
+func (m *Memory) Own(height ledger.Height) (ledger.FeedRoot, bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if tick := m.ticks[height]; tick != nil {
+		return tick.Root, true
+	}
+	return ledger.FeedRoot{}, false
 }
