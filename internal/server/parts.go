@@ -52,6 +52,7 @@ func assemble(config *Config) *server {
 		host: host, activity: activity, freshness: freshness, archive: config.Archive, unanswered: config.Unanswered,
 		caughtUp: config.CaughtUp, volume: config.Volume,
 	}
+	statuses.endorsements = &endorsementFetcher{host: host, last: new(endorsed)}
 	appends := &appendServer{host: host, activity: activity, quotas: quotas, commits: commits, rights: rights, freshness: freshness}
 	appends.packer = appends.newPacker(config)
 	appends.news = &newsDesk{host: host, quotas: quotas, heads: heads, statuses: statuses, editions: map[string]*edition{}}
