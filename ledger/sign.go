@@ -39,6 +39,7 @@ const (
 	kindSets         Kind = 25
 	kindFeedRoot     Kind = 26
 	kindArchiveKey   Kind = 27
+	kindPositions    Kind = 29
 
 	kindGenesis Kind = 32
 	kindGroup   Kind = 33

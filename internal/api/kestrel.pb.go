@@ -2845,7 +2845,11 @@ type LookupRequest struct {
 	// With selections and no origin: let the node send positions in place of all the entries. Set it to check another node's answer.
 	Positions bool `protobuf:"varint,17,opt,name=positions,proto3" json:"positions,omitempty"`
 	// Let the node send the interim HTTP status 102, four times a second, while the lookup waits for an archive that is answering.
-	SayWorking    bool `protobuf:"varint,18,opt,name=say_working,json=sayWorking,proto3" json:"say_working,omitempty"`
+	SayWorking bool `protobuf:"varint,18,opt,name=say_working,json=sayWorking,proto3" json:"say_working,omitempty"`
+	// With selections and no origin: send positions in place of all the entries, and sign them. Nodes ask each other for that.
+	SignedPositions bool `protobuf:"varint,19,opt,name=signed_positions,json=signedPositions,proto3" json:"signed_positions,omitempty"`
+	// With as_of and no origin: have a node of your own hospital fetch another hospital's signed positions too.
+	Witness       bool `protobuf:"varint,20,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3002,6 +3006,20 @@ func (x *LookupRequest) GetPositions() bool {
 func (x *LookupRequest) GetSayWorking() bool {
 	if x != nil {
 		return x.SayWorking
+	}
+	return false
+}
+
+func (x *LookupRequest) GetSignedPositions() bool {
+	if x != nil {
+		return x.SignedPositions
+	}
+	return false
+}
+
+func (x *LookupRequest) GetWitness() bool {
+	if x != nil {
+		return x.Witness
 	}
 	return false
 }
@@ -3235,7 +3253,12 @@ type LookupResponse struct {
 	// Unset if the key has never been linked.
 	Chart *Chart `protobuf:"bytes,10,opt,name=chart,proto3" json:"chart,omitempty"`
 	// In order, of all the entries, if the request allowed that. The page then has no entry, selection or brief.
-	Positions     []uint64 `protobuf:"varint,11,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	Positions []uint64 `protobuf:"varint,11,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	// With signed_positions: the node's key, and its signature on the positions. See the formats.
+	Signer    []byte `protobuf:"bytes,12,opt,name=signer,proto3" json:"signer,omitempty"`
+	Signature []byte `protobuf:"bytes,13,opt,name=signature,proto3" json:"signature,omitempty"`
+	// With witness: the other hospital's answer to the same request, unless that was late. Believe only what its signature covers.
+	Witness       *LookupResponse `protobuf:"bytes,14,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3343,6 +3366,27 @@ func (x *LookupResponse) GetChart() *Chart {
 func (x *LookupResponse) GetPositions() []uint64 {
 	if x != nil {
 		return x.Positions
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetSigner() []byte {
+	if x != nil {
+		return x.Signer
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetWitness() *LookupResponse {
+	if x != nil {
+		return x.Witness
 	}
 	return nil
 }
@@ -7197,7 +7241,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12\x16\n" +
 	"\x06system\x18\a \x01(\tR\x06system\x12'\n" +
 	"\x0funchanged_since\x18\b \x01(\tR\x0eunchangedSince\x12\x17\n" +
-	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\x84\x04\n" +
+	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\xc9\x04\n" +
 	"\rLookupRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x12\n" +
@@ -7221,7 +7265,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bchart_at\x18\x10 \x01(\x04R\achartAt\x12\x1c\n" +
 	"\tpositions\x18\x11 \x01(\bR\tpositions\x12\x1f\n" +
 	"\vsay_working\x18\x12 \x01(\bR\n" +
-	"sayWorking\"b\n" +
+	"sayWorking\x12)\n" +
+	"\x10signed_positions\x18\x13 \x01(\bR\x0fsignedPositions\x12\x18\n" +
+	"\awitness\x18\x14 \x01(\bR\awitness\"b\n" +
 	"\x05Chart\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12+\n" +
 	"\x05links\x18\x02 \x03(\v2\x15.kestrel.v1.ChartLinkR\x05links\x12\x18\n" +
@@ -7235,7 +7281,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\fR\x03key\"\x83\x03\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\"\xef\x03\n" +
 	"\x0eLookupResponse\x12+\n" +
 	"\aentries\x18\x01 \x03(\v2\x11.kestrel.v1.EntryR\aentries\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\tR\x04asOf\x12#\n" +
@@ -7251,7 +7297,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"last_block\x18\t \x01(\tR\tlastBlock\x12'\n" +
 	"\x05chart\x18\n" +
 	" \x01(\v2\x11.kestrel.v1.ChartR\x05chart\x12\x1c\n" +
-	"\tpositions\x18\v \x03(\x04R\tpositions\"\xa6\x01\n" +
+	"\tpositions\x18\v \x03(\x04R\tpositions\x12\x16\n" +
+	"\x06signer\x18\f \x01(\fR\x06signer\x12\x1c\n" +
+	"\tsignature\x18\r \x01(\fR\tsignature\x124\n" +
+	"\awitness\x18\x0e \x01(\v2\x1a.kestrel.v1.LookupResponseR\awitness\"\xa6\x01\n" +
 	"\x10CopyIndexRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\bR\adigests\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +
@@ -7746,85 +7795,86 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	28, // 29: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
 	38, // 30: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
 	36, // 31: kestrel.v1.LookupResponse.chart:type_name -> kestrel.v1.Chart
-	28, // 32: kestrel.v1.CopyChartsResponse.selections:type_name -> kestrel.v1.Selection
-	2,  // 33: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	57, // 34: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
-	61, // 35: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	62, // 36: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	66, // 37: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 38: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	66, // 39: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	73, // 40: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	74, // 41: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	70, // 42: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	69, // 43: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
-	71, // 44: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	72, // 45: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	75, // 46: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 47: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	86, // 48: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
-	86, // 49: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
-	87, // 50: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
-	90, // 51: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 52: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 53: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 54: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 55: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 56: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 57: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 58: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	35, // 59: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	30, // 60: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	40, // 61: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	42, // 62: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
-	44, // 63: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
-	46, // 64: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	48, // 65: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	55, // 66: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
-	51, // 67: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	53, // 68: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	58, // 69: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	60, // 70: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	64, // 71: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	67, // 72: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	76, // 73: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	78, // 74: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	80, // 75: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	88, // 76: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	84, // 77: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	82, // 78: kestrel.v1.Admin.AcceptSets:input_type -> kestrel.v1.AcceptSetsRequest
-	8,  // 79: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 80: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 81: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 82: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 83: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 84: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 85: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	39, // 86: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 87: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	41, // 88: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	43, // 89: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
-	45, // 90: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	47, // 91: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	49, // 92: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	56, // 93: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	52, // 94: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	54, // 95: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	59, // 96: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	63, // 97: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	65, // 98: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	68, // 99: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	77, // 100: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	79, // 101: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	81, // 102: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	89, // 103: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	85, // 104: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	83, // 105: kestrel.v1.Admin.AcceptSets:output_type -> kestrel.v1.AcceptSetsResponse
-	79, // [79:106] is the sub-list for method output_type
-	52, // [52:79] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	39, // 32: kestrel.v1.LookupResponse.witness:type_name -> kestrel.v1.LookupResponse
+	28, // 33: kestrel.v1.CopyChartsResponse.selections:type_name -> kestrel.v1.Selection
+	2,  // 34: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	57, // 35: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
+	61, // 36: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	62, // 37: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	66, // 38: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 39: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	66, // 40: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	73, // 41: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	74, // 42: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	70, // 43: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	69, // 44: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
+	71, // 45: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	72, // 46: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	75, // 47: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 48: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	86, // 49: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	86, // 50: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	87, // 51: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	90, // 52: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 53: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 54: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 55: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 56: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 57: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 58: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 59: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	35, // 60: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	30, // 61: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	40, // 62: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	42, // 63: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
+	44, // 64: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
+	46, // 65: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	48, // 66: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	55, // 67: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	51, // 68: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	53, // 69: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	58, // 70: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	60, // 71: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	64, // 72: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	67, // 73: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	76, // 74: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	78, // 75: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	80, // 76: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	88, // 77: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	84, // 78: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	82, // 79: kestrel.v1.Admin.AcceptSets:input_type -> kestrel.v1.AcceptSetsRequest
+	8,  // 80: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 81: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 82: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 83: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 84: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 85: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 86: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	39, // 87: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 88: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	41, // 89: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	43, // 90: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
+	45, // 91: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	47, // 92: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	49, // 93: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	56, // 94: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	52, // 95: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	54, // 96: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	59, // 97: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	63, // 98: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	65, // 99: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	68, // 100: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	77, // 101: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	79, // 102: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	81, // 103: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	89, // 104: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	85, // 105: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	83, // 106: kestrel.v1.Admin.AcceptSets:output_type -> kestrel.v1.AcceptSetsResponse
+	80, // [80:107] is the sub-list for method output_type
+	53, // [53:80] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
