@@ -48,15 +48,16 @@ const (
 
 // A node is a member at one address.
 type node struct {
-	info      ledger.NodeInfo // verified; zero if only the address is known
-	address   string
-	order     uint64                     // breaks ties, differently in each client, to spread the load
-	link      func() link                // for all but appends, which must not queue behind reads
-	view      atomic.Pointer[api.Member] // what the client believes of it, or nil
-	heard     atomic.Bool                // it has answered for itself, and has not failed to since
-	member    atomic.Bool                // a charter or other nodes show that it is one (word.go)
-	disowned  atomic.Bool                // it is not shown to be one, and an acceptor has said that it is none
-	overtaken atomic.Bool                // a node that was asked later answered first, and it has not answered since
+	info        ledger.NodeInfo // verified; zero if only the address is known
+	address     string
+	order       uint64                     // breaks ties, differently in each client, to spread the load
+	link        func() link                // for all but appends, which must not queue behind reads
+	view        atomic.Pointer[api.Member] // what the client believes of it, or nil
+	heard       atomic.Bool                // it has answered for itself, and has not failed to since
+	member      atomic.Bool                // a charter or other nodes show that it is one (word.go)
+	disowned    atomic.Bool                // it is not shown to be one, and an acceptor has said that it is none
+	overtaken   atomic.Bool                // a node that was asked later answered first, and it has not answered since
+	witnessless atomic.Bool                // its last page of a lookup came without the second hospital's positions
 
 	// Guarded by the directory's lock.
 	hearsay

@@ -4,9 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/ledger"
 )
 
@@ -20,24 +25,58 @@ func (pages lookupPages) panel() (p panel) {
 	return p
 }
 
+// lookupsWait reports whether a node has refused a lookup for its load alone. That is no failure of the node, and no reason to ask another.
+func lookupsWait(err error) bool {
+	r, refused := errors.AsType[refusal](err)
+	return refused && errors.Is(r, ErrBusy) && strings.HasSuffix(r.message, api.LookupsWait)
+}
+
+// patientPage is believedPage, and asks again while a node says that lookups must wait.
+func (c *reading) patientPage(ctx context.Context, asked pageRequest, asOf ledger.Mark, options LookupOptions, dog *watchdog) (*History, error) {
+	backoff := pace.NewBackoff(firstBusyWait, busyPatience)
+	for began := time.Now(); ; {
+		page, err := c.believedPage(ctx, asked, asOf, options, dog)
+		if !lookupsWait(err) {
+			return page, err
+		}
+		wait := backoff.Next()
+		if time.Since(began)+wait > busyPatience || !await.Sleep(ctx, wait/2+rand.N(wait/2)) { //nolint:gosec // no secret
+			return nil, err
+		}
+	}
+}
+
 // believedPage returns the start of a key's history, on the word of a [panel].
 func (c *reading) believedPage(ctx context.Context, asked pageRequest, asOf ledger.Mark, options LookupOptions, dog *watchdog) (*History, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	began := time.Now()
-	askFor := func(ctx context.Context, n *node, positions bool) (*History, error) {
+	askFor := func(ctx context.Context, n *node, positions, witness bool) (*History, error) {
 		partial := options.Partial && (c.named(n) || time.Since(began) > partialAfter)
-		terms := lookupTerms{0, partial, options.User, options.Purpose, options.OwedOnly, options.ChartAt, positions}
+		terms := lookupTerms{0, partial, options.User, options.Purpose, options.OwedOnly, options.ChartAt, positions, witness}
 		if options.OwnWord && c.trusts(n) {
 			terms.briefs = options.Briefs
 		}
 		return c.verifier.lookupPage(ctx, n, asked, asOf, terms)
 	}
-	ask := func(ctx context.Context, n *node) (*History, error) { return askFor(ctx, n, false) }
-	check := func(ctx context.Context, n *node) (*History, error) { return askFor(ctx, n, asked.origin == "") }
+	ask := func(ctx context.Context, n *node) (*History, error) { return askFor(ctx, n, false, false) }
+	check := func(ctx context.Context, n *node) (*History, error) { return askFor(ctx, n, asked.origin == "", false) }
 	mayAnswer := func(n *node) bool { return (c.named(n) || c.hasOwnWord(n)) && c.servesReads(n) }
-	early := c.askBeside(ctx, mayAnswer, options, check)
-	first := pickAfter(ctx, c.nodes, lookupHedge, mayAnswer, ask)
+	brings := func(n *node) bool {
+		return asked.origin == "" && c.mayAskBeside(options) && c.trusts(n) && !c.suffices(panel{n}, options.OwnWord)
+	}
+	early := c.askBeside(ctx, mayAnswer, brings, options, check)
+	first := pickAfter(ctx, c.nodes, lookupHedge, mayAnswer, func(ctx context.Context, n *node) (*History, error) {
+		witness := brings(n)
+		page, err := askFor(ctx, n, false, witness)
+		if err == nil && witness {
+			n.witnessless.Store(page.witness == nil)
+		}
+		return page, err
+	})
+	if second := c.witnessOf(first); second != nil {
+		early = second
+	}
 	if first.err != nil && c.ownNodeInDoubt() {
 		return nil, noting(first.err, errNoStanding)
 	} else if first.err != nil || c.suffices(panel{first.node}, options.OwnWord) {
@@ -68,14 +107,40 @@ func (c *reading) believedPage(ctx context.Context, asked pageRequest, asOf ledg
 // A pageAsker asks one node for the page.
 type pageAsker = func(context.Context, *node) (*History, error)
 
-// askBeside begins to ask a second hospital, if the node that will be asked first does not suffice. Otherwise it returns nil.
-// A lookup that may be refused for its scope is not begun, since the second node would record it as answered.
-func (c *reading) askBeside(ctx context.Context, mayAnswer filter, options LookupOptions, check pageAsker) <-chan answer[*History] {
-	if c.Scoped() && (options.User == "" || options.OwedOnly) {
+// A witnessPage is the positions that a node has signed. Nothing is known yet of whose key that is.
+type witnessPage struct {
+	signer ledger.Key
+	page   *History
+}
+
+// witnessOf returns the page that came with the first node's, as if its signer had been asked. It returns nil unless the signer could have been.
+func (c *reading) witnessOf(first answer[*History]) <-chan answer[*History] {
+	if first.err != nil || first.value.witness == nil {
+		return nil
+	}
+	w, strengthens := first.value.witness, c.strengthens(panel{first.node})
+	signers := c.nodes.bestOfAll(func(n *node) bool { return n.info.Enrolment.Key == w.signer && strengthens(n) })
+	if len(signers) == 0 {
+		return nil
+	}
+	w.page.Sources = []string{signers[0].name()}
+	ready := make(chan answer[*History], 1)
+	ready <- answer[*History]{node: signers[0], value: w.page}
+	return ready
+}
+
+// mayAskBeside is false of a lookup that may be refused for its scope, since the second node would record it as answered.
+func (c *reading) mayAskBeside(options LookupOptions) bool {
+	return !c.Scoped() || options.User != "" && !options.OwedOnly
+}
+
+// askBeside begins to ask a second hospital, unless the node that will be asked first suffices or brings a witness. It then returns nil.
+func (c *reading) askBeside(ctx context.Context, mayAnswer, brings filter, options LookupOptions, check pageAsker) <-chan answer[*History] {
+	if !c.mayAskBeside(options) {
 		return nil
 	}
 	likely := c.nodes.best(func(n *node) bool { return !n.inBackoff() && mayAnswer(n) })
-	if len(likely) == 0 || c.suffices(likely[:1], options.OwnWord) {
+	if len(likely) == 0 || c.suffices(likely[:1], options.OwnWord) || brings(likely[0]) && !likely[0].witnessless.Load() {
 		return nil
 	}
 	early := make(chan answer[*History], 1)

@@ -32,6 +32,9 @@ func (n *fakeNode) Lookup(_ context.Context, request *api.LookupRequest) (*api.L
 	if n.onLookup != nil {
 		n.onLookup(response)
 	}
+	if request.GetWitness() && n.onWitness != nil {
+		return response, n.onWitness(request, response)
+	}
 	if request.GetPositions() && n.onPositions != nil {
 		for _, selection := range response.GetSelections() {
 			receipts, _ := api.OpenSelection(selection)

@@ -87,7 +87,8 @@ func (h *History) readPage(ctx context.Context, from ledger.Height, maxBytes int
 func (h *History) fillPage(ctx context.Context, span *ledger.Span, maxBytes int, needed archive.Choice) (_ *ledger.Span, err error) {
 	from := span.Blocks[0].Height
 	// It takes seconds to learn that no peer has a body, so peers come second for what they are likely to have dropped.
-	archiveFirst := h.archive != nil && uint64(from) < h.peersLackBelow.Load() && h.lacksBody(span, needed)
+	// A reader of one block is a lookup or a receipt, which cannot spend that time.
+	archiveFirst := h.archive != nil && (uint64(from) < h.peersLackBelow.Load() || maxBytes <= 1 && from < h.keepFrom()) && h.lacksBody(span, needed)
 	if archiveFirst {
 		return archiveOrPeers(ctx, h,
 			func(ctx context.Context) (*ledger.Span, error) { return h.readArchive(ctx, from, maxBytes, needed) },

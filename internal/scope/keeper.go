@@ -203,16 +203,16 @@ func (k *Keeper) Grants(ctx context.Context, hospital string, receipts []ledger.
 	return err
 }
 
-// MayBeOwn returns a test of whether the entry at a position, which has a given key, may be this node's own hospital's. It never waits.
+// MayHaveMet returns a test of whether a hospital may have written on a key, at or before a position. It never waits. A scoped node knows only of its own hospital.
 //
 // Every entry with a key is in a visit of its hospital. So the test is false only if checked sets cover the position, and no visit of the hospital had begun by then.
-func (k *Keeper) MayBeOwn(key pack.KeyHash) func(ledger.Position) bool {
+func (k *Keeper) MayHaveMet(hospital string, key pack.KeyHash) func(ledger.Position) bool {
 	v := k.patients.view.Load()
 	var covered []extent
 	var visits []visit
 	for _, r := range v.runs {
 		e := r.extent() // first, since the last run grows
-		more, err := r.visits(k.patients.config.Self.Hospital, key)
+		more, err := r.visits(hospital, key)
 		if err != nil || v.era != k.patients.era() {
 			break
 		}

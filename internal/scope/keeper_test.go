@@ -234,7 +234,7 @@ func TestAKeeperKeepsJustWhatItsHospitalIsOwedThoughTheBlocksGo(t *testing.T) {
 	if k.Grants(t.Context(), "north", ann) != nil || k.Grants(t.Context(), "west", ann) == nil {
 		t.Error("south's later entry on ann must be granted to north alone")
 	}
-	if mayBe := k.MayBeOwn(pack.HashKey("ann")); mayBe(0) || !mayBe(2) || !mayBe(1000) {
+	if mayBe := k.MayHaveMet("north", pack.HashKey("ann")); mayBe(0) || !mayBe(2) || !mayBe(1000) {
 		t.Error("only ann's entry from before north's first is sure to be another hospital's")
 	}
 	k.stop()

@@ -60,6 +60,15 @@ func (s *freshness) turnToNearest() {
 	}
 }
 
+// distances returns the place of each acceptor among the nearest. One that has not answered comes after all that have.
+func (s *freshness) distances() func(ledger.Key) int {
+	var nearest []ledger.Key
+	if s.hurries() {
+		nearest = s.hurrier.Nearest()
+	}
+	return func(key ledger.Key) int { return slices.Index(append(slices.Clip(nearest), key), key) }
+}
+
 // passHead passes on a call for the head, and notes how far the client may now read.
 func (s *freshness) passHead(ctx context.Context, req *api.HeadRequest) (*api.HeadResponse, error) {
 	if req.Confirm == api.Confirm_CONFIRM_UNSPECIFIED { // no one waits for a confirmation

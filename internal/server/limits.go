@@ -32,6 +32,8 @@ const (
 	owedAnswers      // to the entries of streams, until they have been written
 	refusals         // that are being written
 	heldPages        // read from the log, and not yet taken by their client
+	lookupCalls      // in progress
+	farLookupCalls   // of those, the ones that read the archive or wait to
 	receipts         // that are being made from a block on disk, or with a whole lineage
 	duplicateLookups // that are reading the log
 	exports          // Evidence calls that read the disk, or are about to
@@ -61,6 +63,10 @@ var hospitalLimits = [resources]int64{
 	owedAnswers: 2 * maxStreamFields, // so that a key has room for any one message
 	refusals:    1 << 11,
 	ownReads:    16,
+
+	// A key is told that lookups must wait before it is told that it has too many reads, which would send its clients to other nodes.
+	lookupCalls:    768,
+	farLookupCalls: 256,
 
 	// Each of these can hold some megabytes for as long as its client stalls.
 	duplicateLookups: 16,

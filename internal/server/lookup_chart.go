@@ -28,7 +28,9 @@ type chartLookup struct {
 	keyAt map[ledger.Position]pack.KeyHash // of each hit
 	era   uint64                           // of the log that the hits are in
 
-	keptBytes int // of the answer, that came from the node's charts
+	keptBytes int           // of the answer, that came from the node's charts
+	hasPlace  bool          // among the lookups that read blocks which have left this disk
+	lacked    ledger.Height // the block at which reading failed
 }
 
 // chartOf waits until this node has every link before a mark of its era.

@@ -7,13 +7,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/kestrel/internal/api"
 )
 
 const (
 	// At most so many lookups at once read blocks that have left this disk.
 	// All nodes share the stores, so each halves its places when a lookup's reads take farReadTime, and adds one when they take half of that.
 	// Otherwise the reads would outlast their callers, and all that the stores gave would be thrown away.
-	maxFarLookups = 8
+	maxFarLookups = 32
 	farReadTime   = time.Second
 	// Others wait in order. A lookup is refused at once while the first in line has waited for farQueueTime, and once it has waited for twice that.
 	// So each that is let in can still end within the Go client's limit on one attempt.
@@ -24,7 +26,10 @@ const (
 	workingWithin = time.Second
 )
 
-var errFarLookups = fmt.Errorf("%w: more lookups need the archive than this node can read it for: try again shortly", errBusy)
+var (
+	errLookupsWait = fmt.Errorf("%w: %s", errBusy, api.LookupsWait)
+	errFarLookups  = fmt.Errorf("%w: the archive is slow, and %s", errBusy, api.LookupsWait)
+)
 
 // farLookups admits the lookups that need blocks which have left this disk. No other lookup waits for it. The zero value is ready.
 type farLookups struct {

@@ -18,8 +18,8 @@ type Charts interface {
 	Receipts(era uint64, height ledger.Height, positions []ledger.Position) []ledger.Receipt
 	// Grants requires that a scoped hospital may be given those entries now.
 	Grants(ctx context.Context, hospital string, receipts []ledger.Receipt) error
-	// MayBeOwn returns a test of whether a key's entry at a position may be this node's own hospital's.
-	MayBeOwn(key pack.KeyHash) func(ledger.Position) bool
+	// MayHaveMet returns a test of whether a hospital may have written on a key, at or before a position.
+	MayHaveMet(hospital string, key pack.KeyHash) func(ledger.Position) bool
 	CopyCharts(context.Context, *api.CopyChartsRequest) (*api.CopyChartsResponse, error)
 }
 
@@ -78,7 +78,7 @@ func (s *lookupServer) withoutOthers(ctx context.Context, l *chartLookup, hits [
 	}
 	mayBeOwn := map[pack.KeyHash]func(ledger.Position) bool{}
 	for _, key := range l.chart.Keys {
-		mayBeOwn[key] = s.charts.MayBeOwn(key)
+		mayBeOwn[key] = s.charts.MayHaveMet(l.Origin, key)
 	}
 	return slices.DeleteFunc(hits, func(h index.Hit) bool { return !mayBeOwn[l.keyAt[h.Position]](h.Position) })
 }

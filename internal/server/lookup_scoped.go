@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/index"
 	"example.com/kestrel/internal/pack"
 	patients "example.com/kestrel/internal/scope"
 	"example.com/kestrel/ledger"
@@ -82,6 +83,12 @@ func (s *lookupServer) chargeStranger(ctx context.Context, req *api.LookupReques
 		s.outside.charge(callOf(ctx), pack.HashKey(req.Key))
 	}
 	return stranger
+}
+
+// namesAndLacks reports whether a scoped caller has named a user, and the visits alone show that its hospital is not owed an entry.
+func (s *lookupServer) namesAndLacks(ctx context.Context, l *chartLookup, hit index.Hit) bool {
+	return s.charts != nil && judgesOthers(ctx, l.LookupRequest) && l.User != "" && !l.OwedOnly && len(l.chart.Pairs) == 0 &&
+		!s.charts.MayHaveMet(caller(ctx).Hospital, l.chart.Keys[0])(hit.Position)
 }
 
 // grantChart is grantLookup for each key of a chart by itself, so that each key's record says whether that key was out of scope.
