@@ -12,7 +12,7 @@ import (
 
 // inheriting reports whether a leaver may have something, other than blocks, that this node has yet to take over.
 // The loop calls it whenever it tells the core what the node holds, so it must not block.
-func (n *node) inheriting() bool { return n.uninherited() > 0 }
+func (n *node) inheriting() bool { return n.uninherited() > 0 || n.inheritsFeeds() }
 
 // withInheritance keeps an acceptor from being called whole while it lacks records or sets, and from discarding what its sets need.
 func (n *node) withInheritance(h paxos.Holding) paxos.Holding {
