@@ -51,7 +51,7 @@ func (q *farLookups) noteRead() { q.readAt.Store(new(time.Now())) }
 // enter waits for a place. If the caller has allowed it, it is told until leave that the node is working.
 func (q *farLookups) enter(ctx context.Context, mayTell bool) (leave func(), _ error) {
 	quiet := func() {}
-	if c := callOf(ctx); mayTell && !c.passedOn() {
+	if c := callOf(ctx); mayTell {
 		quiet = q.tell(c.sayWorking)
 	}
 	if err := q.await(ctx); err != nil {

@@ -3,11 +3,14 @@ package server
 import (
 	"context"
 	"errors"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/kestrel/internal/pack"
 )
 
 func TestFarLookupsKeepTheirRateUnderTwiceTheLoad(t *testing.T) {
@@ -95,6 +98,25 @@ func TestNodesThatShareASlowStoreWasteNoneOfIt(t *testing.T) {
 		lookups.Wait()
 		if inTime.Load() < canServe*9/10 {
 			t.Errorf("%d of a possible %d lookups were answered in time", inTime.Load(), canServe)
+		}
+	})
+}
+
+func TestAKeyMayLookUpAsManyStrangersAsItsHospitalMayGain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for gainsPerHour, want := range map[int]int{0: outsidePerSecond, 5000: outsidePerSecond, 36_000: 10} {
+			o, c, patient := outsideLookups{gainsPerHour: gainsPerHour}, new(call), 0
+			spend := func() (n int) {
+				for ; o.hasRoom(c, pack.HashKey(strconv.Itoa(patient))); n, patient = n+1, patient+1 {
+					o.charge(c, pack.HashKey(strconv.Itoa(patient)))
+				}
+				return n
+			}
+			burst := spend()
+			time.Sleep(time.Second)
+			if got := spend(); burst != outsideBurst || got != want {
+				t.Errorf("with %d gains an hour it looked up %d at once and %d a second, want %d", gainsPerHour, burst, got, want)
+			}
 		}
 	})
 }

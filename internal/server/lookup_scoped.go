@@ -27,7 +27,7 @@ const (
 
 var (
 	errNotHeld     = errors.New("this node does not hold all of the key's entries")
-	errManyOutside = fmt.Errorf("%w: a key may look up %d patients outside its hospital's scope at once, and then %d a second",
+	errManyOutside = fmt.Errorf("%w: a key may look up %d patients outside its hospital's scope at once, and then %d a second, or limits.patients_gained_per_hour if that is more",
 		errBusy, outsideBurst, outsidePerSecond)
 )
 
@@ -131,6 +131,9 @@ func (s *lookupServer) grantLookup(ctx context.Context, req *api.LookupRequest, 
 
 // outsideLookups limits the lookups that go outside a scope. The zero value is ready.
 type outsideLookups struct {
+	// A stranger is looked up before the order that makes the patient the hospital's. So the rate is at least that of such gains.
+	gainsPerHour int
+
 	mu sync.Mutex
 	// By the keys of the caller and the sender. Otherwise any node could use up a caller's share in its name.
 	accounts map[[2]ledger.Key]*outsideAccount
@@ -167,7 +170,7 @@ func (o *outsideLookups) account(c *call) *outsideAccount {
 	keys := [2]ledger.Key{c.caller.Key, c.sender.Key}
 	a := o.accounts[keys]
 	if a == nil {
-		a = &outsideAccount{limiter: rate.NewLimiter(outsidePerSecond, outsideBurst)}
+		a = &outsideAccount{limiter: rate.NewLimiter(rate.Limit(max(outsidePerSecond, float64(o.gainsPerHour)/time.Hour.Seconds())), outsideBurst)}
 		o.accounts[keys] = a
 	}
 	if time.Since(a.since) > outsideFreeFor {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/follow"
+	"example.com/kestrel/ledger"
 )
 
 // A client believes that no entry is left out only on two hospitals' word. Its own node fetches the second hospital's signed positions
@@ -16,12 +18,16 @@ import (
 // witnessTimeout is under the silence for which a client asks another node. An answer goes without its witness after that.
 const witnessTimeout = 700 * time.Millisecond
 
+// An acceptor that has had its seat for less than newcomerFor may have yet to build its index.
+const newcomerFor = time.Hour
+
 // witnesses keeps to one acceptor of another hospital, until that fails or is late. The zero value is ready.
 type witnesses struct {
 	mu      sync.Mutex
 	current *acceptor
 	beside  follow.Contact // the upstream when that was picked
 	left    int
+	seenAt  map[ledger.Key]time.Time // when each of the acceptors was first seen to be one
 }
 
 // A witness is one request for positions.
@@ -78,13 +84,14 @@ func forPositions(req *api.LookupRequest) *api.LookupRequest {
 	}
 }
 
-// pickWitness returns nil if no other hospital has a seat. The nearest comes first, but the upstream's hospital comes last,
-// so that the witness can also bear out a lookup that is passed on.
+// pickWitness returns nil if no other hospital has a seat. The nearest comes first, but the upstream's hospital comes later,
+// so that the witness can also bear out a lookup that is passed on. Newcomers come last.
 func (s *lookupServer) pickWitness() *acceptor {
 	w, u := &s.witnesses, s.upstream
 	all, first := u.acceptors(), u.pick().Contact
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.noteSeats(all)
 	if w.current != nil && w.beside == first && slices.Contains(all, w.current.Contact) && !u.barred(w.current.Key) {
 		return w.current
 	}
@@ -104,7 +111,9 @@ func (s *lookupServer) pickWitness() *acceptor {
 	others = slices.Concat(others[turn:], others[:turn])
 	upstream, distance := hospitals[first], s.freshness.distances()
 	rank := func(c follow.Contact) int {
-		if hospitals[c] == upstream {
+		if age := time.Since(w.seenAt[c.Key]); age < newcomerFor {
+			return len(all) + 2 + int((newcomerFor-age)/time.Second)
+		} else if hospitals[c] == upstream {
 			return len(all) + 1
 		}
 		return min(distance(c.Key), len(all))
@@ -112,6 +121,21 @@ func (s *lookupServer) pickWitness() *acceptor {
 	slices.SortStableFunc(others, func(a, b follow.Contact) int { return rank(a) - rank(b) })
 	w.current, w.beside = u.reach(others[w.left%len(others)]), first
 	return w.current
+}
+
+// noteSeats takes the acceptors that it first sees to be old ones.
+func (w *witnesses) noteSeats(all []follow.Contact) {
+	if len(all) == len(w.seenAt) && !slices.ContainsFunc(all, func(c follow.Contact) bool { return w.seenAt[c.Key].IsZero() }) {
+		return
+	}
+	now, seenAt := time.Now(), map[ledger.Key]time.Time{}
+	if len(w.seenAt) == 0 {
+		now = now.Add(-newcomerFor)
+	}
+	for _, c := range all {
+		seenAt[c.Key] = cmp.Or(w.seenAt[c.Key], now)
+	}
+	w.seenAt = seenAt
 }
 
 func (w *witnesses) leave(a *acceptor) {

@@ -21,7 +21,9 @@ func opinions[T any](ctx context.Context, others []*acceptor, hedge, timeout tim
 		defer tries.End()
 		for unasked := others; len(unasked) > 0 || tries.Open() > 0; {
 			var next <-chan time.Time
-			if len(unasked) > 0 {
+			if tries.Working() {
+				next = time.After(hedge)
+			} else if len(unasked) > 0 {
 				a := unasked[0]
 				unasked = unasked[1:]
 				next = time.After(tries.Delay(hedge))

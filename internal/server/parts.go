@@ -48,6 +48,7 @@ func assemble(config *Config) *server {
 	heads := &headServer{host: host, activity: activity, quotas: quotas, commits: commits, freshness: freshness, addAnchor: config.AddAnchor}
 	reads := &readServer{host: host, activity: activity, quotas: quotas, commits: commits, pacer: pacer, freshness: freshness}
 	lookups := &lookupServer{host: host, quotas: quotas, pacer: pacer, freshness: freshness, reads: reads}
+	lookups.outside.gainsPerHour = config.GainsPerHour
 	statuses := &statusServer{host: host, activity: activity, freshness: freshness, archive: config.Archive, unanswered: config.Unanswered, volume: config.Volume}
 	appends := &appendServer{host: host, activity: activity, quotas: quotas, commits: commits, rights: rights, freshness: freshness}
 	appends.packer = appends.newPacker(config)

@@ -1,0 +1,1 @@
+# Lookups at the peak
