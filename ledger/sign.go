@@ -39,6 +39,7 @@ const (
 	kindAccess       Kind = 24
 	kindSets         Kind = 25
 	kindFeedRoot     Kind = 26
+	kindEndorsement  Kind = 28
 	kindArchiveKey   Kind = 27
 	kindPositions    Kind = 29
 

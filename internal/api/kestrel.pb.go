@@ -1029,8 +1029,10 @@ type AppendStreamResponse struct {
 	// With members: the encoded ledger.Charters since the last that it named, oldest first, unless they are many.
 	Charters [][]byte `protobuf:"bytes,14,rep,name=charters,proto3" json:"charters,omitempty"`
 	// One of these answers `seen`.
-	Head          *HeadResponse `protobuf:"bytes,15,opt,name=head,proto3" json:"head,omitempty"`
-	HeadFailure   *Failure      `protobuf:"bytes,16,opt,name=head_failure,json=headFailure,proto3" json:"head_failure,omitempty"`
+	Head        *HeadResponse `protobuf:"bytes,15,opt,name=head,proto3" json:"head,omitempty"`
+	HeadFailure *Failure      `protobuf:"bytes,16,opt,name=head_failure,json=headFailure,proto3" json:"head_failure,omitempty"`
+	// With news, about every 5 seconds: encoded ledger.Endorsements that this node is still a member, by acceptors of two hospitals.
+	Endorsements  [][]byte `protobuf:"bytes,17,rep,name=endorsements,proto3" json:"endorsements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1124,6 +1126,13 @@ func (x *AppendStreamResponse) GetHead() *HeadResponse {
 func (x *AppendStreamResponse) GetHeadFailure() *Failure {
 	if x != nil {
 		return x.HeadFailure
+	}
+	return nil
+}
+
+func (x *AppendStreamResponse) GetEndorsements() [][]byte {
+	if x != nil {
+		return x.Endorsements
 	}
 	return nil
 }
@@ -3950,10 +3959,8 @@ type CopyPatientsResponse struct {
 	NotYet bool `protobuf:"varint,4,opt,name=not_yet,json=notYet,proto3" json:"not_yet,omitempty"`
 	// The answer to sign or countersignatures, each in the encoding of the package internal/scope.
 	Countersignatures [][]byte `protobuf:"bytes,5,rep,name=countersignatures,proto3" json:"countersignatures,omitempty"`
-	// With a page: the sets below this position may be a copy that an operator accepted unchecked.
-	UnprovedBefore uint64 `protobuf:"varint,6,opt,name=unproved_before,json=unprovedBefore,proto3" json:"unproved_before,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CopyPatientsResponse) Reset() {
@@ -4019,13 +4026,6 @@ func (x *CopyPatientsResponse) GetCountersignatures() [][]byte {
 		return x.Countersignatures
 	}
 	return nil
-}
-
-func (x *CopyPatientsResponse) GetUnprovedBefore() uint64 {
-	if x != nil {
-		return x.UnprovedBefore
-	}
-	return 0
 }
 
 type ReceiptRequest struct {
@@ -4955,7 +4955,9 @@ type MembersRequest struct {
 	// Set it in a client that only looks for nodes to use.
 	Brief bool `protobuf:"varint,1,opt,name=brief,proto3" json:"brief,omitempty"`
 	// With brief: the name of one more member to list.
-	Also          string `protobuf:"bytes,2,opt,name=also,proto3" json:"also,omitempty"`
+	Also string `protobuf:"bytes,2,opt,name=also,proto3" json:"also,omitempty"`
+	// For a node: ask for `endorsement` in place of the list.
+	Endorse       bool `protobuf:"varint,3,opt,name=endorse,proto3" json:"endorse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5004,6 +5006,13 @@ func (x *MembersRequest) GetAlso() string {
 	return ""
 }
 
+func (x *MembersRequest) GetEndorse() bool {
+	if x != nil {
+		return x.Endorse
+	}
+	return false
+}
+
 type MembersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of the node that answered.
@@ -5016,7 +5025,13 @@ type MembersResponse struct {
 	Leader  string    `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	Members []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
 	// The hash of its last certified charter, which names the acceptors with proof: see Lineage.
-	Charter       []byte `protobuf:"bytes,6,opt,name=charter,proto3" json:"charter,omitempty"`
+	Charter []byte `protobuf:"bytes,6,opt,name=charter,proto3" json:"charter,omitempty"`
+	// The node's clock, in Unix milliseconds. A client judges the age of endorsements by it.
+	Time uint64 `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
+	// An encoded ledger.Endorsement that the caller is a member. Empty if it is none, or this node has not heard from a leader lately.
+	Endorsement []byte `protobuf:"bytes,8,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
+	// For a caller of the node's own hospital: the latest of those in AppendStreamResponse.
+	Endorsements  [][]byte `protobuf:"bytes,9,rep,name=endorsements,proto3" json:"endorsements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5089,6 +5104,27 @@ func (x *MembersResponse) GetMembers() []*Member {
 func (x *MembersResponse) GetCharter() []byte {
 	if x != nil {
 		return x.Charter
+	}
+	return nil
+}
+
+func (x *MembersResponse) GetTime() uint64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *MembersResponse) GetEndorsement() []byte {
+	if x != nil {
+		return x.Endorsement
+	}
+	return nil
+}
+
+func (x *MembersResponse) GetEndorsements() [][]byte {
+	if x != nil {
+		return x.Endorsements
 	}
 	return nil
 }
@@ -5732,8 +5768,15 @@ type ArchiveStatus struct {
 	// The commands on the stores that await another hospital's.
 	Asks []*StoreAsk `protobuf:"bytes,9,rep,name=asks,proto3" json:"asks,omitempty"`
 	// The stores that this node's settings give an address, and the copies that it would have a log begin with.
-	OwnStores     []string `protobuf:"bytes,10,rep,name=own_stores,json=ownStores,proto3" json:"own_stores,omitempty"`
-	OwnCopies     uint32   `protobuf:"varint,11,opt,name=own_copies,json=ownCopies,proto3" json:"own_copies,omitempty"`
+	OwnStores []string `protobuf:"bytes,10,rep,name=own_stores,json=ownStores,proto3" json:"own_stores,omitempty"`
+	OwnCopies uint32   `protobuf:"varint,11,opt,name=own_copies,json=ownCopies,proto3" json:"own_copies,omitempty"`
+	// The public half of the key to which log keys are wrapped. Empty while the archive is in the clear.
+	ArchiveKey []byte `protobuf:"bytes,12,opt,name=archive_key,json=archiveKey,proto3" json:"archive_key,omitempty"`
+	// How many log keys the log has recorded, and when it recorded the present one, in milliseconds since 1970, or 0.
+	LogKeys      uint32 `protobuf:"varint,13,opt,name=log_keys,json=logKeys,proto3" json:"log_keys,omitempty"`
+	LogKeyTimeMs uint64 `protobuf:"varint,14,opt,name=log_key_time_ms,json=logKeyTimeMs,proto3" json:"log_key_time_ms,omitempty"`
+	// A command or a revocation has called for a new log key, which the log has yet to record.
+	LogKeyDue     bool `protobuf:"varint,15,opt,name=log_key_due,json=logKeyDue,proto3" json:"log_key_due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5843,6 +5886,34 @@ func (x *ArchiveStatus) GetOwnCopies() uint32 {
 		return x.OwnCopies
 	}
 	return 0
+}
+
+func (x *ArchiveStatus) GetArchiveKey() []byte {
+	if x != nil {
+		return x.ArchiveKey
+	}
+	return nil
+}
+
+func (x *ArchiveStatus) GetLogKeys() uint32 {
+	if x != nil {
+		return x.LogKeys
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetLogKeyTimeMs() uint64 {
+	if x != nil {
+		return x.LogKeyTimeMs
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetLogKeyDue() bool {
+	if x != nil {
+		return x.LogKeyDue
+	}
+	return false
 }
 
 // A StoreStatus says how far one store of the archive has got. Each store is a whole archive.
@@ -6544,87 +6615,6 @@ func (x *ShutOutResponse) GetAnyHospital() bool {
 	return false
 }
 
-type AcceptSetsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The name of the node that has the sets.
-	Holder        string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AcceptSetsRequest) Reset() {
-	*x = AcceptSetsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AcceptSetsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AcceptSetsRequest) ProtoMessage() {}
-
-func (x *AcceptSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AcceptSetsRequest.ProtoReflect.Descriptor instead.
-func (*AcceptSetsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
-}
-
-func (x *AcceptSetsRequest) GetHolder() string {
-	if x != nil {
-		return x.Holder
-	}
-	return ""
-}
-
-type AcceptSetsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AcceptSetsResponse) Reset() {
-	*x = AcceptSetsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AcceptSetsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AcceptSetsResponse) ProtoMessage() {}
-
-func (x *AcceptSetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AcceptSetsResponse.ProtoReflect.Descriptor instead.
-func (*AcceptSetsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
-}
-
 type LinkersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -6633,7 +6623,7 @@ type LinkersRequest struct {
 
 func (x *LinkersRequest) Reset() {
 	*x = LinkersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6645,7 +6635,7 @@ func (x *LinkersRequest) String() string {
 func (*LinkersRequest) ProtoMessage() {}
 
 func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6658,7 +6648,7 @@ func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersRequest.ProtoReflect.Descriptor instead.
 func (*LinkersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
 }
 
 type LinkersResponse struct {
@@ -6677,7 +6667,7 @@ type LinkersResponse struct {
 
 func (x *LinkersResponse) Reset() {
 	*x = LinkersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6689,7 +6679,7 @@ func (x *LinkersResponse) String() string {
 func (*LinkersResponse) ProtoMessage() {}
 
 func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6702,7 +6692,7 @@ func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersResponse.ProtoReflect.Descriptor instead.
 func (*LinkersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *LinkersResponse) GetAllowed() []*Linker {
@@ -6747,7 +6737,7 @@ type Linker struct {
 
 func (x *Linker) Reset() {
 	*x = Linker{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6759,7 +6749,7 @@ func (x *Linker) String() string {
 func (*Linker) ProtoMessage() {}
 
 func (x *Linker) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6772,7 +6762,7 @@ func (x *Linker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Linker.ProtoReflect.Descriptor instead.
 func (*Linker) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Linker) GetName() string {
@@ -6808,7 +6798,7 @@ type PlainLookup struct {
 
 func (x *PlainLookup) Reset() {
 	*x = PlainLookup{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6820,7 +6810,7 @@ func (x *PlainLookup) String() string {
 func (*PlainLookup) ProtoMessage() {}
 
 func (x *PlainLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6833,7 +6823,7 @@ func (x *PlainLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlainLookup.ProtoReflect.Descriptor instead.
 func (*PlainLookup) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *PlainLookup) GetName() string {
@@ -6861,7 +6851,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6873,7 +6863,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6886,7 +6876,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -6914,7 +6904,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6926,7 +6916,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6939,7 +6929,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{84}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -6988,7 +6978,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7000,7 +6990,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7013,7 +7003,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{85}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -7104,7 +7094,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x14\n" +
 	"\x05links\x18\x02 \x03(\x06R\x05links\x12\x14\n" +
 	"\x05quiet\x18\x03 \x01(\bR\x05quiet\x12\x12\n" +
-	"\x04seen\x18\x04 \x03(\fR\x04seen\"\x98\x03\n" +
+	"\x04seen\x18\x04 \x03(\fR\x04seen\"\xbc\x03\n" +
 	"\x14AppendStreamResponse\x12G\n" +
 	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.kestrel.v1.AcknowledgementR\x10acknowledgements\x12/\n" +
 	"\brefusals\x18\x02 \x03(\v2\x13.kestrel.v1.RefusalR\brefusals\x12\x18\n" +
@@ -7115,7 +7105,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\amembers\x18\r \x01(\v2\x1b.kestrel.v1.MembersResponseR\amembers\x12\x1a\n" +
 	"\bcharters\x18\x0e \x03(\fR\bcharters\x12,\n" +
 	"\x04head\x18\x0f \x01(\v2\x18.kestrel.v1.HeadResponseR\x04head\x126\n" +
-	"\fhead_failure\x18\x10 \x01(\v2\x13.kestrel.v1.FailureR\vheadFailure\"\xb2\x01\n" +
+	"\fhead_failure\x18\x10 \x01(\v2\x13.kestrel.v1.FailureR\vheadFailure\x12\"\n" +
+	"\fendorsements\x18\x11 \x03(\fR\fendorsements\"\xb2\x01\n" +
 	"\x0fAcknowledgement\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1c\n" +
 	"\tplacement\x18\x06 \x01(\fR\tplacement\x12\x18\n" +
@@ -7354,14 +7345,13 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"writers_by\x18\x06 \x01(\x04R\twritersBy\x12\x12\n" +
 	"\x04sign\x18\a \x01(\bR\x04sign\x12,\n" +
-	"\x11countersignatures\x18\b \x01(\bR\x11countersignatures\"\xca\x01\n" +
+	"\x11countersignatures\x18\b \x01(\bR\x11countersignatures\"\xa1\x01\n" +
 	"\x14CopyPatientsResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x18\n" +
 	"\awriters\x18\x02 \x03(\tR\awriters\x12\x14\n" +
 	"\x05lacks\x18\x03 \x01(\bR\x05lacks\x12\x17\n" +
 	"\anot_yet\x18\x04 \x01(\bR\x06notYet\x12,\n" +
-	"\x11countersignatures\x18\x05 \x03(\fR\x11countersignatures\x12'\n" +
-	"\x0funproved_before\x18\x06 \x01(\x04R\x0eunprovedBefore\"O\n" +
+	"\x11countersignatures\x18\x05 \x03(\fR\x11countersignatures\"O\n" +
 	"\x0eReceiptRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\fwith_lineage\x18\x02 \x01(\bR\vwithLineage\"+\n" +
@@ -7418,17 +7408,21 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04high\x18\x02 \x01(\x04R\x04high\"D\n" +
 	"\x10EvidenceResponse\x12\x16\n" +
 	"\x06bundle\x18\x01 \x01(\fR\x06bundle\x12\x18\n" +
-	"\apartial\x18\x02 \x01(\bR\apartial\":\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\"T\n" +
 	"\x0eMembersRequest\x12\x14\n" +
 	"\x05brief\x18\x01 \x01(\bR\x05brief\x12\x12\n" +
-	"\x04also\x18\x02 \x01(\tR\x04also\"\xaf\x01\n" +
+	"\x04also\x18\x02 \x01(\tR\x04also\x12\x18\n" +
+	"\aendorse\x18\x03 \x01(\bR\aendorse\"\x89\x02\n" +
 	"\x0fMembersResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x10\n" +
 	"\x03log\x18\x02 \x01(\fR\x03log\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12,\n" +
 	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\x12\x18\n" +
-	"\acharter\x18\x06 \x01(\fR\acharter\"\xe9\x03\n" +
+	"\acharter\x18\x06 \x01(\fR\acharter\x12\x12\n" +
+	"\x04time\x18\a \x01(\x04R\x04time\x12 \n" +
+	"\vendorsement\x18\b \x01(\fR\vendorsement\x12\"\n" +
+	"\fendorsements\x18\t \x03(\fR\fendorsements\"\xe9\x03\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +
@@ -7495,7 +7489,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\rMemberTrouble\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\xa6\x03\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\xa9\x04\n" +
 	"\rArchiveStatus\x12\x15\n" +
 	"\x06lag_ms\x18\x01 \x01(\x04R\x05lagMs\x12(\n" +
 	"\x10keep_from_height\x18\x02 \x01(\x04R\x0ekeepFromHeight\x12\x18\n" +
@@ -7510,7 +7504,12 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"own_stores\x18\n" +
 	" \x03(\tR\townStores\x12\x1d\n" +
 	"\n" +
-	"own_copies\x18\v \x01(\rR\townCopiesB\x12\n" +
+	"own_copies\x18\v \x01(\rR\townCopies\x12\x1f\n" +
+	"\varchive_key\x18\f \x01(\fR\n" +
+	"archiveKey\x12\x19\n" +
+	"\blog_keys\x18\r \x01(\rR\alogKeys\x12%\n" +
+	"\x0flog_key_time_ms\x18\x0e \x01(\x04R\flogKeyTimeMs\x12\x1e\n" +
+	"\vlog_key_due\x18\x0f \x01(\bR\tlogKeyDueB\x12\n" +
 	"\x10_only_copy_below\"\xbb\x02\n" +
 	"\vStoreStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -7559,10 +7558,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\"4\n" +
 	"\x0fShutOutResponse\x12!\n" +
-	"\fany_hospital\x18\x01 \x01(\bR\vanyHospital\"+\n" +
-	"\x11AcceptSetsRequest\x12\x16\n" +
-	"\x06holder\x18\x01 \x01(\tR\x06holder\"\x14\n" +
-	"\x12AcceptSetsResponse\"\x10\n" +
+	"\fany_hospital\x18\x01 \x01(\bR\vanyHospital\"\x10\n" +
 	"\x0eLinkersRequest\"\xbf\x01\n" +
 	"\x0fLinkersResponse\x12,\n" +
 	"\aallowed\x18\x01 \x03(\v2\x12.kestrel.v1.LinkerR\aallowed\x12(\n" +
@@ -7655,15 +7651,13 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\x12G\n" +
 	"\bEvidence\x12\x1b.kestrel.v1.EvidenceRequest\x1a\x1c.kestrel.v1.EvidenceResponse0\x01\x12B\n" +
 	"\aMembers\x12\x1a.kestrel.v1.MembersRequest\x1a\x1b.kestrel.v1.MembersResponse\x12?\n" +
-	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xa1\x03\n" +
+	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xd4\x02\n" +
 	"\x05Admin\x12A\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse0\x01\x12<\n" +
 	"\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x19.kestrel.v1.VouchResponse\x12B\n" +
 	"\aShutOut\x12\x1a.kestrel.v1.ShutOutRequest\x1a\x1b.kestrel.v1.ShutOutResponse\x12B\n" +
 	"\aActions\x12\x1a.kestrel.v1.ActionsRequest\x1a\x1b.kestrel.v1.ActionsResponse\x12B\n" +
-	"\aLinkers\x12\x1a.kestrel.v1.LinkersRequest\x1a\x1b.kestrel.v1.LinkersResponse\x12K\n" +
-	"\n" +
-	"AcceptSets\x12\x1d.kestrel.v1.AcceptSetsRequest\x1a\x1e.kestrel.v1.AcceptSetsResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
+	"\aLinkers\x12\x1a.kestrel.v1.LinkersRequest\x1a\x1b.kestrel.v1.LinkersResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
 
 var (
 	file_kestrel_v1_kestrel_proto_rawDescOnce sync.Once
@@ -7678,7 +7672,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -7762,16 +7756,14 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*VouchResponse)(nil),        // 79: kestrel.v1.VouchResponse
 	(*ShutOutRequest)(nil),       // 80: kestrel.v1.ShutOutRequest
 	(*ShutOutResponse)(nil),      // 81: kestrel.v1.ShutOutResponse
-	(*AcceptSetsRequest)(nil),    // 82: kestrel.v1.AcceptSetsRequest
-	(*AcceptSetsResponse)(nil),   // 83: kestrel.v1.AcceptSetsResponse
-	(*LinkersRequest)(nil),       // 84: kestrel.v1.LinkersRequest
-	(*LinkersResponse)(nil),      // 85: kestrel.v1.LinkersResponse
-	(*Linker)(nil),               // 86: kestrel.v1.Linker
-	(*PlainLookup)(nil),          // 87: kestrel.v1.PlainLookup
-	(*ActionsRequest)(nil),       // 88: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 89: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 90: kestrel.v1.Action
-	nil,                          // 91: kestrel.v1.TraceResponse.OthersEntry
+	(*LinkersRequest)(nil),       // 82: kestrel.v1.LinkersRequest
+	(*LinkersResponse)(nil),      // 83: kestrel.v1.LinkersResponse
+	(*Linker)(nil),               // 84: kestrel.v1.Linker
+	(*PlainLookup)(nil),          // 85: kestrel.v1.PlainLookup
+	(*ActionsRequest)(nil),       // 86: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 87: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 88: kestrel.v1.Action
+	nil,                          // 89: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -7791,7 +7783,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 14: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 15: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 16: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	91, // 17: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	89, // 17: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 18: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	34, // 19: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 20: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -7823,10 +7815,10 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	72, // 46: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
 	75, // 47: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
 	4,  // 48: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	86, // 49: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
-	86, // 50: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
-	87, // 51: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
-	90, // 52: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	84, // 49: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	84, // 50: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	85, // 51: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	88, // 52: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
 	7,  // 53: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
 	9,  // 54: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
 	12, // 55: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
@@ -7851,38 +7843,36 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	76, // 74: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
 	78, // 75: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
 	80, // 76: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	88, // 77: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	84, // 78: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	82, // 79: kestrel.v1.Admin.AcceptSets:input_type -> kestrel.v1.AcceptSetsRequest
-	8,  // 80: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 81: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 82: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 83: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 84: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 85: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 86: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	39, // 87: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 88: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	41, // 89: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	43, // 90: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
-	45, // 91: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	47, // 92: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	49, // 93: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	56, // 94: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	52, // 95: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	54, // 96: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	59, // 97: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	63, // 98: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	65, // 99: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	68, // 100: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	77, // 101: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	79, // 102: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	81, // 103: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	89, // 104: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	85, // 105: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	83, // 106: kestrel.v1.Admin.AcceptSets:output_type -> kestrel.v1.AcceptSetsResponse
-	80, // [80:107] is the sub-list for method output_type
-	53, // [53:80] is the sub-list for method input_type
+	86, // 77: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	82, // 78: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	8,  // 79: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 80: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 81: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 82: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 83: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 84: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 85: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	39, // 86: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	32, // 87: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	41, // 88: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	43, // 89: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
+	45, // 90: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	47, // 91: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	49, // 92: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	56, // 93: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	52, // 94: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	54, // 95: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	59, // 96: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	63, // 97: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	65, // 98: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	68, // 99: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	77, // 100: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	79, // 101: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	81, // 102: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	87, // 103: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	83, // 104: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	79, // [79:105] is the sub-list for method output_type
+	53, // [53:79] is the sub-list for method input_type
 	53, // [53:53] is the sub-list for extension type_name
 	53, // [53:53] is the sub-list for extension extendee
 	0,  // [0:53] is the sub-list for field type_name
@@ -7905,7 +7895,7 @@ func file_kestrel_v1_kestrel_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   87,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -219,7 +219,7 @@ func (k *Keeper) MayHaveMet(hospital string, key pack.KeyHash) func(ledger.Posit
 		covered, visits = append(covered, e), append(visits, more...)
 	}
 	return func(p ledger.Position) bool {
-		return p < v.unprovedBefore || !slices.ContainsFunc(covered, func(e extent) bool { return e.From <= p && p < e.End }) ||
+		return !slices.ContainsFunc(covered, func(e extent) bool { return e.From <= p && p < e.End }) ||
 			slices.ContainsFunc(visits, func(v visit) bool { return v.first <= p })
 	}
 }

@@ -50,6 +50,7 @@ func assemble(config *Config) *server {
 	lookups := &lookupServer{host: host, quotas: quotas, pacer: pacer, freshness: freshness, reads: reads}
 	lookups.outside.gainsPerHour = config.GainsPerHour
 	statuses := &statusServer{host: host, activity: activity, freshness: freshness, archive: config.Archive, unanswered: config.Unanswered, volume: config.Volume}
+	statuses.endorsements = &endorsementFetcher{host: host, last: new(endorsed)}
 	appends := &appendServer{host: host, activity: activity, quotas: quotas, commits: commits, rights: rights, freshness: freshness}
 	appends.packer = appends.newPacker(config)
 	appends.news = &newsDesk{host: host, quotas: quotas, heads: heads, statuses: statuses, editions: map[string]*edition{}}
