@@ -58,6 +58,10 @@ const (
 	LogLookupProcedure = "/kestrel.v1.Log/Lookup"
 	// LogEntriesProcedure is the fully-qualified name of the Log's Entries RPC.
 	LogEntriesProcedure = "/kestrel.v1.Log/Entries"
+	// LogFeedProcedure is the fully-qualified name of the Log's Feed RPC.
+	LogFeedProcedure = "/kestrel.v1.Log/Feed"
+	// LogCompareFeedsProcedure is the fully-qualified name of the Log's CompareFeeds RPC.
+	LogCompareFeedsProcedure = "/kestrel.v1.Log/CompareFeeds"
 	// LogCopyIndexProcedure is the fully-qualified name of the Log's CopyIndex RPC.
 	LogCopyIndexProcedure = "/kestrel.v1.Log/CopyIndex"
 	// LogCopyChartsProcedure is the fully-qualified name of the Log's CopyCharts RPC.
@@ -131,6 +135,11 @@ type LogClient interface {
 	// Entries returns entries with their paths, to a caller that has their blocks' outlines. It waits for blocks that
 	// this node is yet to get. It fails if a scoped caller asks for one that its hospital is not owed. A node.
 	Entries(context.Context, *EntriesRequest) (*ProvedEntries, error)
+	// Feed streams every header, and the entries that the caller's hospital is owed, up to each witnessed root.
+	// Whenever there has been no other for 150 ms, an empty response comes. A scoped node.
+	Feed(context.Context, *FeedRequest) (*connect.ServerStreamForClient[FeedResponse], error)
+	// CompareFeeds returns what this node has worked out for a block whose root the caller has taken from another. A scoped node.
+	CompareFeeds(context.Context, *CompareFeedsRequest) (*CompareFeedsResponse, error)
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
 	// cover the position before `until`. A node of the same hospital.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
@@ -229,6 +238,18 @@ func NewLogClient(httpClient connect.HTTPClient, baseURL string, opts ...connect
 			connect.WithSchema(logMethods.ByName("Entries")),
 			connect.WithClientOptions(opts...),
 		),
+		feed: connect.NewClient[FeedRequest, FeedResponse](
+			httpClient,
+			baseURL+LogFeedProcedure,
+			connect.WithSchema(logMethods.ByName("Feed")),
+			connect.WithClientOptions(opts...),
+		),
+		compareFeeds: connect.NewClient[CompareFeedsRequest, CompareFeedsResponse](
+			httpClient,
+			baseURL+LogCompareFeedsProcedure,
+			connect.WithSchema(logMethods.ByName("CompareFeeds")),
+			connect.WithClientOptions(opts...),
+		),
 		copyIndex: connect.NewClient[CopyIndexRequest, CopyIndexResponse](
 			httpClient,
 			baseURL+LogCopyIndexProcedure,
@@ -315,6 +336,8 @@ type logClient struct {
 	readPage     *connect.Client[ReadRequest, ReadResponse]
 	lookup       *connect.Client[LookupRequest, LookupResponse]
 	entries      *connect.Client[EntriesRequest, ProvedEntries]
+	feed         *connect.Client[FeedRequest, FeedResponse]
+	compareFeeds *connect.Client[CompareFeedsRequest, CompareFeedsResponse]
 	copyIndex    *connect.Client[CopyIndexRequest, CopyIndexResponse]
 	copyCharts   *connect.Client[CopyChartsRequest, CopyChartsResponse]
 	indexBucket  *connect.Client[IndexBucketRequest, IndexBucketResponse]
@@ -396,6 +419,20 @@ func (c *logClient) Lookup(ctx context.Context, req *LookupRequest) (*LookupResp
 // Entries calls kestrel.v1.Log.Entries.
 func (c *logClient) Entries(ctx context.Context, req *EntriesRequest) (*ProvedEntries, error) {
 	response, err := c.entries.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Feed calls kestrel.v1.Log.Feed.
+func (c *logClient) Feed(ctx context.Context, req *FeedRequest) (*connect.ServerStreamForClient[FeedResponse], error) {
+	return c.feed.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// CompareFeeds calls kestrel.v1.Log.CompareFeeds.
+func (c *logClient) CompareFeeds(ctx context.Context, req *CompareFeedsRequest) (*CompareFeedsResponse, error) {
+	response, err := c.compareFeeds.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -541,6 +578,11 @@ type LogHandler interface {
 	// Entries returns entries with their paths, to a caller that has their blocks' outlines. It waits for blocks that
 	// this node is yet to get. It fails if a scoped caller asks for one that its hospital is not owed. A node.
 	Entries(context.Context, *EntriesRequest) (*ProvedEntries, error)
+	// Feed streams every header, and the entries that the caller's hospital is owed, up to each witnessed root.
+	// Whenever there has been no other for 150 ms, an empty response comes. A scoped node.
+	Feed(context.Context, *FeedRequest, *connect.ServerStream[FeedResponse]) error
+	// CompareFeeds returns what this node has worked out for a block whose root the caller has taken from another. A scoped node.
+	CompareFeeds(context.Context, *CompareFeedsRequest) (*CompareFeedsResponse, error)
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
 	// cover the position before `until`. A node of the same hospital.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
@@ -635,6 +677,18 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 		connect.WithSchema(logMethods.ByName("Entries")),
 		connect.WithHandlerOptions(opts...),
 	)
+	logFeedHandler := connect.NewServerStreamHandlerSimple(
+		LogFeedProcedure,
+		svc.Feed,
+		connect.WithSchema(logMethods.ByName("Feed")),
+		connect.WithHandlerOptions(opts...),
+	)
+	logCompareFeedsHandler := connect.NewUnaryHandlerSimple(
+		LogCompareFeedsProcedure,
+		svc.CompareFeeds,
+		connect.WithSchema(logMethods.ByName("CompareFeeds")),
+		connect.WithHandlerOptions(opts...),
+	)
 	logCopyIndexHandler := connect.NewUnaryHandlerSimple(
 		LogCopyIndexProcedure,
 		svc.CopyIndex,
@@ -727,6 +781,10 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 			logLookupHandler.ServeHTTP(w, r)
 		case LogEntriesProcedure:
 			logEntriesHandler.ServeHTTP(w, r)
+		case LogFeedProcedure:
+			logFeedHandler.ServeHTTP(w, r)
+		case LogCompareFeedsProcedure:
+			logCompareFeedsHandler.ServeHTTP(w, r)
 		case LogCopyIndexProcedure:
 			logCopyIndexHandler.ServeHTTP(w, r)
 		case LogCopyChartsProcedure:
@@ -794,6 +852,14 @@ func (UnimplementedLogHandler) Lookup(context.Context, *LookupRequest) (*LookupR
 
 func (UnimplementedLogHandler) Entries(context.Context, *EntriesRequest) (*ProvedEntries, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Entries is not implemented"))
+}
+
+func (UnimplementedLogHandler) Feed(context.Context, *FeedRequest, *connect.ServerStream[FeedResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Feed is not implemented"))
+}
+
+func (UnimplementedLogHandler) CompareFeeds(context.Context, *CompareFeedsRequest) (*CompareFeedsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.CompareFeeds is not implemented"))
 }
 
 func (UnimplementedLogHandler) CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error) {

@@ -2011,7 +2011,10 @@ type ReadRequest struct {
 	// The outlines show whether any is left out. A node of protocol version 6 ignores it, and sends every entry.
 	Outlined *Filter `protobuf:"bytes,12,opt,name=outlined,proto3" json:"outlined,omitempty"`
 	// If set, 32 random bytes. The read is then fresh, and its first response has the proof. A node of an earlier release gives none.
-	Nonce         []byte `protobuf:"bytes,20,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce []byte `protobuf:"bytes,20,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// With outlined, from a scoped reader: the node may send, in place of any span, a selection of all that the hospital is owed, whatever the filter.
+	// The response's `owed` then shows whether any is left out.
+	Witnessed     bool `protobuf:"varint,30,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2137,6 +2140,13 @@ func (x *ReadRequest) GetNonce() []byte {
 	return nil
 }
 
+func (x *ReadRequest) GetWitnessed() bool {
+	if x != nil {
+		return x.Witnessed
+	}
+	return false
+}
+
 // A Filter picks the entries from one hospital, or with one key's hash, or both. An empty field picks any.
 type Filter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2221,7 +2231,9 @@ type ReadResponse struct {
 	// Set if the caller is scoped: its hospital. The response leaves out the entries that this hospital is not owed.
 	Scope *string `protobuf:"bytes,13,opt,name=scope,proto3,oneof" json:"scope,omitempty"`
 	// In the first response, if the request had a nonce. End is at least the end of its commit.
-	Fresh         *NonceProof `protobuf:"bytes,20,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	Fresh *NonceProof `protobuf:"bytes,20,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	// With witnessed: an encoded list of the positions that are owed, with the acceptors' signed root. It covers this selection, and the stream's next ones until another comes.
+	Owed          []byte `protobuf:"bytes,30,opt,name=owed,proto3,oneof" json:"owed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2343,6 +2355,13 @@ func (x *ReadResponse) GetScope() string {
 func (x *ReadResponse) GetFresh() *NonceProof {
 	if x != nil {
 		return x.Fresh
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetOwed() []byte {
+	if x != nil {
+		return x.Owed
 	}
 	return nil
 }
@@ -2483,6 +2502,255 @@ func (x *SelectedPack) GetPaths() [][]byte {
 	return nil
 }
 
+type FeedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The height of the last block that the caller has.
+	After         uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedRequest) Reset() {
+	*x = FeedRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRequest) ProtoMessage() {}
+
+func (x *FeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
+func (*FeedRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *FeedRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+type FeedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ReadResponse.
+	Owed []byte `protobuf:"bytes,1,opt,name=owed,proto3" json:"owed,omitempty"`
+	// It goes on from the last, and covers the first `blocks` blocks of its commit: the positions from `from` up to `next`.
+	Selection *Selection `protobuf:"bytes,2,opt,name=selection,proto3" json:"selection,omitempty"`
+	Blocks    uint32     `protobuf:"varint,3,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	From      uint64     `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
+	Next      uint64     `protobuf:"varint,5,opt,name=next,proto3" json:"next,omitempty"`
+	// This node cannot go on from there. It could from the root in `owed`. The stream then ends.
+	Skips         bool `protobuf:"varint,6,opt,name=skips,proto3" json:"skips,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedResponse) Reset() {
+	*x = FeedResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedResponse) ProtoMessage() {}
+
+func (x *FeedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
+func (*FeedResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *FeedResponse) GetOwed() []byte {
+	if x != nil {
+		return x.Owed
+	}
+	return nil
+}
+
+func (x *FeedResponse) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+func (x *FeedResponse) GetBlocks() uint32 {
+	if x != nil {
+		return x.Blocks
+	}
+	return 0
+}
+
+func (x *FeedResponse) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *FeedResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *FeedResponse) GetSkips() bool {
+	if x != nil {
+		return x.Skips
+	}
+	return false
+}
+
+type CompareFeedsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded ledger.FeedRoot, or nothing.
+	Root []byte `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	// List the nodes that give feeds.
+	Sources       bool `protobuf:"varint,2,opt,name=sources,proto3" json:"sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareFeedsRequest) Reset() {
+	*x = CompareFeedsRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareFeedsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareFeedsRequest) ProtoMessage() {}
+
+func (x *CompareFeedsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareFeedsRequest.ProtoReflect.Descriptor instead.
+func (*CompareFeedsRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *CompareFeedsRequest) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *CompareFeedsRequest) GetSources() bool {
+	if x != nil {
+		return x.Sources
+	}
+	return false
+}
+
+type CompareFeedsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// This node's own ledger.FeedRoot at that height, if it has one.
+	Root []byte `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	// An encoded ledger.Commit of its last block.
+	Head []byte `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
+	// The encoded ledger.NodeInfo of some full replicas.
+	Sources       [][]byte `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareFeedsResponse) Reset() {
+	*x = CompareFeedsResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareFeedsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareFeedsResponse) ProtoMessage() {}
+
+func (x *CompareFeedsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareFeedsResponse.ProtoReflect.Descriptor instead.
+func (*CompareFeedsResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *CompareFeedsResponse) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *CompareFeedsResponse) GetHead() []byte {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *CompareFeedsResponse) GetSources() [][]byte {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
 type EntriesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In order of height. At most 1,024 blocks, and 65,536 positions in all.
@@ -2493,7 +2761,7 @@ type EntriesRequest struct {
 
 func (x *EntriesRequest) Reset() {
 	*x = EntriesRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2773,7 @@ func (x *EntriesRequest) String() string {
 func (*EntriesRequest) ProtoMessage() {}
 
 func (x *EntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[25]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2786,7 @@ func (x *EntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntriesRequest.ProtoReflect.Descriptor instead.
 func (*EntriesRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EntriesRequest) GetBlocks() []*BlockPositions {
@@ -2540,7 +2808,7 @@ type BlockPositions struct {
 
 func (x *BlockPositions) Reset() {
 	*x = BlockPositions{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2820,7 @@ func (x *BlockPositions) String() string {
 func (*BlockPositions) ProtoMessage() {}
 
 func (x *BlockPositions) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[26]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2833,7 @@ func (x *BlockPositions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockPositions.ProtoReflect.Descriptor instead.
 func (*BlockPositions) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BlockPositions) GetHeight() uint64 {
@@ -2592,7 +2860,7 @@ type ProvedEntries struct {
 
 func (x *ProvedEntries) Reset() {
 	*x = ProvedEntries{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2872,7 @@ func (x *ProvedEntries) String() string {
 func (*ProvedEntries) ProtoMessage() {}
 
 func (x *ProvedEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[27]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2885,7 @@ func (x *ProvedEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvedEntries.ProtoReflect.Descriptor instead.
 func (*ProvedEntries) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ProvedEntries) GetEntries() []*ProvedEntry {
@@ -2641,7 +2909,7 @@ type ProvedEntry struct {
 
 func (x *ProvedEntry) Reset() {
 	*x = ProvedEntry{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2921,7 @@ func (x *ProvedEntry) String() string {
 func (*ProvedEntry) ProtoMessage() {}
 
 func (x *ProvedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[28]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2934,7 @@ func (x *ProvedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvedEntry.ProtoReflect.Descriptor instead.
 func (*ProvedEntry) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ProvedEntry) GetPosition() uint64 {
@@ -2710,7 +2978,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2990,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[29]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +3003,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -2852,7 +3120,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +3132,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[30]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +3145,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LookupRequest) GetKey() string {
@@ -3021,7 +3289,7 @@ type Chart struct {
 
 func (x *Chart) Reset() {
 	*x = Chart{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3301,7 @@ func (x *Chart) String() string {
 func (*Chart) ProtoMessage() {}
 
 func (x *Chart) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[31]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3314,7 @@ func (x *Chart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chart.ProtoReflect.Descriptor instead.
 func (*Chart) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Chart) GetKeys() [][]byte {
@@ -3084,7 +3352,7 @@ type ChartLink struct {
 
 func (x *ChartLink) Reset() {
 	*x = ChartLink{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3096,7 +3364,7 @@ func (x *ChartLink) String() string {
 func (*ChartLink) ProtoMessage() {}
 
 func (x *ChartLink) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[32]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3109,7 +3377,7 @@ func (x *ChartLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChartLink.ProtoReflect.Descriptor instead.
 func (*ChartLink) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ChartLink) GetOld() []byte {
@@ -3155,7 +3423,7 @@ type Brief struct {
 
 func (x *Brief) Reset() {
 	*x = Brief{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3435,7 @@ func (x *Brief) String() string {
 func (*Brief) ProtoMessage() {}
 
 func (x *Brief) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[33]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3448,7 @@ func (x *Brief) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Brief.ProtoReflect.Descriptor instead.
 func (*Brief) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Brief) GetPosition() uint64 {
@@ -3242,7 +3510,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3522,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[34]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3535,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LookupResponse) GetEntries() []*Entry {
@@ -3366,7 +3634,7 @@ type CopyIndexRequest struct {
 
 func (x *CopyIndexRequest) Reset() {
 	*x = CopyIndexRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3646,7 @@ func (x *CopyIndexRequest) String() string {
 func (*CopyIndexRequest) ProtoMessage() {}
 
 func (x *CopyIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[35]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3659,7 @@ func (x *CopyIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyIndexRequest.ProtoReflect.Descriptor instead.
 func (*CopyIndexRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CopyIndexRequest) GetDigests() bool {
@@ -3458,7 +3726,7 @@ type CopyIndexResponse struct {
 
 func (x *CopyIndexResponse) Reset() {
 	*x = CopyIndexResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3738,7 @@ func (x *CopyIndexResponse) String() string {
 func (*CopyIndexResponse) ProtoMessage() {}
 
 func (x *CopyIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[36]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3751,7 @@ func (x *CopyIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyIndexResponse.ProtoReflect.Descriptor instead.
 func (*CopyIndexResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CopyIndexResponse) GetFrom() uint64 {
@@ -3530,7 +3798,7 @@ type CopyChartsRequest struct {
 
 func (x *CopyChartsRequest) Reset() {
 	*x = CopyChartsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3810,7 @@ func (x *CopyChartsRequest) String() string {
 func (*CopyChartsRequest) ProtoMessage() {}
 
 func (x *CopyChartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[37]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3823,7 @@ func (x *CopyChartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyChartsRequest.ProtoReflect.Descriptor instead.
 func (*CopyChartsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CopyChartsRequest) GetEra() uint64 {
@@ -3610,7 +3878,7 @@ type CopyChartsResponse struct {
 
 func (x *CopyChartsResponse) Reset() {
 	*x = CopyChartsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3890,7 @@ func (x *CopyChartsResponse) String() string {
 func (*CopyChartsResponse) ProtoMessage() {}
 
 func (x *CopyChartsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[38]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3903,7 @@ func (x *CopyChartsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyChartsResponse.ProtoReflect.Descriptor instead.
 func (*CopyChartsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CopyChartsResponse) GetLow() uint64 {
@@ -3687,7 +3955,7 @@ type IndexBucketRequest struct {
 
 func (x *IndexBucketRequest) Reset() {
 	*x = IndexBucketRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3699,7 +3967,7 @@ func (x *IndexBucketRequest) String() string {
 func (*IndexBucketRequest) ProtoMessage() {}
 
 func (x *IndexBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[39]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3712,7 +3980,7 @@ func (x *IndexBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexBucketRequest.ProtoReflect.Descriptor instead.
 func (*IndexBucketRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *IndexBucketRequest) GetPosition() uint64 {
@@ -3746,7 +4014,7 @@ type IndexBucketResponse struct {
 
 func (x *IndexBucketResponse) Reset() {
 	*x = IndexBucketResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +4026,7 @@ func (x *IndexBucketResponse) String() string {
 func (*IndexBucketResponse) ProtoMessage() {}
 
 func (x *IndexBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[40]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +4039,7 @@ func (x *IndexBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexBucketResponse.ProtoReflect.Descriptor instead.
 func (*IndexBucketResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *IndexBucketResponse) GetPage() []byte {
@@ -3810,7 +4078,7 @@ type CopyPatientsRequest struct {
 
 func (x *CopyPatientsRequest) Reset() {
 	*x = CopyPatientsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +4090,7 @@ func (x *CopyPatientsRequest) String() string {
 func (*CopyPatientsRequest) ProtoMessage() {}
 
 func (x *CopyPatientsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[41]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +4103,7 @@ func (x *CopyPatientsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPatientsRequest.ProtoReflect.Descriptor instead.
 func (*CopyPatientsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CopyPatientsRequest) GetHeight() uint64 {
@@ -3914,7 +4182,7 @@ type CopyPatientsResponse struct {
 
 func (x *CopyPatientsResponse) Reset() {
 	*x = CopyPatientsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3926,7 +4194,7 @@ func (x *CopyPatientsResponse) String() string {
 func (*CopyPatientsResponse) ProtoMessage() {}
 
 func (x *CopyPatientsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[42]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3939,7 +4207,7 @@ func (x *CopyPatientsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPatientsResponse.ProtoReflect.Descriptor instead.
 func (*CopyPatientsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CopyPatientsResponse) GetPage() []byte {
@@ -3996,7 +4264,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4008,7 +4276,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[43]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4021,7 +4289,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReceiptRequest) GetPosition() uint64 {
@@ -4048,7 +4316,7 @@ type ReceiptResponse struct {
 
 func (x *ReceiptResponse) Reset() {
 	*x = ReceiptResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4060,7 +4328,7 @@ func (x *ReceiptResponse) String() string {
 func (*ReceiptResponse) ProtoMessage() {}
 
 func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[44]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4073,7 +4341,7 @@ func (x *ReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReceiptResponse) GetReceipt() string {
@@ -4096,7 +4364,7 @@ type NonceProof struct {
 
 func (x *NonceProof) Reset() {
 	*x = NonceProof{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4108,7 +4376,7 @@ func (x *NonceProof) String() string {
 func (*NonceProof) ProtoMessage() {}
 
 func (x *NonceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[45]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4121,7 +4389,7 @@ func (x *NonceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceProof.ProtoReflect.Descriptor instead.
 func (*NonceProof) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NonceProof) GetCommit() []byte {
@@ -4153,7 +4421,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4433,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[46]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4446,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HeadRequest) GetFresh() bool {
@@ -4231,7 +4499,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4243,7 +4511,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[47]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4256,7 +4524,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{47}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *HeadResponse) GetCommit() []byte {
@@ -4315,7 +4583,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4327,7 +4595,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[48]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4340,7 +4608,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{48}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReportRequest) GetExhibit() []byte {
@@ -4372,7 +4640,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4384,7 +4652,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[49]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4397,7 +4665,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
 }
 
 type GapsRequest struct {
@@ -4408,7 +4676,7 @@ type GapsRequest struct {
 
 func (x *GapsRequest) Reset() {
 	*x = GapsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4420,7 +4688,7 @@ func (x *GapsRequest) String() string {
 func (*GapsRequest) ProtoMessage() {}
 
 func (x *GapsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[50]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4433,7 +4701,7 @@ func (x *GapsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapsRequest.ProtoReflect.Descriptor instead.
 func (*GapsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
 }
 
 type GapsResponse struct {
@@ -4450,7 +4718,7 @@ type GapsResponse struct {
 
 func (x *GapsResponse) Reset() {
 	*x = GapsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4462,7 +4730,7 @@ func (x *GapsResponse) String() string {
 func (*GapsResponse) ProtoMessage() {}
 
 func (x *GapsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[51]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4475,7 +4743,7 @@ func (x *GapsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapsResponse.ProtoReflect.Descriptor instead.
 func (*GapsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{51}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GapsResponse) GetEra() uint64 {
@@ -4510,7 +4778,7 @@ type Positions struct {
 
 func (x *Positions) Reset() {
 	*x = Positions{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +4790,7 @@ func (x *Positions) String() string {
 func (*Positions) ProtoMessage() {}
 
 func (x *Positions) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[52]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4535,7 +4803,7 @@ func (x *Positions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Positions.ProtoReflect.Descriptor instead.
 func (*Positions) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{52}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Positions) GetFrom() uint64 {
@@ -4572,7 +4840,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4584,7 +4852,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[53]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4597,7 +4865,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{53}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *LineageRequest) GetCharter() []byte {
@@ -4649,7 +4917,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4661,7 +4929,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[54]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4674,7 +4942,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{54}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *LineageResponse) GetCharters() [][]byte {
@@ -4708,7 +4976,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4720,7 +4988,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[55]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4733,7 +5001,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{55}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *EvidenceRequest) GetPart() *EvidencePart {
@@ -4755,7 +5023,7 @@ type EvidencePart struct {
 
 func (x *EvidencePart) Reset() {
 	*x = EvidencePart{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4767,7 +5035,7 @@ func (x *EvidencePart) String() string {
 func (*EvidencePart) ProtoMessage() {}
 
 func (x *EvidencePart) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[56]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4780,7 +5048,7 @@ func (x *EvidencePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidencePart.ProtoReflect.Descriptor instead.
 func (*EvidencePart) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{56}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *EvidencePart) GetHeights() []*HeightRun {
@@ -4809,7 +5077,7 @@ type HeightRun struct {
 
 func (x *HeightRun) Reset() {
 	*x = HeightRun{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4821,7 +5089,7 @@ func (x *HeightRun) String() string {
 func (*HeightRun) ProtoMessage() {}
 
 func (x *HeightRun) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[57]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4834,7 +5102,7 @@ func (x *HeightRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRun.ProtoReflect.Descriptor instead.
 func (*HeightRun) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{57}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *HeightRun) GetLow() uint64 {
@@ -4863,7 +5131,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4875,7 +5143,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[58]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4888,7 +5156,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{58}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *EvidenceResponse) GetBundle() []byte {
@@ -4918,7 +5186,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4930,7 +5198,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[59]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4943,7 +5211,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{59}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *MembersRequest) GetBrief() bool {
@@ -4979,7 +5247,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4991,7 +5259,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[60]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5004,7 +5272,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{60}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *MembersResponse) GetNode() string {
@@ -5084,7 +5352,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5096,7 +5364,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[61]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5109,7 +5377,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{61}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Member) GetName() string {
@@ -5241,7 +5509,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5253,7 +5521,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[62]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5266,7 +5534,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{62}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *StatusRequest) GetOwn() bool {
@@ -5345,7 +5613,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5357,7 +5625,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[63]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5370,7 +5638,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{63}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -5610,7 +5878,7 @@ type MemberTrouble struct {
 
 func (x *MemberTrouble) Reset() {
 	*x = MemberTrouble{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5622,7 +5890,7 @@ func (x *MemberTrouble) String() string {
 func (*MemberTrouble) ProtoMessage() {}
 
 func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[64]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5635,7 +5903,7 @@ func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTrouble.ProtoReflect.Descriptor instead.
 func (*MemberTrouble) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{64}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *MemberTrouble) GetName() string {
@@ -5686,7 +5954,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5698,7 +5966,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5711,7 +5979,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -5819,7 +6087,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5831,7 +6099,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5844,7 +6112,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *StoreStatus) GetName() string {
@@ -5935,7 +6203,7 @@ type StoreAsk struct {
 
 func (x *StoreAsk) Reset() {
 	*x = StoreAsk{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5947,7 +6215,7 @@ func (x *StoreAsk) String() string {
 func (*StoreAsk) ProtoMessage() {}
 
 func (x *StoreAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5960,7 +6228,7 @@ func (x *StoreAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
 func (*StoreAsk) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *StoreAsk) GetHospital() string {
@@ -5999,7 +6267,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6011,7 +6279,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6024,7 +6292,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Peer) GetName() string {
@@ -6103,7 +6371,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6115,7 +6383,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6128,7 +6396,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -6156,7 +6424,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6168,7 +6436,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6181,7 +6449,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Seat) GetName() string {
@@ -6210,7 +6478,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6222,7 +6490,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6235,7 +6503,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -6261,7 +6529,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6273,7 +6541,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6286,7 +6554,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -6320,7 +6588,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6332,7 +6600,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6345,7 +6613,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -6363,7 +6631,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6375,7 +6643,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6388,7 +6656,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
 }
 
 type ShutOutRequest struct {
@@ -6403,7 +6671,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6415,7 +6683,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6428,7 +6696,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -6455,7 +6723,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6467,7 +6735,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6480,7 +6748,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -6500,7 +6768,7 @@ type AcceptSetsRequest struct {
 
 func (x *AcceptSetsRequest) Reset() {
 	*x = AcceptSetsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6512,7 +6780,7 @@ func (x *AcceptSetsRequest) String() string {
 func (*AcceptSetsRequest) ProtoMessage() {}
 
 func (x *AcceptSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6525,7 +6793,7 @@ func (x *AcceptSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptSetsRequest.ProtoReflect.Descriptor instead.
 func (*AcceptSetsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *AcceptSetsRequest) GetHolder() string {
@@ -6543,7 +6811,7 @@ type AcceptSetsResponse struct {
 
 func (x *AcceptSetsResponse) Reset() {
 	*x = AcceptSetsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6555,7 +6823,7 @@ func (x *AcceptSetsResponse) String() string {
 func (*AcceptSetsResponse) ProtoMessage() {}
 
 func (x *AcceptSetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6568,7 +6836,7 @@ func (x *AcceptSetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptSetsResponse.ProtoReflect.Descriptor instead.
 func (*AcceptSetsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
 }
 
 type LinkersRequest struct {
@@ -6579,7 +6847,7 @@ type LinkersRequest struct {
 
 func (x *LinkersRequest) Reset() {
 	*x = LinkersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6591,7 +6859,7 @@ func (x *LinkersRequest) String() string {
 func (*LinkersRequest) ProtoMessage() {}
 
 func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6604,7 +6872,7 @@ func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersRequest.ProtoReflect.Descriptor instead.
 func (*LinkersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
 }
 
 type LinkersResponse struct {
@@ -6623,7 +6891,7 @@ type LinkersResponse struct {
 
 func (x *LinkersResponse) Reset() {
 	*x = LinkersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6635,7 +6903,7 @@ func (x *LinkersResponse) String() string {
 func (*LinkersResponse) ProtoMessage() {}
 
 func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6648,7 +6916,7 @@ func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersResponse.ProtoReflect.Descriptor instead.
 func (*LinkersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *LinkersResponse) GetAllowed() []*Linker {
@@ -6693,7 +6961,7 @@ type Linker struct {
 
 func (x *Linker) Reset() {
 	*x = Linker{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6705,7 +6973,7 @@ func (x *Linker) String() string {
 func (*Linker) ProtoMessage() {}
 
 func (x *Linker) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6718,7 +6986,7 @@ func (x *Linker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Linker.ProtoReflect.Descriptor instead.
 func (*Linker) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Linker) GetName() string {
@@ -6754,7 +7022,7 @@ type PlainLookup struct {
 
 func (x *PlainLookup) Reset() {
 	*x = PlainLookup{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6766,7 +7034,7 @@ func (x *PlainLookup) String() string {
 func (*PlainLookup) ProtoMessage() {}
 
 func (x *PlainLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6779,7 +7047,7 @@ func (x *PlainLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlainLookup.ProtoReflect.Descriptor instead.
 func (*PlainLookup) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *PlainLookup) GetName() string {
@@ -6807,7 +7075,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6819,7 +7087,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6832,7 +7100,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -6860,7 +7128,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6872,7 +7140,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6885,7 +7153,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{84}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -6934,7 +7202,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6946,7 +7214,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6959,7 +7227,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{85}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -7129,7 +7397,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\vconflicting\x18\x04 \x03(\x04R\vconflicting\x1a9\n" +
 	"\vOthersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe4\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x82\x03\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
@@ -7147,10 +7415,11 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\vafter_block\x18\v \x01(\tR\n" +
 	"afterBlock\x12.\n" +
 	"\boutlined\x18\f \x01(\v2\x12.kestrel.v1.FilterR\boutlined\x12\x14\n" +
-	"\x05nonce\x18\x14 \x01(\fR\x05nonce\"2\n" +
+	"\x05nonce\x18\x14 \x01(\fR\x05nonce\x12\x1c\n" +
+	"\twitnessed\x18\x1e \x01(\bR\twitnessed\"2\n" +
 	"\x06Filter\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\xb7\x03\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xd9\x03\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x10\n" +
@@ -7165,8 +7434,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"last_block\x18\v \x01(\tR\tlastBlock\x121\n" +
 	"\x06proved\x18\f \x01(\v2\x19.kestrel.v1.ProvedEntriesR\x06proved\x12\x19\n" +
 	"\x05scope\x18\r \x01(\tH\x00R\x05scope\x88\x01\x01\x12,\n" +
-	"\x05fresh\x18\x14 \x01(\v2\x16.kestrel.v1.NonceProofR\x05freshB\b\n" +
-	"\x06_scopeJ\x04\b\n" +
+	"\x05fresh\x18\x14 \x01(\v2\x16.kestrel.v1.NonceProofR\x05fresh\x12\x17\n" +
+	"\x04owed\x18\x1e \x01(\fH\x01R\x04owed\x88\x01\x01B\b\n" +
+	"\x06_scopeB\a\n" +
+	"\x05_owedJ\x04\b\n" +
 	"\x10\vR\bera_from\"S\n" +
 	"\tSelection\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12.\n" +
@@ -7176,7 +7447,23 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\tplacement\x18\x02 \x01(\fR\tplacement\x12\x18\n" +
 	"\aindexes\x18\x03 \x03(\x04R\aindexes\x12\x18\n" +
 	"\aentries\x18\x04 \x03(\fR\aentries\x12\x14\n" +
-	"\x05paths\x18\x05 \x03(\fR\x05paths\"D\n" +
+	"\x05paths\x18\x05 \x03(\fR\x05paths\"#\n" +
+	"\vFeedRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\"\xad\x01\n" +
+	"\fFeedResponse\x12\x12\n" +
+	"\x04owed\x18\x01 \x01(\fR\x04owed\x123\n" +
+	"\tselection\x18\x02 \x01(\v2\x15.kestrel.v1.SelectionR\tselection\x12\x16\n" +
+	"\x06blocks\x18\x03 \x01(\rR\x06blocks\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\x04R\x04from\x12\x12\n" +
+	"\x04next\x18\x05 \x01(\x04R\x04next\x12\x14\n" +
+	"\x05skips\x18\x06 \x01(\bR\x05skips\"C\n" +
+	"\x13CompareFeedsRequest\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
+	"\asources\x18\x02 \x01(\bR\asources\"X\n" +
+	"\x14CompareFeedsResponse\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
+	"\x04head\x18\x02 \x01(\fR\x04head\x12\x18\n" +
+	"\asources\x18\x03 \x03(\fR\asources\"D\n" +
 	"\x0eEntriesRequest\x122\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x1a.kestrel.v1.BlockPositionsR\x06blocks\"F\n" +
 	"\x0eBlockPositions\x12\x16\n" +
@@ -7572,7 +7859,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fSTAGE_COMMITTED\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_SWITCHED\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STAGE_DONE\x10\x052\xc4\v\n" +
+	"STAGE_DONE\x10\x052\xd4\f\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.kestrel.v1.AppendRequest\x1a\x1a.kestrel.v1.AppendResponse\x12N\n" +
 	"\vAppendBatch\x12\x1e.kestrel.v1.AppendBatchRequest\x1a\x1f.kestrel.v1.AppendBatchResponse\x12U\n" +
@@ -7582,7 +7869,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04Read\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse0\x01\x12=\n" +
 	"\bReadPage\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse\x12?\n" +
 	"\x06Lookup\x12\x19.kestrel.v1.LookupRequest\x1a\x1a.kestrel.v1.LookupResponse\x12@\n" +
-	"\aEntries\x12\x1a.kestrel.v1.EntriesRequest\x1a\x19.kestrel.v1.ProvedEntries\x12H\n" +
+	"\aEntries\x12\x1a.kestrel.v1.EntriesRequest\x1a\x19.kestrel.v1.ProvedEntries\x12;\n" +
+	"\x04Feed\x12\x17.kestrel.v1.FeedRequest\x1a\x18.kestrel.v1.FeedResponse0\x01\x12Q\n" +
+	"\fCompareFeeds\x12\x1f.kestrel.v1.CompareFeedsRequest\x1a .kestrel.v1.CompareFeedsResponse\x12H\n" +
 	"\tCopyIndex\x12\x1c.kestrel.v1.CopyIndexRequest\x1a\x1d.kestrel.v1.CopyIndexResponse\x12K\n" +
 	"\n" +
 	"CopyCharts\x12\x1d.kestrel.v1.CopyChartsRequest\x1a\x1e.kestrel.v1.CopyChartsResponse\x12N\n" +
@@ -7618,7 +7907,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -7650,68 +7939,72 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*ReadResponse)(nil),         // 27: kestrel.v1.ReadResponse
 	(*Selection)(nil),            // 28: kestrel.v1.Selection
 	(*SelectedPack)(nil),         // 29: kestrel.v1.SelectedPack
-	(*EntriesRequest)(nil),       // 30: kestrel.v1.EntriesRequest
-	(*BlockPositions)(nil),       // 31: kestrel.v1.BlockPositions
-	(*ProvedEntries)(nil),        // 32: kestrel.v1.ProvedEntries
-	(*ProvedEntry)(nil),          // 33: kestrel.v1.ProvedEntry
-	(*Entry)(nil),                // 34: kestrel.v1.Entry
-	(*LookupRequest)(nil),        // 35: kestrel.v1.LookupRequest
-	(*Chart)(nil),                // 36: kestrel.v1.Chart
-	(*ChartLink)(nil),            // 37: kestrel.v1.ChartLink
-	(*Brief)(nil),                // 38: kestrel.v1.Brief
-	(*LookupResponse)(nil),       // 39: kestrel.v1.LookupResponse
-	(*CopyIndexRequest)(nil),     // 40: kestrel.v1.CopyIndexRequest
-	(*CopyIndexResponse)(nil),    // 41: kestrel.v1.CopyIndexResponse
-	(*CopyChartsRequest)(nil),    // 42: kestrel.v1.CopyChartsRequest
-	(*CopyChartsResponse)(nil),   // 43: kestrel.v1.CopyChartsResponse
-	(*IndexBucketRequest)(nil),   // 44: kestrel.v1.IndexBucketRequest
-	(*IndexBucketResponse)(nil),  // 45: kestrel.v1.IndexBucketResponse
-	(*CopyPatientsRequest)(nil),  // 46: kestrel.v1.CopyPatientsRequest
-	(*CopyPatientsResponse)(nil), // 47: kestrel.v1.CopyPatientsResponse
-	(*ReceiptRequest)(nil),       // 48: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 49: kestrel.v1.ReceiptResponse
-	(*NonceProof)(nil),           // 50: kestrel.v1.NonceProof
-	(*HeadRequest)(nil),          // 51: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 52: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 53: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 54: kestrel.v1.ReportResponse
-	(*GapsRequest)(nil),          // 55: kestrel.v1.GapsRequest
-	(*GapsResponse)(nil),         // 56: kestrel.v1.GapsResponse
-	(*Positions)(nil),            // 57: kestrel.v1.Positions
-	(*LineageRequest)(nil),       // 58: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 59: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 60: kestrel.v1.EvidenceRequest
-	(*EvidencePart)(nil),         // 61: kestrel.v1.EvidencePart
-	(*HeightRun)(nil),            // 62: kestrel.v1.HeightRun
-	(*EvidenceResponse)(nil),     // 63: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 64: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 65: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 66: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 67: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 68: kestrel.v1.StatusResponse
-	(*MemberTrouble)(nil),        // 69: kestrel.v1.MemberTrouble
-	(*ArchiveStatus)(nil),        // 70: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),          // 71: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),             // 72: kestrel.v1.StoreAsk
-	(*Peer)(nil),                 // 73: kestrel.v1.Peer
-	(*Campaign)(nil),             // 74: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 75: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 76: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 77: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 78: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 79: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 80: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 81: kestrel.v1.ShutOutResponse
-	(*AcceptSetsRequest)(nil),    // 82: kestrel.v1.AcceptSetsRequest
-	(*AcceptSetsResponse)(nil),   // 83: kestrel.v1.AcceptSetsResponse
-	(*LinkersRequest)(nil),       // 84: kestrel.v1.LinkersRequest
-	(*LinkersResponse)(nil),      // 85: kestrel.v1.LinkersResponse
-	(*Linker)(nil),               // 86: kestrel.v1.Linker
-	(*PlainLookup)(nil),          // 87: kestrel.v1.PlainLookup
-	(*ActionsRequest)(nil),       // 88: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 89: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 90: kestrel.v1.Action
-	nil,                          // 91: kestrel.v1.TraceResponse.OthersEntry
+	(*FeedRequest)(nil),          // 30: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),         // 31: kestrel.v1.FeedResponse
+	(*CompareFeedsRequest)(nil),  // 32: kestrel.v1.CompareFeedsRequest
+	(*CompareFeedsResponse)(nil), // 33: kestrel.v1.CompareFeedsResponse
+	(*EntriesRequest)(nil),       // 34: kestrel.v1.EntriesRequest
+	(*BlockPositions)(nil),       // 35: kestrel.v1.BlockPositions
+	(*ProvedEntries)(nil),        // 36: kestrel.v1.ProvedEntries
+	(*ProvedEntry)(nil),          // 37: kestrel.v1.ProvedEntry
+	(*Entry)(nil),                // 38: kestrel.v1.Entry
+	(*LookupRequest)(nil),        // 39: kestrel.v1.LookupRequest
+	(*Chart)(nil),                // 40: kestrel.v1.Chart
+	(*ChartLink)(nil),            // 41: kestrel.v1.ChartLink
+	(*Brief)(nil),                // 42: kestrel.v1.Brief
+	(*LookupResponse)(nil),       // 43: kestrel.v1.LookupResponse
+	(*CopyIndexRequest)(nil),     // 44: kestrel.v1.CopyIndexRequest
+	(*CopyIndexResponse)(nil),    // 45: kestrel.v1.CopyIndexResponse
+	(*CopyChartsRequest)(nil),    // 46: kestrel.v1.CopyChartsRequest
+	(*CopyChartsResponse)(nil),   // 47: kestrel.v1.CopyChartsResponse
+	(*IndexBucketRequest)(nil),   // 48: kestrel.v1.IndexBucketRequest
+	(*IndexBucketResponse)(nil),  // 49: kestrel.v1.IndexBucketResponse
+	(*CopyPatientsRequest)(nil),  // 50: kestrel.v1.CopyPatientsRequest
+	(*CopyPatientsResponse)(nil), // 51: kestrel.v1.CopyPatientsResponse
+	(*ReceiptRequest)(nil),       // 52: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),      // 53: kestrel.v1.ReceiptResponse
+	(*NonceProof)(nil),           // 54: kestrel.v1.NonceProof
+	(*HeadRequest)(nil),          // 55: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),         // 56: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),        // 57: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),       // 58: kestrel.v1.ReportResponse
+	(*GapsRequest)(nil),          // 59: kestrel.v1.GapsRequest
+	(*GapsResponse)(nil),         // 60: kestrel.v1.GapsResponse
+	(*Positions)(nil),            // 61: kestrel.v1.Positions
+	(*LineageRequest)(nil),       // 62: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 63: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),      // 64: kestrel.v1.EvidenceRequest
+	(*EvidencePart)(nil),         // 65: kestrel.v1.EvidencePart
+	(*HeightRun)(nil),            // 66: kestrel.v1.HeightRun
+	(*EvidenceResponse)(nil),     // 67: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),       // 68: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),      // 69: kestrel.v1.MembersResponse
+	(*Member)(nil),               // 70: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 71: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 72: kestrel.v1.StatusResponse
+	(*MemberTrouble)(nil),        // 73: kestrel.v1.MemberTrouble
+	(*ArchiveStatus)(nil),        // 74: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),          // 75: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),             // 76: kestrel.v1.StoreAsk
+	(*Peer)(nil),                 // 77: kestrel.v1.Peer
+	(*Campaign)(nil),             // 78: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 79: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 80: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 81: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 82: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 83: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 84: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 85: kestrel.v1.ShutOutResponse
+	(*AcceptSetsRequest)(nil),    // 86: kestrel.v1.AcceptSetsRequest
+	(*AcceptSetsResponse)(nil),   // 87: kestrel.v1.AcceptSetsResponse
+	(*LinkersRequest)(nil),       // 88: kestrel.v1.LinkersRequest
+	(*LinkersResponse)(nil),      // 89: kestrel.v1.LinkersResponse
+	(*Linker)(nil),               // 90: kestrel.v1.Linker
+	(*PlainLookup)(nil),          // 91: kestrel.v1.PlainLookup
+	(*ActionsRequest)(nil),       // 92: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 93: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 94: kestrel.v1.Action
+	nil,                          // 95: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -7722,8 +8015,8 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 5: kestrel.v1.Outcome.failure:type_name -> kestrel.v1.Failure
 	14, // 6: kestrel.v1.AppendStreamResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
 	15, // 7: kestrel.v1.AppendStreamResponse.refusals:type_name -> kestrel.v1.Refusal
-	65, // 8: kestrel.v1.AppendStreamResponse.members:type_name -> kestrel.v1.MembersResponse
-	52, // 9: kestrel.v1.AppendStreamResponse.head:type_name -> kestrel.v1.HeadResponse
+	69, // 8: kestrel.v1.AppendStreamResponse.members:type_name -> kestrel.v1.MembersResponse
+	56, // 9: kestrel.v1.AppendStreamResponse.head:type_name -> kestrel.v1.HeadResponse
 	5,  // 10: kestrel.v1.AppendStreamResponse.head_failure:type_name -> kestrel.v1.Failure
 	5,  // 11: kestrel.v1.Refusal.failure:type_name -> kestrel.v1.Failure
 	21, // 12: kestrel.v1.PackStreamResponse.listed:type_name -> kestrel.v1.Listed
@@ -7731,100 +8024,105 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 14: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 15: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 16: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	91, // 17: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	95, // 17: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 18: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
-	34, // 19: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
+	38, // 19: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 20: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
-	32, // 21: kestrel.v1.ReadResponse.proved:type_name -> kestrel.v1.ProvedEntries
-	50, // 22: kestrel.v1.ReadResponse.fresh:type_name -> kestrel.v1.NonceProof
+	36, // 21: kestrel.v1.ReadResponse.proved:type_name -> kestrel.v1.ProvedEntries
+	54, // 22: kestrel.v1.ReadResponse.fresh:type_name -> kestrel.v1.NonceProof
 	29, // 23: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
-	31, // 24: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
-	33, // 25: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
-	1,  // 26: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
-	37, // 27: kestrel.v1.Chart.links:type_name -> kestrel.v1.ChartLink
-	34, // 28: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
-	28, // 29: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
-	38, // 30: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
-	36, // 31: kestrel.v1.LookupResponse.chart:type_name -> kestrel.v1.Chart
-	28, // 32: kestrel.v1.CopyChartsResponse.selections:type_name -> kestrel.v1.Selection
-	2,  // 33: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	57, // 34: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
-	61, // 35: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	62, // 36: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	66, // 37: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 38: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	66, // 39: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	73, // 40: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	74, // 41: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	70, // 42: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	69, // 43: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
-	71, // 44: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	72, // 45: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	75, // 46: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 47: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	86, // 48: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
-	86, // 49: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
-	87, // 50: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
-	90, // 51: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 52: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 53: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 54: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 55: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 56: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 57: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 58: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	35, // 59: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	30, // 60: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	40, // 61: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	42, // 62: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
-	44, // 63: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
-	46, // 64: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	48, // 65: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	55, // 66: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
-	51, // 67: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	53, // 68: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	58, // 69: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	60, // 70: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	64, // 71: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	67, // 72: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	76, // 73: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	78, // 74: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	80, // 75: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	88, // 76: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	84, // 77: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	82, // 78: kestrel.v1.Admin.AcceptSets:input_type -> kestrel.v1.AcceptSetsRequest
-	8,  // 79: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 80: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 81: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 82: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 83: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 84: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 85: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	39, // 86: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	32, // 87: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	41, // 88: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	43, // 89: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
-	45, // 90: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	47, // 91: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	49, // 92: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	56, // 93: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	52, // 94: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	54, // 95: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	59, // 96: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	63, // 97: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	65, // 98: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	68, // 99: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	77, // 100: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	79, // 101: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	81, // 102: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	89, // 103: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	85, // 104: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	83, // 105: kestrel.v1.Admin.AcceptSets:output_type -> kestrel.v1.AcceptSetsResponse
-	79, // [79:106] is the sub-list for method output_type
-	52, // [52:79] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	28, // 24: kestrel.v1.FeedResponse.selection:type_name -> kestrel.v1.Selection
+	35, // 25: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
+	37, // 26: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
+	1,  // 27: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
+	41, // 28: kestrel.v1.Chart.links:type_name -> kestrel.v1.ChartLink
+	38, // 29: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
+	28, // 30: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
+	42, // 31: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
+	40, // 32: kestrel.v1.LookupResponse.chart:type_name -> kestrel.v1.Chart
+	28, // 33: kestrel.v1.CopyChartsResponse.selections:type_name -> kestrel.v1.Selection
+	2,  // 34: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	61, // 35: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
+	65, // 36: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	66, // 37: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	70, // 38: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 39: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	70, // 40: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	77, // 41: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	78, // 42: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	74, // 43: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	73, // 44: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
+	75, // 45: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	76, // 46: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	79, // 47: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 48: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	90, // 49: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	90, // 50: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	91, // 51: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	94, // 52: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 53: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 54: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 55: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 56: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 57: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 58: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 59: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	39, // 60: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	34, // 61: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	30, // 62: kestrel.v1.Log.Feed:input_type -> kestrel.v1.FeedRequest
+	32, // 63: kestrel.v1.Log.CompareFeeds:input_type -> kestrel.v1.CompareFeedsRequest
+	44, // 64: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	46, // 65: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
+	48, // 66: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
+	50, // 67: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	52, // 68: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	59, // 69: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	55, // 70: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	57, // 71: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	62, // 72: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	64, // 73: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	68, // 74: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	71, // 75: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	80, // 76: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	82, // 77: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	84, // 78: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	92, // 79: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	88, // 80: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	86, // 81: kestrel.v1.Admin.AcceptSets:input_type -> kestrel.v1.AcceptSetsRequest
+	8,  // 82: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 83: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 84: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 85: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 86: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 87: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 88: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	43, // 89: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	36, // 90: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	31, // 91: kestrel.v1.Log.Feed:output_type -> kestrel.v1.FeedResponse
+	33, // 92: kestrel.v1.Log.CompareFeeds:output_type -> kestrel.v1.CompareFeedsResponse
+	45, // 93: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	47, // 94: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
+	49, // 95: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	51, // 96: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	53, // 97: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	60, // 98: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	56, // 99: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	58, // 100: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	63, // 101: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	67, // 102: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	69, // 103: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	72, // 104: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	81, // 105: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	83, // 106: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	85, // 107: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	93, // 108: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	89, // 109: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	87, // 110: kestrel.v1.Admin.AcceptSets:output_type -> kestrel.v1.AcceptSetsResponse
+	82, // [82:111] is the sub-list for method output_type
+	53, // [53:82] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -7836,15 +8134,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[2].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[63].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[65].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[67].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[69].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   87,
+			NumMessages:   91,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
