@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/kestrel/internal/owed"
 	"example.com/kestrel/ledger"
 )
 
@@ -40,6 +41,7 @@ type feed struct {
 	start, stop ledger.Position // stop may be lowered
 	askedStop   ledger.Position
 	last        *ledger.Header  // the last block taken from the feed
+	list        *owed.List      // the last that a page has had
 	cut         bool            // that block's page ended inside it
 	end         ledger.Position // of the log, as the node says
 	leaving     bool

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/owed"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
@@ -23,6 +24,10 @@ type page struct {
 
 	// withheld is what the outlines show of the entries that a scoped reader asked for, and was not given.
 	withheld []pack.Outlined
+
+	// listed is set if the page has a selection in place of outlines. A list must then cover it: its own, or the last that came in its stream.
+	listed bool
+	list   *owed.List
 
 	// cut is where the page ends inside its last block, the rest of which is discarded. It is 0 if the page ends with that block.
 	cut ledger.Position
@@ -65,6 +70,10 @@ type pageRequest struct {
 	// outlined has the node send every outline, which shows whether an entry is left out.
 	outlined bool
 
+	// witnessed lets the node send all that the hospital is owed, with a signed list of that, in place of the outlines.
+	witnessed bool
+	hospital  string
+
 	// after is the reader's anchor, if from lies beyond it. The first block that comes must then be shown to descend from it.
 	after *ledger.Commit
 }
@@ -77,7 +86,7 @@ func (r pageRequest) wire() *api.ReadRequest {
 		request.Limit = uint64(r.stop - r.from)
 	}
 	if r.outlined {
-		request.Outlined = &api.Filter{Origin: r.origin, Key: r.key}
+		request.Outlined, request.Witnessed = &api.Filter{Origin: r.origin, Key: r.key}, r.witnessed
 	} else {
 		request.Origin, request.Key = r.origin, r.key
 		request.Selections = r.scoped || r.stop-r.from <= maxSelected
@@ -140,9 +149,12 @@ func (v *verifier) openPage(ctx context.Context, from link, asked pageRequest, r
 	switch {
 	case response.GetScope() != "" && !asked.scoped:
 		err = errors.New("it sent only one hospital's patients")
-	case selection != nil && asked.outlined:
+	case selection != nil && asked.outlined && !asked.witnessed:
 		err = errors.New("it sent a selection in place of outlines")
 	case selection != nil:
+		if p.listed = asked.outlined; p.listed {
+			asked.origin, asked.key = "", ""
+		}
 		err = ledger.Unmarshal(selection.GetCommit(), &p.commit)
 	case p.bytes > 0:
 		err = ledger.Unmarshal(response.GetSpan(), span)
@@ -156,6 +168,11 @@ func (v *verifier) openPage(ctx context.Context, from link, asked pageRequest, r
 	}
 	if err := check(ctx, from, &p.commit); err != nil {
 		return nil, err
+	}
+	if p.listed && len(response.GetOwed()) > 0 {
+		if p.list, err = v.checkList(ctx, from, asked.hospital, response.GetOwed()); err != nil {
+			return nil, err
+		}
 	}
 	next := ledger.Position(response.GetNext())
 	p.beyond = blocksBeyond(&p.commit, asked, next)

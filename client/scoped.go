@@ -25,6 +25,7 @@ const (
 //
 // A scoped read proves by the outlines that it has all of the hospital's own entries, and all that follow within a day on their keys.
 // That it has the rest is the word of the hospital's own node, which has proved it, or else of most of the acceptors.
+// Where the log has feeds, it checks instead a list of what is owed, which most of the acceptors have signed, and fetches no outline.
 func (c *core) Scoped() bool { return c.credentials.Scoped }
 
 // A ScopeError is [ErrOutOfScope] with the position of an entry that is not owed.
@@ -74,6 +75,8 @@ func (r *reader) checkScope(ctx context.Context, f *feed, p *page) (leftOut bool
 	c := r.client
 	if !c.Scoped() {
 		return false, nil
+	} else if p.listed {
+		return false, r.checkListed(f, p)
 	}
 	p.withheld = slices.DeleteFunc(p.withheld, func(w pack.Outlined) bool { return w.Position < r.next })
 	gained, err := r.scope.judge(c.credentials.Hospital, p)

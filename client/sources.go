@@ -238,7 +238,7 @@ func (r *reader) usable() filter {
 		}
 	}
 	return func(n *node) bool {
-		return r.client.nodes.following(n) && r.client.servesReads(n) && !n.failedLately() && !slices.Contains(avoided, n)
+		return r.client.nodes.following(n) && r.serves(n) && !n.failedLately() && !slices.Contains(avoided, n)
 	}
 }
 
@@ -317,7 +317,7 @@ func (r *reader) failOver(ctx context.Context, failure error) error {
 	} else {
 		r.lastFailure = r.client.nodes.blame(f.node, failure)
 	}
-	source := r.client.ends.pickByEnd(ctx, func(n *node) bool { return r.refused.lacks(n) && r.client.servesReads(n) }, false)
+	source := r.client.ends.pickByEnd(ctx, func(n *node) bool { return r.refused.lacks(n) && r.serves(n) }, false)
 	if source.err != nil {
 		return noting(source.err, r.lastFailure)
 	}

@@ -50,12 +50,18 @@ func hashesOf(path []byte) []ledger.Hash {
 
 // SelectionOf proves some entries of one block, which are in order.
 func SelectionOf(receipts []ledger.Receipt) *Selection {
-	selection := &Selection{Commit: ledger.Marshal(&receipts[0].Commit)}
+	return SelectionIn(&receipts[0].Commit, receipts)
+}
+
+// SelectionIn proves some entries of a commit's blocks, which are in order.
+func SelectionIn(commit *ledger.Commit, receipts []ledger.Receipt) *Selection {
+	selection := &Selection{Commit: ledger.Marshal(commit)}
 	var p *SelectedPack
 	for i := range receipts {
 		r := &receipts[i]
 		if i == 0 || r.Pack != receipts[i-1].Pack {
-			p = &SelectedPack{Placement: ledger.Marshal(r.Pack)}
+			block := r.Commit.Proposals[0].Height - commit.Proposals[0].Height
+			p = &SelectedPack{Block: uint32(block), Placement: ledger.Marshal(r.Pack)} //nolint:gosec // a commit is short
 			selection.Packs = append(selection.Packs, p)
 		}
 		p.Indexes = append(p.Indexes, r.Index)

@@ -34,6 +34,11 @@ func (s *appendServer) newPacker(config *Config) *packer.Packer {
 	}
 	c.OneWordWillDo = s.oneHospitalVotes
 	c.Sync = func() error { return s.commits.keptFolder.Append(context.Background()) }
+	if s.light != nil {
+		c.Listed = func(l *packer.Listed) {
+			s.light.NoteOwn(&l.Commit.Proposals[0].Header, l.First, (&ledger.Listing{Pack: ledger.Pack{PackHeader: l.Pack.PackHeader}, Skips: l.Pack.Skips}).Taken())
+		}
+	}
 	c.Recovery = s.lineage.Recovery
 	return packer.New(c)
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"example.com/kestrel/internal/consensus/state"
-	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/ledger"
 )
 
@@ -20,7 +19,7 @@ func rankOf(membership *state.Membership, node ledger.Key) int {
 
 // dealt returns the acceptor for a node that has left so many since the one it was dealt to.
 // Nodes that were dealt to one acceptor go on to different ones.
-func dealt(acceptors []follow.Contact, rank, left int) follow.Contact {
+func dealt[T any](acceptors []T, rank, left int) T {
 	n := len(acceptors)
 	if left%n == 0 {
 		return acceptors[rank%n]

@@ -31,6 +31,7 @@ type forwarder struct {
 	freshness *freshness
 	heads     *headServer
 	reads     *readServer
+	stored    *lightReader
 	lookups   *lookupServer
 	statuses  *statusServer
 	admin     *adminServer
@@ -209,6 +210,8 @@ func (f forwarder) Receipt(ctx context.Context, req *api.ReceiptRequest) (*api.R
 func (f forwarder) ReadPage(ctx context.Context, req *api.ReadRequest) (res *api.ReadResponse, err error) {
 	if !f.gatewayOnly {
 		return f.reads.ReadPage(ctx, req)
+	} else if f.light != nil {
+		return f.readLightPage(ctx, req)
 	}
 	err = f.activity.use(ctx, func(ctx context.Context) error {
 		if err := awaitTime(ctx, req); err != nil {
@@ -218,36 +221,44 @@ func (f forwarder) ReadPage(ctx context.Context, req *api.ReadRequest) (res *api
 		if err != nil {
 			return err
 		}
-		res, err = forward(ctx, f.upstream, logTimeout, func(ctx context.Context, a *acceptor) (*api.ReadResponse, error) {
-			page, err := f.commits.continuedPage(a, ctx, read.ReadRequest)
-			if fresh := freshIfEarly(read.ReadRequest, page); err == nil && fresh != nil {
-				page, err = f.commits.continuedPage(a, ctx, fresh)
-			}
-			if err != nil {
-				return nil, err
-			}
-			return page, cmp.Or(read.checkPage(page), f.commits.bearOutAfter(ctx, a, read.ReadRequest))
-		})
-		if err == nil {
-			res.Fresh = read.proof
-		}
-		dropEarly(res, req.SinceUnixMs)
-		cutPage(res)
+		res, err = f.passPage(ctx, read)
 		return err
 	})
+	return res, err
+}
+
+// passPage gets a page from the upstream, and checks it.
+func (f forwarder) passPage(ctx context.Context, read passedRead) (*api.ReadResponse, error) {
+	res, err := forward(ctx, f.upstream, logTimeout, func(ctx context.Context, a *acceptor) (*api.ReadResponse, error) {
+		page, err := f.commits.continuedPage(a, ctx, read.ReadRequest)
+		if fresh := freshIfEarly(read.ReadRequest, page); err == nil && fresh != nil {
+			page, err = f.commits.continuedPage(a, ctx, fresh)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return page, cmp.Or(read.checkPage(page), f.commits.bearOutAfter(ctx, a, read.ReadRequest), f.commits.bearOutOwed(ctx, a, read.ReadRequest, page))
+	})
+	if err == nil {
+		res.Fresh = read.proof
+	}
+	dropEarly(res, read.SinceUnixMs)
+	cutPage(res)
 	return res, err
 }
 
 func (f forwarder) Read(ctx context.Context, req *api.ReadRequest, client *connect.ServerStream[api.ReadResponse]) error {
 	if !f.gatewayOnly {
 		return f.reads.readSoonest(ctx, req, client)
+	} else if f.light != nil {
+		return f.readLight(ctx, req, client.Send)
 	}
 	return f.activity.use(ctx, func(ctx context.Context) error {
 		read, err := f.freshness.pinRead(ctx, req)
 		if err != nil {
 			return err
 		}
-		return f.passRead(ctx, read, client)
+		return f.passRead(ctx, read, client.Send)
 	})
 }
 
@@ -266,7 +277,7 @@ func (a *acceptor) beginRead(ctx context.Context, req *api.ReadRequest) (*connec
 }
 
 // passRead streams a read from the upstream, and checks each page.
-func (f forwarder) passRead(ctx context.Context, read passedRead, client *connect.ServerStream[api.ReadResponse]) error {
+func (f forwarder) passRead(ctx context.Context, read passedRead, send func(*api.ReadResponse) error) error {
 	from, call, err := forwardNamed(ctx, f.upstream, upstreamTimeout, func(ctx context.Context, a *acceptor) (*connect.ServerStreamForClient[api.ReadResponse], error) {
 		call, err := a.beginRead(ctx, read.ReadRequest)
 		if err != nil {
@@ -294,6 +305,8 @@ func (f forwarder) passRead(ctx context.Context, read passedRead, client *connec
 		page := call.Msg()
 		if err := f.commits.takePage(ctx, from, rest, page); err != nil {
 			return reject(err)
+		} else if err := f.commits.bearOutOwed(ctx, from, rest, page); err != nil {
+			return reject(err)
 		}
 		if latest := f.commits.keptEra(); latest > era {
 			if err := f.commits.bearOutAfter(ctx, from, read.ReadRequest); err != nil {
@@ -316,7 +329,7 @@ func (f forwarder) passRead(ctx context.Context, read passedRead, client *connec
 		sentAt = time.Now()
 		page.End = max(page.End, read.end)
 		page.Fresh, read.proof = read.proof, nil
-		if err := inPieces(client.Send)(page); err != nil {
+		if err := inPieces(send)(page); err != nil {
 			return err
 		}
 	}

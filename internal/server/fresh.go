@@ -195,6 +195,7 @@ func provedHead(from api.LogClient, ctx context.Context, req *api.HeadRequest) (
 type passedRead struct {
 	*api.ReadRequest
 	end   uint64          // the log is proved to be at least this long; 0 unless the read is fresh
+	block *ledger.Header  // that ends there; likewise nil
 	proof *api.NonceProof // of that, if the caller gave a nonce
 }
 
@@ -213,7 +214,7 @@ func (s *freshness) pinRead(ctx context.Context, req *api.ReadRequest) (passedRe
 	if err != nil {
 		return passedRead{}, err
 	}
-	r := passedRead{ReadRequest: withoutNonce(req), end: uint64(lastOf(&proof.Commit).End())}
+	r := passedRead{ReadRequest: withoutNonce(req), end: uint64(lastOf(&proof.Commit).End()), block: lastOf(&proof.Commit)}
 	if given != nil {
 		r.proof = nonceProof(proof)
 	}

@@ -69,6 +69,10 @@ func rule(procedure string, c *call) (uses resource, right string, has bool) {
 		return readCalls, "a reader", id.Reader
 	case api.LogCopyIndexProcedure, api.LogCopyChartsProcedure, api.LogIndexBucketProcedure, api.LogCopyPatientsProcedure, api.LogEntriesProcedure:
 		return readCalls, "a node, on its own connection", id.Node && !c.passedOn()
+	case api.LogFeedProcedure:
+		return readCalls, "a scoped node, on its own connection", id.Node && id.Scoped && !c.passedOn()
+	case api.LogCompareFeedsProcedure:
+		return otherCalls, "a scoped node, on its own connection", id.Node && id.Scoped && !c.passedOn()
 	case api.AccessDisclosuresProcedure:
 		return readCalls, "a reader or an operator, on its own connection", (id.Reader || id.Operator) && !c.passedOn()
 	case api.AccessKeepRecordsProcedure, api.AccessFlushRecordsProcedure:

@@ -9,7 +9,9 @@ import (
 
 	"example.com/kestrel/internal/disclosure"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/feed"
 	"example.com/kestrel/internal/holder"
+	"example.com/kestrel/internal/light"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/ledger"
 )
@@ -26,6 +28,8 @@ type host struct {
 	held         Held
 	isFar        func(ledger.Height) bool
 	charts       Charts
+	feeds        feed.Source
+	light        *light.Node
 	prover       pack.Prover
 	node         Node
 	forkDetector ForkDetector
@@ -50,6 +54,8 @@ func newHost(config *Config) *host {
 		scopes:       config.Scopes,
 		held:         config.Held,
 		charts:       config.Charts,
+		feeds:        config.Feeds,
+		light:        config.Light,
 		isFar:        config.IsFar,
 		node:         config.Node,
 		forkDetector: config.ForkDetector,

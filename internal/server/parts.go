@@ -61,7 +61,8 @@ func assemble(config *Config) *server {
 		rights: rights, records: config.Disclosures, searches: make(chan struct{}, 1),
 	}
 	forwarder := forwarder{
-		host: host, activity: activity, quotas: quotas, commits: commits, pacer: pacer, freshness: freshness,
+		stored: &lightReader{host: host, quotas: quotas, freshness: freshness},
+		host:   host, activity: activity, quotas: quotas, commits: commits, pacer: pacer, freshness: freshness,
 		heads: heads, reads: reads, lookups: lookups, statuses: statuses, appendHandler: appends, admin: admin,
 	}
 

@@ -23,6 +23,11 @@ func (s *readServer) readOwed(ctx context.Context, from ledger.Height, maxBytes 
 	if blocks == 0 {
 		return found{}, 0, err
 	}
+	return s.readGranted(ctx, span, blocks, positions, want)
+}
+
+// readGranted reads the entries at some positions of a span's first blocks. It returns how many of the blocks it has all those of.
+func (s *readServer) readGranted(ctx context.Context, span *ledger.Span, blocks int, positions []ledger.Position, want choice) (_ found, _ int, err error) {
 	proved := []pack.Proved{}
 	if len(positions) > 0 {
 		read, unread := cmp.Or[Held](s.held, fullLog{s}).Read(ctx, span.Blocks[:blocks], positions)
@@ -56,6 +61,11 @@ func (s *host) grantOwed(ctx context.Context, outlines []*ledger.Block, want cho
 // blockWith returns the index of the block that has a position, among consecutive ones.
 func blockWith(blocks []*ledger.Block, position ledger.Position) int {
 	return slices.IndexFunc(blocks, func(b *ledger.Block) bool { return position < b.End() })
+}
+
+func countBefore(ascending []ledger.Position, position ledger.Position) int {
+	n, _ := slices.BinarySearch(ascending, position)
+	return n
 }
 
 // packBytes returns what the chosen packs of a block unpack to.

@@ -211,7 +211,11 @@ func (g givenRecorder) notePage(ctx context.Context, req *api.ReadRequest, page 
 		return nil
 	}
 	return g.record(ctx, func() {
-		e := g.given(callOf(ctx), disclosure.Read, cmp.Or(req.Key, req.Outlined.GetKey()), cmp.Or(req.Origin, req.Outlined.GetOrigin()))
+		outlined := req.Outlined
+		if page.Selection != nil { // in place of outlines, it has all that the hospital is owed
+			outlined = nil
+		}
+		e := g.given(callOf(ctx), disclosure.Read, cmp.Or(req.Key, outlined.GetKey()), cmp.Or(req.Origin, outlined.GetOrigin()))
 		e.From, e.Next = ledger.Position(page.From), ledger.Position(page.Next)
 		e.Source.From, e.Source.Next = from, page.Next
 		var span ledger.Span
@@ -242,7 +246,7 @@ func withNeighbours(span *ledger.Span, from, next ledger.Position) (_, _ ledger.
 
 func (g givenRecorder) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		if conn.Spec().Procedure == api.LogReadProcedure {
+		if procedure := conn.Spec().Procedure; procedure == api.LogReadProcedure || procedure == api.LogFeedProcedure {
 			if err := g.records.Begin(); err != nil {
 				return wire(err)
 			}
@@ -267,14 +271,19 @@ type givenStream struct {
 
 func (s *givenStream) Receive(req any) error {
 	if s.read == nil {
-		s.read = req.(*api.ReadRequest)
+		read, _ := req.(*api.ReadRequest)
+		s.read = cmp.Or(read, new(api.ReadRequest)) // a feed is a read with no filter
 	}
 	return s.StreamingHandlerConn.Receive(req)
 }
 
 // Send records a page first, because one whose sending fails may still have arrived.
 func (s *givenStream) Send(res any) error {
-	if page, ok := res.(*api.ReadResponse); ok {
+	page, ok := res.(*api.ReadResponse)
+	if fed, isFeed := res.(*api.FeedResponse); isFeed {
+		page, ok = &api.ReadResponse{From: fed.From, Next: fed.Next}, true
+	}
+	if ok {
 		if !s.begun {
 			s.from = page.From
 		}

@@ -1,0 +1,185 @@
+package light
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/owed"
+	"example.com/kestrel/internal/store/chartstore"
+	"example.com/kestrel/ledger"
+)
+
+// A falseError is a response that no honest source sends.
+type falseError struct{ error }
+
+func (e falseError) Unwrap() error { return e.error }
+
+func falsely(format string, args ...any) error { return falseError{fmt.Errorf(format, args...)} }
+
+// A taker checks and stores the responses of one stream.
+type taker struct {
+	*follower
+	from Source
+	list *owed.List // that covers the blocks after the tip; nil once the tip has reached its root
+}
+
+func (t *taker) take(ctx context.Context, res *api.FeedResponse) error {
+	if res.Skips {
+		return t.takeOffer(ctx, res.Owed)
+	} else if res.Selection == nil {
+		return t.heedEra()
+	}
+	page := &chartstore.Page{Blocks: int(res.Blocks)}
+	if ledger.Unmarshal(res.Selection.Commit, &page.Commit) != nil || page.Blocks < 1 || page.Blocks > len(page.Commit.Proposals) {
+		return falsely("it sent a malformed page")
+	}
+	if err := cmp.Or(t.cluster.Judge(ctx, t.from, &page.Commit), t.heedEra()); err != nil {
+		return err
+	} else if err := t.join(page); err != nil {
+		return err
+	}
+	if len(res.Owed) > 0 {
+		if err := t.takeList(ctx, res.Owed, page); err != nil {
+			return err
+		}
+	}
+	if t.list == nil || page.Last().Height > t.list.Root.Height {
+		return falsely("it sent blocks that no root covers")
+	} else if err := t.open(page, res.Selection.Packs); err != nil {
+		return err
+	}
+	return t.keepPage(page)
+}
+
+// takeOffer notes the root from which a source could go on.
+func (t *taker) takeOffer(ctx context.Context, encoded []byte) error {
+	list, err := t.checkList(ctx, encoded, nil)
+	if err = cmp.Or(t.heedEra(), err); err != nil {
+		return err
+	} else if list.Root.Height <= t.store.Coverage().Tip.Height {
+		return falsely("it offered to skip to a block that this node has")
+	}
+	t.offers[t.from.Key] = list
+	return errSkips
+}
+
+// checkList requires a true list. If the root's block is the last of a judged page, its commit is not judged again.
+func (t *taker) checkList(ctx context.Context, encoded []byte, page *chartstore.Page) (*owed.List, error) {
+	list := new(owed.List)
+	if err := ledger.Unmarshal(encoded, list); err != nil {
+		return nil, falseError{err}
+	}
+	judged := page != nil && bytes.Equal(ledger.Marshal(&list.Commit),
+		ledger.Marshal(&ledger.Commit{Proposals: page.Commit.Proposals[page.Blocks-1:], Certificate: page.Commit.Certificate}))
+	if !judged {
+		if err := t.cluster.Judge(ctx, t.from, &list.Commit); err != nil {
+			return nil, err
+		}
+	}
+	err := list.Check(t.Lineage, t.Hospital, t.cluster.Barred)
+	if err != nil && !errors.Is(err, ledger.ErrFeedSigners) { // the source may count a leaver that this node cannot
+		err = falseError{err}
+	}
+	return list, err
+}
+
+// takeList requires a list that goes on from the node's own tally. So each root that the node takes vouches for the epoch's earlier ones.
+func (t *taker) takeList(ctx context.Context, encoded []byte, page *chartstore.Page) error {
+	list, err := t.checkList(ctx, encoded, page)
+	if err != nil {
+		return err
+	}
+	first := page.Commit.Proposals[0].Height
+	chain, err := t.store.TipChain()
+	switch {
+	case err != nil:
+		return err
+	case ledger.FeedEpochOf(first) != ledger.FeedEpochOf(list.Root.Height) || list.Start.Tally() != chain.From(first).Tally():
+		return falsely("its list does not go on from this node's tally at block %d", first-1)
+	}
+	t.list = list
+	return nil
+}
+
+// join requires that a judged page follows the tip. If it is of another branch, the store gives way to a later era, and otherwise the log has forked.
+func (t *taker) join(page *chartstore.Page) error {
+	tip, next := t.store.Coverage().Tip, &page.Commit.Proposals[0].Header
+	if tip.Height == 0 {
+		tip = t.Lineage.Start().Header
+	}
+	if next.Height != tip.Height+1 {
+		return falsely("it sent block %d after block %d", next.Height, tip.Height)
+	}
+	err := t.Lineage.CheckLink(&tip, next)
+	if err == nil {
+		return nil
+	}
+	w := t.View().Witness
+	switch {
+	case w == nil || w.Root.Height < tip.Height: // a leader may have dropped the blocks above the witness, and Judge has kept their commits
+	case w.Root.Era < t.Lineage.Latest():
+		w = t.witnessBefore(w)
+	default:
+		t.cluster.Forked(&w.Commit, &page.Commit)
+		return falseError{err}
+	}
+	return cmp.Or(t.cutTo(w), err)
+}
+
+// open requires the entries that the list names, each with its proof, and no others.
+func (t *taker) open(page *chartstore.Page, packs []*api.SelectedPack) error {
+	for _, selected := range packs {
+		receipts, err := api.OpenSelected(&page.Commit, selected)
+		if err != nil {
+			return falseError{err}
+		}
+		page.Receipts = append(page.Receipts, receipts...)
+	}
+	var due owed.Positions
+	for i := range page.Commit.Proposals[:page.Blocks] {
+		positions, err := t.list.Of(&page.Commit.Proposals[i].Header)
+		if err != nil {
+			return falseError{err}
+		}
+		due = append(due, positions...)
+	}
+	if !slices.EqualFunc(due, page.Receipts, func(p ledger.Position, r ledger.Receipt) bool { return p == r.Position }) {
+		return falseError{ledger.ErrFeed}
+	}
+	for i := range page.Receipts {
+		if r := &page.Receipts[i]; r.Entry.Origin != t.Hospital && r.Entry.Key == "" {
+			t.raise(fmt.Sprintf("a signed root gives this hospital position %d, which is another's entry with no key", r.Position))
+			return falseError{ledger.ErrFeed}
+		}
+	}
+	return nil
+}
+
+// keepPage stores a checked page. Readers are shown it once the store's own chain has reached the root's block.
+func (t *taker) keepPage(page *chartstore.Page) error {
+	var reached *owed.Witness
+	if last := page.Last(); last.Height == t.list.Root.Height {
+		if *last != *t.list.Block() {
+			t.cluster.Forked(&t.list.Commit, &page.Commit)
+			return cmp.Or(t.cutTo(t.View().Witness), falsely("its root is of another block %d than it sent", last.Height))
+		}
+		reached = &t.list.Witness
+	}
+	if lacking := t.own.check(page); lacking != nil {
+		t.raise(lacking.Error())
+		return falseError{lacking}
+	}
+	if err := t.store.Extend(t.Lineage.ID(), page, reached); err != nil {
+		return err
+	}
+	if reached != nil {
+		t.publish(new(*reached)) // a copy, so as not to keep the list
+		t.list = nil
+	}
+	return nil
+}

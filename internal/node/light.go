@@ -1,0 +1,58 @@
+package node
+
+import (
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/kestrel/internal/light"
+	"example.com/kestrel/internal/store/chartstore"
+)
+
+// newLight returns nil unless the node is a light one.
+func (n *node) newLight() *light.Node {
+	if !n.config.Light {
+		return nil
+	}
+	files := vfs.Default
+	if n.machine.Simulated {
+		files = vfs.NewMem()
+	}
+	return light.New(light.Config{
+		FS: files, Dir: filepath.Join(n.config.DataDir, chartstore.Folder), Hospital: n.config.Credentials.Hospital,
+		Lineage: n.lineage, Logger: n.log, Excess: n.chartsExcess(),
+	})
+}
+
+// lightProblems are those that a light node reports of itself.
+func (n *node) lightProblems() (problems []string) {
+	if n.light == nil {
+		return nil
+	}
+	f := n.light.Figures()
+	if f.Behind {
+		problems = append(problems, "its feed lags the log, so it passes reads on to the acceptors")
+	}
+	if f.Dispute != "" {
+		problems = append(problems, f.Dispute)
+	}
+	return problems
+}
+
+func (n *node) collectLight(s scrape) {
+	if n.light == nil {
+		return
+	}
+	f := n.light.Figures()
+	s.gauge("light_height", "The latest block that this light node has, with a signed root.", float64(f.Height))
+	s.gauge("light_behind", "1 while this light node's feed lags the log by over a second.", oneIf(f.Behind))
+	s.gauge("light_disputed", "1 if a root that this light node was given is in doubt.", oneIf(f.Dispute != ""))
+	s.gauge("light_store_bytes", "What this light node's store takes of the disk.", float64(f.Bytes))
+	count := func(name, help string, value int64) {
+		s <- prometheus.MustNewConstMetric(describe(name, help), prometheus.CounterValue, float64(value))
+	}
+	count("light_received_bytes_total", "Bytes of the feed that this light node has been sent.", f.Received)
+	count("light_moves_total", "Sources that this light node has left.", f.Moves)
+	count("light_false_sources_total", "Those of them that sent something false.", f.Refused)
+}

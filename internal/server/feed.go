@@ -1,0 +1,267 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sort"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/feed"
+	"example.com/kestrel/internal/history"
+	"example.com/kestrel/internal/owed"
+	"example.com/kestrel/internal/pack"
+	"example.com/kestrel/ledger"
+)
+
+// This file is a full node's side of a light node's feed. The limit on gains does not apply to it, since one hospital's
+// first load would then hold up every cancellation behind it.
+
+// maxSourcesListed bounds the replicas that a light node is told of.
+const maxSourcesListed = 16
+
+var errNoFeeds = errors.New("this node gives no feeds: ask a full node, of a log at protocol version 9")
+
+// A lister makes one hospital's lists, for blocks in ascending order.
+type lister struct {
+	*host
+	hospital string
+	at       ledger.Height // the block that chain is at
+	chain    owed.Chain
+}
+
+// listAfter returns what is owed of the blocks above a height, up to a tick. That is of the next block's epoch, or is the height itself.
+func (l *lister) listAfter(ctx context.Context, after ledger.Height, tick *feed.Tick) (*owed.List, error) {
+	if start := feed.EpochEnd(tick.Root.Height) - ledger.FeedEpoch; l.at <= start || l.at > after {
+		l.at, l.chain = start, owed.Chain{}
+	}
+	blocks, err := l.feeds.Owed(l.hospital, l.at, tick.Root.Height)
+	if err != nil {
+		return nil, err
+	}
+	commit, err := l.blocks.CommitFrom(ctx, tick.Root.Height)
+	if err != nil {
+		return nil, err
+	} else if commit.Proposals[0].Header != tick.Header {
+		return nil, errNotInLog
+	}
+	list := &owed.List{Witness: owed.Witness{WitnessedFeed: tick.WitnessedFeed, Commit: *commit, Proof: tick.Prove(l.hospital)}, Start: l.chain}
+	for _, b := range blocks {
+		if b.Height <= after {
+			list.Start = list.Start.Add(b.Positions)
+		} else {
+			list.Blocks = append(list.Blocks, b.Positions)
+		}
+	}
+	l.at, l.chain = tick.Root.Height, list.End()
+	return list, nil
+}
+
+// listed returns the positions that a list has for the first of some blocks, from one position up to another, and how many blocks those are.
+// It stops at the list's root, or once their packs fill a page.
+func listed(list *owed.List, blocks []*ledger.Block, from, stop ledger.Position) (positions []ledger.Position, count int, _ error) {
+	for size := 0; count < len(blocks) && blocks[count].Height <= list.Root.Height; count++ {
+		b := blocks[count]
+		all, err := list.Of(&b.Header)
+		if err != nil {
+			return nil, 0, err
+		} else if size > filteredPageBytes && len(all) > 0 {
+			break
+		}
+		wanted := all[countBefore(all, from):countBefore(all, stop)]
+		positions = append(positions, wanted...)
+		size += packBytes(b, pack.Holding(wanted))
+	}
+	return positions, count, nil
+}
+
+// A feeder is one light node's stream.
+type feeder struct {
+	lister
+	reads *readServer
+	sent  ledger.Height
+	list  *owed.List // nil once the stream has reached its root
+}
+
+// Feed holds none of the places of reads: a full node serves hundreds for as long as they run.
+func (f forwarder) Feed(ctx context.Context, req *api.FeedRequest, client *connect.ServerStream[api.FeedResponse]) error {
+	if f.feeds == nil {
+		return wire(errNoFeeds)
+	}
+	return f.activity.useChain(ctx, func(ctx context.Context) error {
+		ctx, cancel := context.WithCancel(ctx)
+		fd := &feeder{lister: lister{host: f.host, hospital: caller(ctx).Hospital}, reads: f.reads, sent: ledger.Height(req.After)}
+		pages, failure := make(chan *api.FeedResponse), error(nil)
+		go func() {
+			defer close(pages)
+			failure = fd.run(ctx, pages)
+		}()
+		defer func() {
+			cancel()
+			for range pages { //nolint:revive // until the goroutine has ended
+			}
+		}()
+		for beat := f.newHeartbeat(); ; {
+			beat.Reset(spansHeartbeat)
+			page, open := new(api.FeedResponse), true
+			select {
+			case page, open = <-pages:
+			case <-beat.C:
+			}
+			if !open {
+				return failure
+			} else if err := cmp.Or(beat.check(), client.Send(page)); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// run sends pages until ctx ends. If the node cannot go on from there, its last page says from where it could.
+func (f *feeder) run(ctx context.Context, pages chan<- *api.FeedResponse) error {
+	for {
+		page, err := f.next(ctx)
+		if gone, isGone := errors.AsType[*history.GoneError](err); isGone {
+			page, err = f.offer(ctx, max(f.sent+1, gone.Blocks.High))
+		} else if errors.Is(err, feed.ErrNotHeld) {
+			page, err = f.offer(ctx, f.sent+1)
+		}
+		if err != nil {
+			return err
+		}
+		if pages <- page; page.Skips {
+			return nil
+		}
+	}
+}
+
+// next waits for a root above the blocks that are sent, and returns the next page.
+func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
+	res := new(api.FeedResponse)
+	if f.list == nil {
+		tick, err := f.feeds.Next(ctx, f.sent)
+		if err == nil {
+			f.list, err = f.listAfter(ctx, f.sent, tick)
+		}
+		if err != nil {
+			return nil, err
+		}
+		res.Owed = ledger.Marshal(f.list)
+	}
+	ctx, cancel := context.WithTimeout(ctx, logTimeout)
+	defer cancel()
+	span, err := f.blocks.Outlines(ctx, f.sent+1, filteredPageBytes/outlineShare)
+	if err != nil {
+		return nil, err
+	}
+	positions, count, err := listed(f.list, span.Blocks, 0, math.MaxUint64)
+	if err != nil {
+		return nil, err
+	}
+	entries, count, err := f.reads.readGranted(ctx, span, count, positions, choice{stop: math.MaxUint64})
+	if err != nil {
+		return nil, err
+	}
+	last := span.Blocks[count-1]
+	if entries.span, err = f.shortened(ctx, span, count); err != nil {
+		return nil, err
+	} else if res.Selection, err = entries.selection(); err != nil {
+		return nil, err
+	}
+	res.Blocks, res.From, res.Next = uint32(count), uint64(span.Blocks[0].First), uint64(last.End()) //nolint:gosec // a span is short
+	if f.sent = last.Height; f.sent == f.list.Root.Height {
+		f.list = nil
+	}
+	if size := proto.Size(res); size >= pageBytes/2 { // the caller is catching up, so appends come first
+		err = f.reads.pacer.awaitLink(ctx, size)
+	}
+	return res, cmp.Or(err, f.reads.activity.checkBranch(ctx))
+}
+
+// shortened returns the first blocks of a span, with the nearest certificate.
+func (f *feeder) shortened(ctx context.Context, span *ledger.Span, count int) (*ledger.Span, error) {
+	last := span.Blocks[count-1]
+	commit := &f.list.Commit
+	if last.Height < f.list.Root.Height {
+		var err error
+		if commit, err = f.blocks.CommitFrom(ctx, last.Height); err != nil {
+			return nil, err
+		}
+	}
+	if commit.Proposals[0].Header != last.Header {
+		return nil, errNotInLog
+	}
+	return &ledger.Span{Blocks: span.Blocks[:count], Beyond: commit.Proposals[1:], Certificate: commit.Certificate}, nil
+}
+
+// offer names a root, at or above a height, from which this node could give the feed. It is the first of those that the node keeps.
+func (f *feeder) offer(ctx context.Context, least ledger.Height) (*api.FeedResponse, error) {
+	newest, moved := f.feeds.Newest()
+	for ; newest == nil || newest.Root.Height < least; newest, moved = f.feeds.Newest() {
+		select {
+		case <-moved:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	unheld := sort.Search(int(newest.Root.Height-least), func(i int) bool { //nolint:gosec // a number of blocks
+		_, err := f.feeds.Owed(f.hospital, least+ledger.Height(i)-1, least+ledger.Height(i))
+		return err == nil
+	})
+	tick, err := f.feeds.Next(ctx, least+ledger.Height(unheld)-1)
+	if err != nil {
+		return nil, err
+	}
+	list, err := f.listAfter(ctx, tick.Root.Height, tick)
+	if err != nil {
+		return nil, fmt.Errorf("block %d: %v", tick.Root.Height, err) //nolint:errorlint // it is no refusal of the stream
+	}
+	return &api.FeedResponse{Skips: true, Owed: ledger.Marshal(list)}, nil
+}
+
+// CompareFeeds tells nothing of any hospital: a root is only hashes.
+func (f forwarder) CompareFeeds(ctx context.Context, req *api.CompareFeedsRequest) (*api.CompareFeedsResponse, error) {
+	var shown ledger.FeedRoot
+	if f.feeds == nil {
+		return nil, wire(errNoFeeds)
+	} else if len(req.Root) > 0 && ledger.Unmarshal(req.Root, &shown) != nil {
+		return nil, wire(invalid("root is no ledger.FeedRoot"))
+	}
+	res := new(api.CompareFeedsResponse)
+	if own, known := f.feeds.Own(shown.Height); known {
+		res.Root = ledger.Marshal(&own)
+	}
+	if req.Sources {
+		res.Sources = f.feedSources(caller(ctx).Key)
+	}
+	return res, f.activity.useChain(ctx, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		commit, err := f.blocks.CommitFrom(ctx, f.holder.Head().Height)
+		if err == nil {
+			res.Head = ledger.Marshal(commit)
+		}
+		return err
+	})
+}
+
+// feedSources lists full replicas in the order in which one light node is to try them, so that each has an equal share.
+func (s *host) feedSources(asker ledger.Key) (nodeInfos [][]byte) {
+	membership := s.node.Status().Membership
+	var replicas []int
+	for i := range membership.Members {
+		if m := &membership.Members[i]; m.Relayed() && m.Replica && !m.Scoped && !membership.IsRevoked(m.Key()) {
+			replicas = append(replicas, i)
+		}
+	}
+	for left := range min(len(replicas), maxSourcesListed) {
+		nodeInfos = append(nodeInfos, ledger.Marshal(&membership.Members[dealt(replicas, rankOf(membership, asker), left)].NodeInfo))
+	}
+	return nodeInfos
+}
