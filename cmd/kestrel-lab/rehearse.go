@@ -32,6 +32,8 @@ func planCommand(dir *string) *cobra.Command {
 	flags.StringSliceVar(&p.Stores, "stores", nil, "a machine for each store of the archive (default: two stores at the desk)")
 	// Off, since it only chooses a scenario. journal/design/scoped-nodes.md has the figures of both.
 	flags.BoolVar(&p.Scoped, "scoped", false, "the hospitals' nodes hold only their own patients, and delivery is that of other hospitals' orders on those")
+	// Off likewise. journal/design/light-nodes.md has the figures.
+	flags.BoolVar(&p.Light, "light", false, "with --scoped: those nodes are light ones")
 	flags.Float64Var(&p.Rate, "rate", 120_000, "mean appends a second, in all")
 	flags.Float64Var(&p.Checks, "checks", 0, "pharmacies' checks a second, in all: each a fresh lookup and its conditional append")
 	flags.DurationVar(&p.Stay, "stay", bench.Defaults().Stay, "how long a pharmacy's patient keeps coming back; it must be under --expire")

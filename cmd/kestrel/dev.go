@@ -73,6 +73,7 @@ func (f *devFlags) upCommand() *cobra.Command {
 	flags.IntVar(&o.Spares, "spares", 2, "how many spares")
 	flags.IntVar(&o.Replicas, "replicas", 0, "how many replicas")
 	flags.IntVar(&o.Scoped, "scoped", 0, "how many scoped nodes, each of a hospital of its own; dev status lists their profiles")
+	flags.BoolVar(&o.Light, "light", false, "make the scoped nodes light ones, which take no outlines") // off as light is in node.toml
 	flags.Var((*config.Size)(&o.Retain), "retain", "how much of the log each node keeps; without --archive, the rest is discarded for good")
 	stores := &storesFlag{main: &o.Archive, others: &o.Stores}
 	stores.addFlags(flags, &o.Copies, "a store for old entries, such as file:///PATH; given once and with no --copies, a second is kept in --dir")

@@ -5240,7 +5240,9 @@ type MembersResponse struct {
 	Leader  string    `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	Members []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
 	// The hash of its last certified charter, which names the acceptors with proof: see Lineage.
-	Charter       []byte `protobuf:"bytes,6,opt,name=charter,proto3" json:"charter,omitempty"`
+	Charter []byte `protobuf:"bytes,6,opt,name=charter,proto3" json:"charter,omitempty"`
+	// To a scoped node: the keys, other than members', that the log has revoked for its hospital's systems.
+	Revoked       [][]byte `protobuf:"bytes,30,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5313,6 +5315,13 @@ func (x *MembersResponse) GetMembers() []*Member {
 func (x *MembersResponse) GetCharter() []byte {
 	if x != nil {
 		return x.Charter
+	}
+	return nil
+}
+
+func (x *MembersResponse) GetRevoked() [][]byte {
+	if x != nil {
+		return x.Revoked
 	}
 	return nil
 }
@@ -7649,14 +7658,15 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\apartial\x18\x02 \x01(\bR\apartial\":\n" +
 	"\x0eMembersRequest\x12\x14\n" +
 	"\x05brief\x18\x01 \x01(\bR\x05brief\x12\x12\n" +
-	"\x04also\x18\x02 \x01(\tR\x04also\"\xaf\x01\n" +
+	"\x04also\x18\x02 \x01(\tR\x04also\"\xc9\x01\n" +
 	"\x0fMembersResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x10\n" +
 	"\x03log\x18\x02 \x01(\fR\x03log\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12,\n" +
 	"\amembers\x18\x05 \x03(\v2\x12.kestrel.v1.MemberR\amembers\x12\x18\n" +
-	"\acharter\x18\x06 \x01(\fR\acharter\"\xe9\x03\n" +
+	"\acharter\x18\x06 \x01(\fR\acharter\x12\x18\n" +
+	"\arevoked\x18\x1e \x03(\fR\arevoked\"\xe9\x03\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +

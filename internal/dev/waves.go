@@ -20,7 +20,7 @@ func (c *Cluster) startInWaves(ctx context.Context, names []string, onLaunch fun
 		switch f, err := c.config(name); {
 		case err != nil:
 			return nil, err
-		case f.Replica || f.GatewayOnly:
+		case f.Replica || f.GatewayOnly || f.Light:
 			others = append(others, name)
 		default:
 			seatable = append(seatable, name)

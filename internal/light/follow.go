@@ -165,7 +165,7 @@ func (f *follower) overridden(w *owed.Witness) bool {
 	return w != nil && f.Lineage.Overrider(&w.Commit.Proposals[len(w.Commit.Proposals)-1].Header) != nil
 }
 
-// witnessBefore returns that of the epoch before, or nil. The store keeps no witness from within an epoch but the newest.
+// witnessBefore returns that of the epoch before, or nil. The store has that of each epoch's last block.
 func (f *follower) witnessBefore(w *owed.Witness) *owed.Witness {
 	end := ledger.Height(ledger.FeedEpochOf(w.Root.Height)) * ledger.FeedEpoch
 	if end < f.store.Coverage().Floor {

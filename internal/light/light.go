@@ -108,10 +108,8 @@ func (n *Node) keep(ctx context.Context, cluster Cluster) error {
 		return err
 	}
 	defer store.Close()
-	witness, err := store.NewestWitness()
-	if err != nil {
-		return err
-	} else if store.Coverage().Log != n.Lineage.ID() {
+	witness := store.NewestWitness()
+	if store.Coverage().Log != n.Lineage.ID() {
 		witness = nil
 	}
 	if err := n.cut(witness, func() error { n.store = store; return store.CutTo(witness) }); err != nil {

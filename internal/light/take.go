@@ -7,12 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/owed"
 	"example.com/kestrel/internal/store/chartstore"
 	"example.com/kestrel/ledger"
 )
+
+// witnessEvery is how often a witness goes on the disk. After a restart the node takes the blocks above the last one again.
+const witnessEvery = time.Second
 
 // A falseError is a response that no honest source sends.
 type falseError struct{ error }
@@ -26,6 +30,8 @@ type taker struct {
 	*follower
 	from Source
 	list *owed.List // that covers the blocks after the tip; nil once the tip has reached its root
+
+	savedAt time.Time // of the last witness
 }
 
 func (t *taker) take(ctx context.Context, res *api.FeedResponse) error {
@@ -99,11 +105,14 @@ func (t *taker) takeList(ctx context.Context, encoded []byte, page *chartstore.P
 	switch {
 	case err != nil:
 		return err
-	case ledger.FeedEpochOf(first) != ledger.FeedEpochOf(list.Root.Height) || list.Start.Tally() != chain.From(first).Tally():
-		return falsely("its list does not go on from this node's tally at block %d", first-1)
+	case ledger.FeedEpochOf(first) == ledger.FeedEpochOf(list.Root.Height) && list.Start.Tally() == chain.From(first).Tally():
+		t.list = list
+		return nil
 	}
-	t.list = list
-	return nil
+	if w := t.View().Witness; w != nil && w.Root.Era < list.Root.Era && w.Root.After < list.Root.After { // the new era's tallies begin at a later block
+		return cmp.Or(t.cutTo(t.witnessBefore(w)), errNewEra)
+	}
+	return falsely("its list does not go on from this node's tally at block %d", first-1)
 }
 
 // join requires that a judged page follows the tip. If it is of another branch, the store gives way to a later era, and otherwise the log has forked.
@@ -174,7 +183,13 @@ func (t *taker) keepPage(page *chartstore.Page) error {
 		t.raise(lacking.Error())
 		return falseError{lacking}
 	}
-	if err := t.store.Extend(t.Lineage.ID(), page, reached); err != nil {
+	saved := reached
+	if saved != nil && (owed.IsEpochEnd(saved.Root.Height) || time.Since(t.savedAt) >= witnessEvery) {
+		t.savedAt = time.Now()
+	} else {
+		saved = nil
+	}
+	if err := t.store.Extend(t.Lineage.ID(), page, saved); err != nil {
 		return err
 	}
 	if reached != nil {

@@ -22,6 +22,7 @@ func (n *node) metrics() *prometheus.Registry {
 		n.collectDisk(to)
 		collectWork(to)
 		n.collectGains(to)
+		n.collectLight(to)
 		n.collectAlarm(to, status)
 		collectVouch(to, status)
 		if status.Leads() {

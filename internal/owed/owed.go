@@ -121,7 +121,7 @@ var ErrNotCovered = errors.New("no signed root covers the block")
 // Covers reports whether the list says what a block owes.
 func (l *List) Covers(block *ledger.Header) bool {
 	begins := len(l.Start.Last) == 0 || l.Start.Last[0] < block.End()
-	return begins && block.Height <= l.Root.Height && ledger.FeedEpochOf(block.Height) == ledger.FeedEpochOf(l.Root.Height)
+	return begins && l.Root.After < block.Height && block.Height <= l.Root.Height
 }
 
 // Of returns what a block owes. The block must be an ancestor of the root's, or that block itself.

@@ -61,7 +61,7 @@ func (s *rights) barred(id enrol.Identity) bool {
 // onlyOperates reports whether a call needs a right that its caller has lost. An operator's key that its own hospital
 // has revoked stays an operator's until a second hospital agrees, but is no reader's or writer's: no block lists its packs.
 func (s *rights) onlyOperates(c *call) bool {
-	if !c.caller.Operator || !s.node.Status().Membership.Revokes(c.caller.Key, c.caller.Hospital) {
+	if !c.caller.Operator || !s.node.Status().Membership.Revokes(c.caller.Key, c.caller.Hospital) && !s.roster.Barred(c.caller.Key) {
 		return false
 	}
 	bare := enrol.Identity{Operator: true}

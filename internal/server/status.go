@@ -35,7 +35,16 @@ func (s *statusServer) Members(ctx context.Context, req *api.MembersRequest) (*a
 	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
 		call.ResponseHeader().Set(api.IncarnationHeader, strconv.FormatUint(uint64(status.Seat.Incarnation), 10))
 	}
-	return s.listMembers(status, caller(ctx).Hospital, req), nil
+	id := caller(ctx)
+	res := s.listMembers(status, id.Hospital, req)
+	if id.Node && id.Scoped { // a light node judges its readers' keys by these
+		for _, r := range status.Membership.Revoked {
+			if status.Membership.Member(r.Key) == nil && status.Membership.Revokes(r.Key, id.Hospital) {
+				res.Revoked = append(res.Revoked, r.Key[:])
+			}
+		}
+	}
+	return res, nil
 }
 
 // listMembers answers a caller of the given hospital.

@@ -20,6 +20,7 @@ const (
 	roleAcceptor = "acceptor" // one of the first acceptors, which are the first matchmakers too
 	roleSpare    = "spare"
 	roleReplica  = "replica"
+	roleLight    = "light"
 	roleGateway  = "gateway"
 )
 
@@ -152,8 +153,13 @@ func (n nodeEntry) member(meta *toml.MetaData, shared toml.Primitive) (Member, e
 		f.Replica = true
 	case roleGateway:
 		f.GatewayOnly = true
+	case roleLight:
+		f.Light, member.scoped = true, cmp.Or(n.Scoped, new(true))
+		if !*member.scoped {
+			return member, errors.New("a light node is always scoped: leave out scoped = false")
+		}
 	default:
-		return member, fmt.Errorf("%q is no role: choose acceptor, spare, replica or gateway", n.Role)
+		return member, fmt.Errorf("%q is no role: choose acceptor, spare, replica, light or gateway", n.Role)
 	}
 	f.Peer.Advertise = n.Peer
 	f.Client.Advertise = n.Client
@@ -162,8 +168,8 @@ func (n nodeEntry) member(meta *toml.MetaData, shared toml.Primitive) (Member, e
 }
 
 // fixedSettings returns, as one comparable value, the settings that a description does not pass on.
-func fixedSettings(f *config.File) [9]any {
-	return [...]any{f.Key, f.Genesis, f.Root, f.Certificate, f.Enrolment, f.Replica, f.GatewayOnly, f.Peer.Advertise, f.Client.Advertise}
+func fixedSettings(f *config.File) [10]any {
+	return [...]any{f.Key, f.Genesis, f.Root, f.Certificate, f.Enrolment, f.Replica, f.GatewayOnly, f.Light, f.Peer.Advertise, f.Client.Advertise}
 }
 
 // ListenByDefault has a node bind the ports that it advertises, on every interface, unless its settings say otherwise.

@@ -1,7 +1,6 @@
 package chartstore
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 
@@ -15,17 +14,24 @@ import (
 // A light node has no other copy of the log, so its store is one unbroken run of blocks, with all that its hospital is owed of each.
 // The lowest block is only a base: the store has its header, and none of its entries. There are two more kinds of record:
 //
-//	kind 4, at position 0: the leader's signature, and where the block stands in the hospital's tally
-//	kind 5, at position 0: the witness of a root, at an epoch's last block
+//	kind 5, at position 0: the leader's signature, and where the block stands in the hospital's tally
+//	kind 6, at position 0: the witness of a root, at each epoch's last block, and at some others
 //
 // Only the last block of each write has a commit. An earlier block's commit is the headers up to there, and then that one.
 const (
-	fedRecord recordKind = 4 + iota
+	fedRecord = coverageRecord + 1 + iota
 	witnessRecord
 )
 
-// newestWitnessKey sorts beside the coverage, for the same reason.
-var newestWitnessKey = []byte{0xff, 1}
+// feed makes one write of a store that a feed fills. No record of such a store is above its tip.
+func (s *Store) feed(change func(*Coverage, *pebble.Batch) error) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	c, batch := s.edit(), s.db.NewBatch()
+	_ = s.check(change(c, batch)) // save then refuses
+	s.top = c.Tip.Height
+	return s.save(c, batch)
+}
 
 // A fedBlock is the value of a fedRecord.
 type fedBlock struct {
@@ -55,10 +61,10 @@ func (p *Page) Last() *ledger.Header { return &p.Commit.Proposals[p.Blocks-1].He
 
 // Begin empties the store, and makes a witnessed block its base. The chain is the hospital's at that block.
 func (s *Store) Begin(log ledger.Hash, w *owed.Witness, chain owed.Chain) error {
-	return s.write(func(c *Coverage, batch *pebble.Batch) error {
+	return s.feed(func(c *Coverage, batch *pebble.Batch) error {
 		base := &w.Commit.Proposals[0]
 		*c = Coverage{Log: log, Tip: base.Header, Floor: base.Height}
-		out := recordWriter{batch: batch, err: batch.DeleteRange(keyOf(0, 0, headerRecord), coverageKey, nil)}
+		out := recordWriter{batch: batch, err: batch.DeleteRange(keyOf(0, 0, headerRecord), keyOf(Top, 0, headerRecord), nil)}
 		fed := fedBlock{signature: base.Signature, chain: chain}
 		if len(chain.Last) > 0 {
 			fed.lastOwing = base.Height
@@ -82,7 +88,7 @@ func (s *Store) Extend(log ledger.Hash, p *Page, w *owed.Witness) error {
 	}) {
 		return s.cause(nil)
 	}
-	return s.write(func(c *Coverage, batch *pebble.Batch) error {
+	return s.feed(func(c *Coverage, batch *pebble.Batch) error {
 		out := recordWriter{batch: batch}
 		receipts, lastOwing := p.Receipts, last.lastOwing
 		for i := range p.Commit.Proposals[:p.Blocks] {
@@ -122,41 +128,33 @@ func (w *recordWriter) addEntries(block *ledger.Header, receipts []ledger.Receip
 }
 
 func (w *recordWriter) addWitness(c *Coverage, witness *owed.Witness) {
-	w.set(newestWitnessKey, ledger.Marshal(witness))
-	if owed.IsEpochEnd(witness.Root.Height) {
-		w.set(keyOf(witness.Root.Height, 0, witnessRecord), w.value)
-	}
-	c.Whole = disk.Ranges{}.With(disk.Range{Low: c.Floor + 1, High: witness.Root.Height})
+	w.set(keyOf(witness.Root.Height, 0, witnessRecord), ledger.Marshal(witness))
+	c.Whole = disk.Ranges{}.With(disk.Range{Low: max(c.Floor, 1), High: witness.Root.Height})
 }
 
 // CutTo drops the blocks above a witness that the store has given. With no witness it empties the store.
 func (s *Store) CutTo(w *owed.Witness) error {
-	return s.write(func(c *Coverage, batch *pebble.Batch) error {
+	return s.feed(func(c *Coverage, batch *pebble.Batch) error {
 		if w == nil {
 			*c = Coverage{}
-			return cmp.Or(batch.DeleteRange(keyOf(0, 0, headerRecord), coverageKey, nil), batch.Delete(newestWitnessKey, nil))
+			return batch.DeleteRange(keyOf(0, 0, headerRecord), keyOf(Top, 0, headerRecord), nil)
 		}
 		c.Tip = *w.Block()
-		out := recordWriter{batch: batch, err: batch.DeleteRange(keyOf(c.Tip.Height+1, 0, headerRecord), coverageKey, nil)}
+		out := recordWriter{batch: batch, err: batch.DeleteRange(keyOf(c.Tip.Height+1, 0, headerRecord), keyOf(Top, 0, headerRecord), nil)}
 		out.addWitness(c, w)
 		return out.err
 	})
 }
 
-// NewestWitness returns nil if no feed has filled the store.
-func (s *Store) NewestWitness() (*owed.Witness, error) {
-	value, closer, err := s.db.Get(newestWitnessKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
+// NewestWitness returns the last that was written, or nil if no feed has filled the store.
+func (s *Store) NewestWitness() *owed.Witness {
+	if whole := s.Coverage().Whole; len(whole) > 0 {
+		return s.WitnessAt(whole[len(whole)-1].High)
 	}
-	w := new(owed.Witness)
-	if err == nil {
-		err = cmp.Or(ledger.Unmarshal(bytes.Clone(value), w), closer.Close())
-	}
-	return w, s.check(err)
+	return nil
 }
 
-// WitnessAt returns that of an epoch's last block, or nil.
+// WitnessAt returns that of a block, or nil.
 func (s *Store) WitnessAt(height ledger.Height) (w *owed.Witness) {
 	ok := s.read(func(r *reader) error {
 		value := r.seek(keyOf(height, 0, witnessRecord))
