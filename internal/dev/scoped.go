@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/setup"
 )
 
@@ -24,6 +25,15 @@ func (c *Cluster) Scoped() []Scoped {
 		all[i] = Scoped{s.Hospital, s.Node, filepath.Join(c.scopedDir(s), setup.ProfileFile)}
 	}
 	return all
+}
+
+// EnrolLight gives a hospital a light node besides any that it has, and returns its name. It does not start the node.
+func (c *Cluster) EnrolLight(hospital string) (string, error) {
+	return c.enrolAnother(func(_ int, f *config.File) (string, []string) {
+		f.Light = true
+		f.RemoveStores()
+		return hospital, append(nodeRights(false), "scoped")
+	})
 }
 
 func (c *Cluster) scopedDir(s Scoped) string { return c.path(hospitalsDir, s.Hospital+".scoped") }

@@ -3,11 +3,15 @@ package setup
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 
 	"example.com/kestrel/internal/disclosure"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/scope"
+	"example.com/kestrel/internal/store/chartstore"
 )
 
 // inherit gives a recovered node what is not in blocks: the records of access, the sets of patients, and a scoped node's entries.
@@ -23,6 +27,9 @@ func inherit(plan *recovery.Plan, n *config.Node, history []string) error {
 		if err == nil && n.Credentials.Scoped {
 			err = scope.InheritEntries(dir, n.DataDir, log)
 		}
+		if err == nil && n.Light {
+			err = inheritStore(dir, n.DataDir)
+		}
 		if err != nil {
 			return fmt.Errorf("taking over from %s: %w", dir, err)
 		}
@@ -33,4 +40,13 @@ func inherit(plan *recovery.Plan, n *config.Node, history []string) error {
 		}
 	}
 	return nil
+}
+
+// inheritStore moves a light node's store, unless the node has begun another. The node cuts it when it starts.
+func inheritStore(from, to string) error {
+	err := os.Rename(filepath.Join(from, chartstore.Folder), filepath.Join(to, chartstore.Folder))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
 }

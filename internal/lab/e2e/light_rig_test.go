@@ -1,0 +1,246 @@
+package e2e
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/dial"
+	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/node"
+	"example.com/kestrel/internal/node/config"
+)
+
+// The nodes of a twins cluster. The last two are one hospital's.
+const (
+	twinSpare, twinReplica = "n4", "n5"
+	twinOld, twinLight     = "n6", "n7"
+)
+
+var twinFullNodes = []string{"n1", "n2", "n3", twinSpare, twinReplica}
+
+// Twins is a cluster in this process, so that its clock can be moved. One hospital has a scoped node of each form.
+type twins struct {
+	*testing.T
+	*dev.Cluster
+	ctx      context.Context
+	hospital dev.Scoped
+	skew     atomic.Int64 // of every node's clock
+	stops    map[string]func()
+	front    *front // through which the light node reaches the replica
+}
+
+func startTwins(t *testing.T, retain int64, skew time.Duration) *twins {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*timeout)
+	t.Cleanup(cancel)
+	w := &twins{T: t, ctx: ctx, stops: map[string]func(){}}
+	dir := t.TempDir()
+	w.must(dev.Create(dev.Options{Dir: dir, Acceptors: 3, Spares: 1, Replicas: 1, Scoped: 1, Retain: retain}))
+	var err error
+	w.Cluster, err = dev.Open(dir)
+	w.must(err)
+	w.hospital = w.Scoped()[0]
+	_, err = w.EnrolLight(w.hospital.Hospital)
+	w.must(err)
+	w.front = w.newFront(w.settings(twinReplica), w.settings(twinLight).Credentials)
+	w.skew.Store(int64(skew))
+	t.Cleanup(w.stopAll)
+	w.startAll()
+	return w
+}
+
+func (w *twins) must(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+func (w *twins) settings(name string) *config.Node {
+	n, err := w.Node(name)
+	w.must(err)
+	c, err := config.Load(n.Config)
+	w.must(err)
+	return c
+}
+
+func (w *twins) start(name string) {
+	machine := node.RealMachine()
+	machine.Now = func() time.Time { return time.Now().Add(time.Duration(w.skew.Load())) }
+	if name == twinLight {
+		machine.Dial = w.front.dial
+	}
+	c := w.settings(name)
+	logger := slog.New(slog.NewTextHandler(w.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("at", name)
+	ctx, cancel := context.WithCancel(w.ctx)
+	ended := make(chan error, 1)
+	go func() { ended <- node.Run(ctx, machine, c, logger) }()
+	w.stops[name] = func() {
+		cancel()
+		w.must(<-ended)
+	}
+}
+
+func (w *twins) stop(name string) {
+	if stop := w.stops[name]; stop != nil {
+		delete(w.stops, name)
+		stop()
+	}
+}
+
+func (w *twins) startAll() {
+	for _, name := range append(twinFullNodes, twinOld, twinLight) {
+		w.start(name)
+	}
+}
+
+func (w *twins) stopAll() {
+	for name := range w.stops {
+		w.stop(name)
+	}
+}
+
+// copyData replaces one copy of a node's data folder with another.
+func (w *twins) copyData(from, to string) {
+	w.must(os.RemoveAll(to))
+	w.must(os.CopyFS(to, os.DirFS(from)))
+}
+
+// until repeats a step until it succeeds, and gives the last failure if time runs out.
+func (w *twins) until(what string, step func(context.Context) error) {
+	w.Helper()
+	ctx, cancel := context.WithTimeout(w.ctx, timeout/2)
+	defer cancel()
+	var last error
+	for {
+		err := step(ctx)
+		if err == nil {
+			return
+		} else if last == nil || ctx.Err() == nil {
+			last = err
+		}
+		if !await.Sleep(ctx, 20*time.Millisecond) {
+			w.Fatalf("waited for %s: %v", what, last)
+		}
+	}
+}
+
+// dial returns a client that keeps nothing on the disk, and so knows nothing of an earlier era.
+func (w *twins) dial(path string, options client.Options) (c *client.Client) {
+	profile, err := client.LoadProfile(path)
+	w.must(err)
+	profile.CacheFile, profile.KeptDir = "", ""
+	options.Timeout = timeout / 2
+	w.until("a client of "+filepath.Base(filepath.Dir(path)), func(ctx context.Context) error {
+		c, err = client.Dial(ctx, profile, options)
+		return err
+	})
+	return c
+}
+
+func (w *twins) callAs(credentials *tls.Config, address string) api.LogClient {
+	transport := &http.Transport{TLSClientConfig: credentials, ForceAttemptHTTP2: true}
+	w.Cleanup(transport.CloseIdleConnections)
+	return api.NewLogClient(&http.Client{Transport: transport}, "https://"+address)
+}
+
+// callLight returns a way to call the light node as one of its hospital's readers, with no client to choose another node.
+func (w *twins) callLight() api.LogClient {
+	p, err := client.LoadProfile(w.hospital.Profile)
+	w.must(err)
+	credentials, err := enrol.New(p.Root, p.Certificate, p.Key, p.Enrolment)
+	w.must(err)
+	return w.callAs(credentials.ClientTLS(), w.settings(twinLight).ClientAdvertise)
+}
+
+// A front stands for one source, and passes on what that sends once a trick has changed it.
+type front struct {
+	api.UnimplementedLogHandler
+	real        api.LogClient
+	of, address string
+
+	mu      sync.Mutex
+	trick   func(*api.FeedResponse) (changed bool)
+	played  int // times that the present trick has changed a response
+	streams int // that are open
+}
+
+func (w *twins) newFront(source *config.Node, caller *enrol.Credentials) *front {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	w.must(err)
+	f := &front{real: w.callAs(caller.ClientTLS(), source.ClientAdvertise), of: source.ClientAdvertise, address: listener.Addr().String()}
+	mux := http.NewServeMux()
+	mux.Handle(api.NewLogHandler(f))
+	web := &http.Server{Handler: mux, TLSConfig: source.Credentials.ServerTLS(), ErrorLog: slog.NewLogLogger(slog.DiscardHandler, 0)} //nolint:gosec // a test's
+	go web.ServeTLS(listener, "", "")                                                                                                 //nolint:errcheck // it ends when closed
+	w.Cleanup(func() { _ = web.Close() })
+	return f
+}
+
+func (f *front) dial(ctx context.Context, address string) (net.Conn, error) {
+	if address == f.of {
+		address = f.address
+	}
+	return dial.TCP(ctx, address)
+}
+
+func (f *front) play(trick func(*api.FeedResponse) bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.trick, f.played = trick, 0
+}
+
+func (f *front) counts() (played, streams int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.played, f.streams
+}
+
+func (f *front) locked(do func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	do()
+}
+
+func (f *front) Feed(ctx context.Context, req *api.FeedRequest, to *connect.ServerStream[api.FeedResponse]) error {
+	call, err := f.real.Feed(ctx, req)
+	if err != nil {
+		return err
+	}
+	defer call.Close()
+	if !call.Receive() {
+		return call.Err()
+	}
+	f.locked(func() { f.streams++ })
+	defer f.locked(func() { f.streams-- })
+	for more := true; more; more = call.Receive() {
+		f.locked(func() {
+			if f.trick != nil && f.trick(call.Msg()) {
+				f.played++
+			}
+		})
+		if err := to.Send(call.Msg()); err != nil {
+			return err
+		}
+	}
+	return errors.Join(call.Err(), ctx.Err())
+}
+
+func (f *front) Lineage(ctx context.Context, req *api.LineageRequest) (*api.LineageResponse, error) {
+	return f.real.Lineage(ctx, req)
+}
