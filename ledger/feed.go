@@ -68,6 +68,8 @@ type FeedRoot struct {
 	Header Hash // the block's
 	Height Height
 	Era    uint64
+	// After is the block above which the tallies count. That is the last of the epoch before, unless the feeds began within this epoch.
+	After Height
 
 	// Tree is the Merkle root of Leaves leaves, in order of name: one for each hospital that is owed something in this epoch.
 	Leaves uint64
@@ -104,6 +106,7 @@ func (r *FeedRoot) Code(c *Codec) {
 	r.Header.Code(c)
 	Uint64(c, &r.Height)
 	Uint64(c, &r.Era)
+	Uint64(c, &r.After)
 	Uint64(c, &r.Leaves)
 	r.Tree.Code(c)
 	r.LastEpoch.Code(c)

@@ -48,7 +48,7 @@ func (m *Memory) Add(header *ledger.Header, owed map[string][]ledger.Position) *
 	for _, hospital := range slices.Sorted(maps.Keys(m.tallies)) {
 		tallies = append(tallies, feed.Tally{Hospital: hospital, FeedTally: m.tallies[hospital]})
 	}
-	tick := feed.NewTick(header, ledger.FeedRoot{}, tallies)
+	tick := feed.NewTick(header, ledger.FeedRoot{After: feed.EpochEnd(header.Height) - ledger.FeedEpoch}, tallies)
 	for _, key := range m.keys {
 		node := ledger.Key(key[ed25519.SeedSize:])
 		tick.Signatures = append(tick.Signatures, ledger.FeedSignature{Node: node, Signature: tick.Root.Sign(m.log, key)})

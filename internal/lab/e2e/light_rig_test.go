@@ -163,7 +163,7 @@ func (w *twins) callAs(credentials *tls.Config, address string) api.LogClient {
 func (w *twins) callLight() api.LogClient {
 	p, err := client.LoadProfile(w.hospital.Profile)
 	w.must(err)
-	credentials, err := enrol.New(p.Root, p.Certificate, p.Key, p.Enrolment)
+	credentials, err := enrol.NewCredentials(p.Key, enrol.Grant{Root: p.Root, Certificate: p.Certificate, Enrolment: p.Enrolment})
 	w.must(err)
 	return w.callAs(credentials.ClientTLS(), w.settings(twinLight).ClientAdvertise)
 }
