@@ -4,7 +4,6 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/kestrel/internal/light"
 	"example.com/kestrel/internal/store/chartstore"
@@ -49,10 +48,7 @@ func (n *node) collectLight(s scrape) {
 	s.gauge("light_behind", "1 while this light node's feed lags the log by over a second.", oneIf(f.Behind))
 	s.gauge("light_disputed", "1 if a root that this light node was given is in doubt.", oneIf(f.Dispute != ""))
 	s.gauge("light_store_bytes", "What this light node's store takes of the disk.", float64(f.Bytes))
-	count := func(name, help string, value int64) {
-		s <- prometheus.MustNewConstMetric(describe(name, help), prometheus.CounterValue, float64(value))
-	}
-	count("light_received_bytes_total", "Bytes of the feed that this light node has been sent.", f.Received)
-	count("light_moves_total", "Sources that this light node has left.", f.Moves)
-	count("light_false_sources_total", "Those of them that sent something false.", f.Refused)
+	s.counter("light_received_bytes_total", "Bytes of the feed that this light node has been sent.", uint64(f.Received)) //nolint:gosec // a count
+	s.counter("light_moves_total", "Sources that this light node has left.", uint64(f.Moves)) //nolint:gosec // a count
+	s.counter("light_false_sources_total", "Those of them that sent something false.", uint64(f.Refused)) //nolint:gosec // a count
 }
