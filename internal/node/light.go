@@ -40,10 +40,10 @@ func (n *node) lightProblems() (problems []string) {
 }
 
 func (n *node) collectLight(s scrape) {
-	if n.light == nil {
-		return
+	var f light.Figures
+	if n.light != nil {
+		f = n.light.Figures()
 	}
-	f := n.light.Figures()
 	s.gauge("light_height", "The latest block that this light node has, with a signed root.", float64(f.Height))
 	s.gauge("light_behind", "1 while this light node's feed lags the log by over a second.", oneIf(f.Behind))
 	s.gauge("light_disputed", "1 if a root that this light node was given is in doubt.", oneIf(f.Dispute != ""))

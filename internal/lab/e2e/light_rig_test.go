@@ -159,13 +159,13 @@ func (w *twins) callAs(credentials *tls.Config, address string) api.LogClient {
 	return api.NewLogClient(&http.Client{Transport: transport}, "https://"+address)
 }
 
-// callLight returns a way to call the light node as one of its hospital's readers, with no client to choose another node.
-func (w *twins) callLight() api.LogClient {
-	p, err := client.LoadProfile(w.hospital.Profile)
+// callAt returns a way to call one node, with no client to choose another.
+func (w *twins) callAt(name, profile string) api.LogClient {
+	p, err := client.LoadProfile(profile)
 	w.must(err)
 	credentials, err := enrol.NewCredentials(p.Key, enrol.Grant{Root: p.Root, Certificate: p.Certificate, Enrolment: p.Enrolment})
 	w.must(err)
-	return w.callAs(credentials.ClientTLS(), w.settings(twinLight).ClientAdvertise)
+	return w.callAs(credentials.ClientTLS(), w.settings(name).ClientAdvertise)
 }
 
 // A front stands for one source, and passes on what that sends once a trick has changed it.

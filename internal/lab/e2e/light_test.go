@@ -87,7 +87,7 @@ func (c *comparison) follow(name string) *follower {
 		change()
 	}
 	reading.Go(func() {
-		for e, err := range reader.ReadWithProgress(ctx, client.Query{From: from, Follow: true}, func(l client.Landmark) { note(func() { f.next = l.Position }) }) {
+		for e, err := range reader.ReadWithProgress(ctx, client.Query{From: from, Follow: true}, func(l client.Landmark) { note(func() { f.next = l.Next }) }) {
 			note(func() { f.given, f.err = append(f.given, e.Position), err })
 		}
 	})
@@ -199,7 +199,7 @@ func (c *comparison) matchStore(from ledger.Position) {
 }
 
 func (c *comparison) readAtLight(ctx context.Context, req *api.ReadRequest) (given []ledger.Position, _ error) {
-	call, err := c.callLight().Read(ctx, req)
+	call, err := c.callAt(twinLight, c.hospital.Profile).Read(ctx, req)
 	if err != nil {
 		return nil, err
 	}
@@ -415,13 +415,13 @@ func (c *comparison) restore() {
 func TestALightNodeGoesThroughADiscard(t *testing.T) {
 	slowtest.Mark(t)
 	c := newComparison(t, 8<<20, 0)
-	var gaps client.Gaps
-	for gaps.DiscardedBefore == 0 {
-		c.order(50, 16<<10)
+	hasFirstEntry := func(name string) bool {
+		_, err := c.callAt(name, c.ProfilePath()).Receipt(c.ctx, new(api.ReceiptRequest))
+		return api.FailureOf(err).GetReason() != api.Reason_REASON_GONE
+	}
+	for slices.ContainsFunc([]string{"n1", "n2", "n3", twinReplica}, hasFirstEntry) {
+		c.order(100, 32<<10)
 		c.match("more orders", 0)
-		var err error
-		gaps, err = c.other.Gaps(c.ctx)
-		c.must(err)
 	}
 
 	// With an empty disk it can begin only after what is discarded. Earlier reads are passed on.
