@@ -152,7 +152,8 @@ func (v *verifier) openPage(ctx context.Context, from link, asked pageRequest, r
 	case selection != nil && asked.outlined && !asked.witnessed:
 		err = errors.New("it sent a selection in place of outlines")
 	case selection != nil:
-		if p.listed = asked.outlined; p.listed {
+		p.listed = asked.outlined
+		if p.listed {
 			asked.origin, asked.key = "", ""
 		}
 		err = ledger.Unmarshal(selection.GetCommit(), &p.commit)

@@ -161,7 +161,8 @@ func (n *Node) tend(ctx context.Context) {
 			if excess := n.Excess(n.counts.bytes.Load()); excess > 0 {
 				floor = max(floor, store.FloorToFree(excess)+ledger.FeedEpoch-1)
 			}
-			if floor = min(floor, v.Root.Height) / ledger.FeedEpoch * ledger.FeedEpoch; floor > store.Coverage().Floor {
+			floor = min(floor, v.Root.Height) / ledger.FeedEpoch * ledger.FeedEpoch
+			if floor > store.Coverage().Floor {
 				_ = v.exclusively(func() error { return store.DropBelow(floor) }) // likewise
 			}
 		}
@@ -236,7 +237,8 @@ func (v *View) Locate(position ledger.Position) (height ledger.Height, _ error) 
 			return nil
 		}
 		before, err := s.Last(func(h *ledger.Header) (bool, error) { return h.End() <= position, nil })
-		if height = before + 1; err == nil && before < s.Coverage().Floor {
+		height = before + 1
+		if err == nil && before < s.Coverage().Floor {
 			return chartstore.ErrNotFed
 		}
 		return err

@@ -22,7 +22,8 @@ func (p *Positions) Code(c *ledger.Codec) {
 	ledger.Each(c, (*[]ledger.Position)(p), func(position *ledger.Position) {
 		step := *position - last
 		ledger.Varint(c, &step)
-		if last += step; c.Decoding() {
+		last += step
+		if c.Decoding() {
 			*position = last
 		}
 	})

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"sync"
@@ -153,19 +155,27 @@ func (w *twins) dial(path string, options client.Options) (c *client.Client) {
 	return c
 }
 
-func (w *twins) callAs(credentials *tls.Config, address string) api.LogClient {
+func (w *twins) transport(credentials *tls.Config) *http.Transport {
 	transport := &http.Transport{TLSClientConfig: credentials, ForceAttemptHTTP2: true}
 	w.Cleanup(transport.CloseIdleConnections)
-	return api.NewLogClient(&http.Client{Transport: transport}, "https://"+address)
+	return transport
+}
+
+func (w *twins) callAs(credentials *tls.Config, address string) api.LogClient {
+	return api.NewLogClient(&http.Client{Transport: w.transport(credentials)}, "https://"+address)
 }
 
 // callAt returns a way to call one node, with no client to choose another.
 func (w *twins) callAt(name, profile string) api.LogClient {
+	return w.callAs(w.credentialsOf(profile).ClientTLS(), w.settings(name).ClientAdvertise)
+}
+
+func (w *twins) credentialsOf(profile string) *enrol.Credentials {
 	p, err := client.LoadProfile(profile)
 	w.must(err)
 	credentials, err := enrol.NewCredentials(p.Key, enrol.Grant{Root: p.Root, Certificate: p.Certificate, Enrolment: p.Enrolment})
 	w.must(err)
-	return w.callAs(credentials.ClientTLS(), w.settings(name).ClientAdvertise)
+	return credentials
 }
 
 // A front stands for one source, and passes on what that sends once a trick has changed it.
@@ -185,8 +195,13 @@ func (w *twins) newFront(source *config.Node, caller *enrol.Credentials) *front 
 	w.must(err)
 	f := &front{real: w.callAs(caller.ClientTLS(), source.ClientAdvertise), of: source.ClientAdvertise, address: listener.Addr().String()}
 	mux := http.NewServeMux()
-	mux.Handle(api.NewLogHandler(f))
-	web := &http.Server{Handler: mux, TLSConfig: source.Credentials.ServerTLS(), ErrorLog: slog.NewLogLogger(slog.DiscardHandler, 0)} //nolint:gosec // a test's
+	_, tricked := api.NewLogHandler(f)
+	mux.Handle(api.LogFeedProcedure, tricked)
+	mux.Handle(api.LogReadProcedure, tricked)
+	others := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: f.of})
+	others.Transport, others.ErrorLog = w.transport(caller.ClientTLS()), slog.NewLogLogger(slog.DiscardHandler, 0)
+	mux.Handle("/", others)
+	web := &http.Server{Handler: mux, TLSConfig: source.Credentials.ServerTLS(), ErrorLog: others.ErrorLog} //nolint:gosec // a test's
 	go web.ServeTLS(listener, "", "")                                                                                                 //nolint:errcheck // it ends when closed
 	w.Cleanup(func() { _ = web.Close() })
 	return f
@@ -241,6 +256,23 @@ func (f *front) Feed(ctx context.Context, req *api.FeedRequest, to *connect.Serv
 	return errors.Join(call.Err(), ctx.Err())
 }
 
-func (f *front) Lineage(ctx context.Context, req *api.LineageRequest) (*api.LineageResponse, error) {
-	return f.real.Lineage(ctx, req)
+func (f *front) Read(ctx context.Context, req *api.ReadRequest, to *connect.ServerStream[api.ReadResponse]) error {
+	call, err := f.real.Read(ctx, req)
+	if err != nil {
+		return err
+	}
+	defer call.Close()
+	for call.Receive() {
+		page := call.Msg()
+		f.locked(func() {
+			if asFeed := (&api.FeedResponse{Owed: page.Owed, Selection: page.Selection}); f.trick != nil && f.trick(asFeed) {
+				page.Owed, page.Selection = asFeed.Owed, asFeed.Selection
+				f.played++
+			}
+		})
+		if err := to.Send(page); err != nil {
+			return err
+		}
+	}
+	return call.Err()
 }

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	mathrand "math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -67,16 +68,16 @@ func (c *comparison) connect() {
 		c.must(err)
 	}
 	for _, name := range []string{twinLight, twinOld, ""} {
-		c.followers = append(c.followers, c.follow(name))
+		c.followers = append(c.followers, c.follow(client.Options{Node: name}))
 	}
 }
 
-func (c *comparison) follow(name string) *follower {
-	reader := c.dial(c.hospital.Profile, client.Options{Node: name})
+func (c *comparison) follow(options client.Options) *follower {
+	reader := c.dial(c.hospital.Profile, options)
 	ctx, cancel := context.WithCancel(c.ctx)
 	var reading sync.WaitGroup
 	from := ledger.Position(len(c.log))
-	f := &follower{name: name, from: from, next: from, end: func() {
+	f := &follower{name: options.Node, from: from, next: from, end: func() {
 		cancel()
 		reading.Wait()
 		_ = reader.Close()
@@ -376,7 +377,7 @@ func (c *comparison) beAwayForAnEpoch() {
 	blocks.Wait()
 	c.append(1, "patient-1")
 	c.start(twinLight)
-	c.followers[0] = c.follow(twinLight)
+	c.followers[0] = c.follow(client.Options{Node: twinLight})
 }
 
 // restore takes every full node back to a backup. The log so gives up entries that the light node has, one of which gained its hospital a patient.
@@ -410,6 +411,25 @@ func (c *comparison) restore() {
 	c.connect()
 	c.append(1, "gained in vain")
 	c.order(100, 100)
+}
+
+func TestALightNodeCannotFalsifyItsOwnHospitalsGoClient(t *testing.T) {
+	slowtest.Mark(t)
+	c := newComparison(t, 0, 0)
+	c.followers[1].end()
+	c.followers = slices.Delete(c.followers, 1, 2)
+	c.stop(twinOld) // so that the clients' first choice is the light node
+	for _, trick := range tricks[:len(tricks)-1] {
+		lying := c.newFront(c.settings(twinLight), c.credentialsOf(c.hospital.Profile))
+		lying.play(trick.play)
+		dial := func(ctx context.Context, _, address string) (net.Conn, error) { return lying.dial(ctx, address) }
+		c.followers[1].end()
+		c.followers[1] = c.follow(client.Options{DialContext: dial})
+		for played := 0; played == 0; played, _ = lying.counts() {
+			c.order(30, 100)
+		}
+		c.match("a node that "+trick.name, 0)
+	}
 }
 
 func TestALightNodeGoesThroughADiscard(t *testing.T) {
