@@ -54,7 +54,9 @@ func TestALightNodeServesItsHospitalAndHoldsNothingElse(t *testing.T) {
 	}
 	reads("")
 	reads(here)
-	c.run("", "read"+here).exits(cli.ExitFailed, "scoped node")
+	if _, err := c.callNode(c.ProfilePath(), c.scoped.Node).ReadPage(deadline(t), new(api.ReadRequest)); api.FailureOf(err).GetReason() != api.Reason_REASON_OTHER_HOSPITAL {
+		t.Errorf("another hospital's reader gets %v", err)
+	}
 
 	// A client of an earlier release asks for outlines, and is sent to the acceptors.
 	outlined := &api.ReadRequest{Spans: true, Outlined: new(api.Filter)}

@@ -135,7 +135,8 @@ func (f *feeder) run(ctx context.Context, pages chan<- *api.FeedResponse) error 
 		if err != nil {
 			return err
 		}
-		if pages <- page; page.Skips {
+		pages <- page
+		if page.Skips {
 			return nil
 		}
 	}
@@ -175,7 +176,8 @@ func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 		return nil, err
 	}
 	res.Blocks, res.From, res.Next = uint32(count), uint64(span.Blocks[0].First), uint64(last.End()) //nolint:gosec // a span is short
-	if f.sent = last.Height; f.sent == f.list.Root.Height {
+	f.sent = last.Height
+	if f.sent == f.list.Root.Height {
 		f.list = nil
 	}
 	if size := proto.Size(res); size >= pageBytes/2 { // the caller is catching up, so appends come first

@@ -297,7 +297,9 @@ func (f forwarder) readLight(ctx context.Context, req *api.ReadRequest, send fun
 			stop = cmp.Or(stop, new(page.From+read.Limit))
 			if err := send(page); err != nil {
 				return err
-			} else if c = f.stored.after(read, page, *stop); c != nil {
+			}
+			c = f.stored.after(read, page, *stop)
+			if c != nil {
 				return errStoreReached
 			}
 			return nil

@@ -43,7 +43,8 @@ func (w *witnessing) cover(ctx context.Context, height ledger.Height) bool {
 	waiting, cancel := context.WithTimeout(ctx, rootWithin)
 	defer cancel()
 	tick, err := w.feeds.Next(waiting, height-1)
-	if w.late = err != nil; err == nil {
+	w.late = err != nil
+	if err == nil {
 		w.list, _ = w.listAfter(ctx, height-1, tick) // without one, the page has outlines
 		w.unsent = true
 	}

@@ -44,7 +44,8 @@ func (f *fedBlock) Code(c *ledger.Codec) {
 	f.signature.Code(c)
 	ledger.Varint(c, &f.lastOwing)
 	owes := len(f.chain.Last) > 0
-	if c.Bool(&owes); owes {
+	c.Bool(&owes)
+	if owes {
 		f.chain.Code(c)
 	}
 }
