@@ -6,6 +6,7 @@ import (
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/follow"
 	"example.com/kestrel/internal/holder"
 	"example.com/kestrel/internal/peer/budget"
 	"example.com/kestrel/ledger"
@@ -48,7 +49,7 @@ func (c *Config) SetFiles(files int64) { c.files = files }
 // SetStallTimeout lets a test outwait it.
 func (c *Config) SetStallTimeout(d time.Duration) { c.stallTimeout = d }
 
-var Choice = dealt
+var Choice = dealt[follow.Contact]
 
 // Reach waits, as a replica's fresh read does, for a block that another node has proved fresh.
 func Reach(ctx context.Context, g *holder.Holder, log Log, block *ledger.Header) error {
