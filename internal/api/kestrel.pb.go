@@ -2505,7 +2505,9 @@ func (x *SelectedPack) GetPaths() [][]byte {
 type FeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The height of the last block that the caller has.
-	After         uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	// If set: the caller still has the packs that it has signed itself, of the blocks above this height.
+	OwnAbove      *uint64 `protobuf:"varint,2,opt,name=own_above,json=ownAbove,proto3,oneof" json:"own_above,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2547,6 +2549,13 @@ func (x *FeedRequest) GetAfter() uint64 {
 	return 0
 }
 
+func (x *FeedRequest) GetOwnAbove() uint64 {
+	if x != nil && x.OwnAbove != nil {
+		return *x.OwnAbove
+	}
+	return 0
+}
+
 type FeedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in ReadResponse.
@@ -2557,7 +2566,9 @@ type FeedResponse struct {
 	From      uint64     `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
 	Next      uint64     `protobuf:"varint,5,opt,name=next,proto3" json:"next,omitempty"`
 	// This node cannot go on from there. It could from the root in `owed`. The stream then ends.
-	Skips         bool `protobuf:"varint,6,opt,name=skips,proto3" json:"skips,omitempty"`
+	Skips bool `protobuf:"varint,6,opt,name=skips,proto3" json:"skips,omitempty"`
+	// The packs that the caller has, each with only its block and its placement. The selection leaves them out.
+	Own           []*SelectedPack `protobuf:"bytes,7,rep,name=own,proto3" json:"own,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2632,6 +2643,13 @@ func (x *FeedResponse) GetSkips() bool {
 		return x.Skips
 	}
 	return false
+}
+
+func (x *FeedResponse) GetOwn() []*SelectedPack {
+	if x != nil {
+		return x.Own
+	}
+	return nil
 }
 
 type CompareFeedsRequest struct {
@@ -7456,16 +7474,20 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\tplacement\x18\x02 \x01(\fR\tplacement\x12\x18\n" +
 	"\aindexes\x18\x03 \x03(\x04R\aindexes\x12\x18\n" +
 	"\aentries\x18\x04 \x03(\fR\aentries\x12\x14\n" +
-	"\x05paths\x18\x05 \x03(\fR\x05paths\"#\n" +
+	"\x05paths\x18\x05 \x03(\fR\x05paths\"S\n" +
 	"\vFeedRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\"\xad\x01\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12 \n" +
+	"\town_above\x18\x02 \x01(\x04H\x00R\bownAbove\x88\x01\x01B\f\n" +
+	"\n" +
+	"_own_above\"\xd9\x01\n" +
 	"\fFeedResponse\x12\x12\n" +
 	"\x04owed\x18\x01 \x01(\fR\x04owed\x123\n" +
 	"\tselection\x18\x02 \x01(\v2\x15.kestrel.v1.SelectionR\tselection\x12\x16\n" +
 	"\x06blocks\x18\x03 \x01(\rR\x06blocks\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04next\x18\x05 \x01(\x04R\x04next\x12\x14\n" +
-	"\x05skips\x18\x06 \x01(\bR\x05skips\"C\n" +
+	"\x05skips\x18\x06 \x01(\bR\x05skips\x12*\n" +
+	"\x03own\x18\a \x03(\v2\x18.kestrel.v1.SelectedPackR\x03own\"C\n" +
 	"\x13CompareFeedsRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
 	"\asources\x18\x02 \x01(\bR\asources\"X\n" +
@@ -8042,97 +8064,98 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	54, // 22: kestrel.v1.ReadResponse.fresh:type_name -> kestrel.v1.NonceProof
 	29, // 23: kestrel.v1.Selection.packs:type_name -> kestrel.v1.SelectedPack
 	28, // 24: kestrel.v1.FeedResponse.selection:type_name -> kestrel.v1.Selection
-	35, // 25: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
-	37, // 26: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
-	1,  // 27: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
-	41, // 28: kestrel.v1.Chart.links:type_name -> kestrel.v1.ChartLink
-	38, // 29: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
-	28, // 30: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
-	42, // 31: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
-	40, // 32: kestrel.v1.LookupResponse.chart:type_name -> kestrel.v1.Chart
-	28, // 33: kestrel.v1.CopyChartsResponse.selections:type_name -> kestrel.v1.Selection
-	2,  // 34: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	61, // 35: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
-	65, // 36: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	66, // 37: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	70, // 38: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 39: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	70, // 40: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	77, // 41: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	78, // 42: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	74, // 43: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	73, // 44: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
-	75, // 45: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	76, // 46: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	79, // 47: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 48: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	90, // 49: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
-	90, // 50: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
-	91, // 51: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
-	94, // 52: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 53: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 54: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 55: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 56: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 57: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 58: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 59: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	39, // 60: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	34, // 61: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	30, // 62: kestrel.v1.Log.Feed:input_type -> kestrel.v1.FeedRequest
-	32, // 63: kestrel.v1.Log.CompareFeeds:input_type -> kestrel.v1.CompareFeedsRequest
-	44, // 64: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	46, // 65: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
-	48, // 66: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
-	50, // 67: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	52, // 68: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	59, // 69: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
-	55, // 70: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	57, // 71: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	62, // 72: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	64, // 73: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	68, // 74: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	71, // 75: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	80, // 76: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	82, // 77: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	84, // 78: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	92, // 79: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	88, // 80: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	86, // 81: kestrel.v1.Admin.AcceptSets:input_type -> kestrel.v1.AcceptSetsRequest
-	8,  // 82: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 83: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 84: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 85: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 86: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 87: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 88: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	43, // 89: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	36, // 90: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	31, // 91: kestrel.v1.Log.Feed:output_type -> kestrel.v1.FeedResponse
-	33, // 92: kestrel.v1.Log.CompareFeeds:output_type -> kestrel.v1.CompareFeedsResponse
-	45, // 93: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	47, // 94: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
-	49, // 95: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	51, // 96: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	53, // 97: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	60, // 98: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	56, // 99: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	58, // 100: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	63, // 101: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	67, // 102: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	69, // 103: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	72, // 104: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	81, // 105: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	83, // 106: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	85, // 107: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	93, // 108: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	89, // 109: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	87, // 110: kestrel.v1.Admin.AcceptSets:output_type -> kestrel.v1.AcceptSetsResponse
-	82, // [82:111] is the sub-list for method output_type
-	53, // [53:82] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	29, // 25: kestrel.v1.FeedResponse.own:type_name -> kestrel.v1.SelectedPack
+	35, // 26: kestrel.v1.EntriesRequest.blocks:type_name -> kestrel.v1.BlockPositions
+	37, // 27: kestrel.v1.ProvedEntries.entries:type_name -> kestrel.v1.ProvedEntry
+	1,  // 28: kestrel.v1.LookupRequest.briefs:type_name -> kestrel.v1.Briefs
+	41, // 29: kestrel.v1.Chart.links:type_name -> kestrel.v1.ChartLink
+	38, // 30: kestrel.v1.LookupResponse.entries:type_name -> kestrel.v1.Entry
+	28, // 31: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
+	42, // 32: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
+	40, // 33: kestrel.v1.LookupResponse.chart:type_name -> kestrel.v1.Chart
+	28, // 34: kestrel.v1.CopyChartsResponse.selections:type_name -> kestrel.v1.Selection
+	2,  // 35: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	61, // 36: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
+	65, // 37: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	66, // 38: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	70, // 39: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 40: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	70, // 41: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	77, // 42: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	78, // 43: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	74, // 44: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	73, // 45: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
+	75, // 46: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	76, // 47: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	79, // 48: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 49: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	90, // 50: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	90, // 51: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	91, // 52: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	94, // 53: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 54: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 55: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 56: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 57: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 58: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 59: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 60: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	39, // 61: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	34, // 62: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	30, // 63: kestrel.v1.Log.Feed:input_type -> kestrel.v1.FeedRequest
+	32, // 64: kestrel.v1.Log.CompareFeeds:input_type -> kestrel.v1.CompareFeedsRequest
+	44, // 65: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	46, // 66: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
+	48, // 67: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
+	50, // 68: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	52, // 69: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	59, // 70: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	55, // 71: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	57, // 72: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	62, // 73: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	64, // 74: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	68, // 75: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	71, // 76: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	80, // 77: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	82, // 78: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	84, // 79: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	92, // 80: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	88, // 81: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	86, // 82: kestrel.v1.Admin.AcceptSets:input_type -> kestrel.v1.AcceptSetsRequest
+	8,  // 83: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 84: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 85: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 86: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 87: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 88: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 89: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	43, // 90: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	36, // 91: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	31, // 92: kestrel.v1.Log.Feed:output_type -> kestrel.v1.FeedResponse
+	33, // 93: kestrel.v1.Log.CompareFeeds:output_type -> kestrel.v1.CompareFeedsResponse
+	45, // 94: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	47, // 95: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
+	49, // 96: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	51, // 97: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	53, // 98: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	60, // 99: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	56, // 100: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	58, // 101: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	63, // 102: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	67, // 103: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	69, // 104: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	72, // 105: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	81, // 106: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	83, // 107: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	85, // 108: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	93, // 109: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	89, // 110: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	87, // 111: kestrel.v1.Admin.AcceptSets:output_type -> kestrel.v1.AcceptSetsResponse
+	83, // [83:112] is the sub-list for method output_type
+	54, // [54:83] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -8144,6 +8167,7 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[2].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[25].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[67].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[69].OneofWrappers = []any{}
 	type x struct{}
