@@ -28,8 +28,7 @@ type comparer struct {
 	*follower
 
 	mu        sync.Mutex
-	highest   ledger.Height // of the commits that other nodes have shown in this era
-	era       uint64
+	era       uint64           // of highest
 	listedAt  int              // the turn at which the replicas were last listed
 	goals     [2]ledger.Height // highest, one turn ago and two
 	lag       ledger.Height    // of the tip behind the older goal, at the last turn
@@ -126,10 +125,11 @@ func (c *comparer) takeHead(head *ledger.Commit) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if era > c.era {
-		c.era, c.highest, c.goals = era, 0, [2]ledger.Height{}
+		c.era, c.goals = era, [2]ledger.Height{}
+		c.highest.Store(0)
 	}
 	if era == c.era {
-		c.highest = max(c.highest, block.Height)
+		c.highest.Store(max(c.highest.Load(), uint64(block.Height)))
 	}
 }
 
@@ -138,7 +138,7 @@ func (c *comparer) review() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	goal := c.goals[1]
-	c.goals = [2]ledger.Height{c.highest, c.goals[0]}
+	c.goals = [2]ledger.Height{ledger.Height(c.highest.Load()), c.goals[0]}
 	w := c.View().Witness
 	c.behind.Store(goal > 0 && (w == nil || w.Root.Height < goal))
 	lag := goal - min(goal, c.store.Coverage().Tip.Height)

@@ -40,10 +40,12 @@ type follower struct {
 	cluster  Cluster
 	replicas atomic.Pointer[[]Source]
 	current  atomic.Pointer[attempt]
+	highest  atomic.Uint64 // the height of the highest commit that another node has shown in the latest era
 
 	// The rest belongs to follow.
-	left   map[ledger.Key]time.Time
-	offers map[ledger.Key]*owed.List // of sources that cannot go on from the tip: the root from which each could
+	ownAbove ledger.Height // the node may lack its own packs up to here
+	left     map[ledger.Key]time.Time
+	offers   map[ledger.Key]*owed.List // of sources that cannot go on from the tip: the root from which each could
 }
 
 // An attempt is one stream from one source.
@@ -84,7 +86,7 @@ func (f *follower) follow(ctx context.Context) {
 		} else if errors.Is(err, ask.ErrSilent) {
 			silence.Grow()
 		}
-		if !errors.Is(err, errReplica) && !errors.Is(err, errNewEra) && ctx.Err() == nil {
+		if !errors.Is(err, errReplica) && !errors.Is(err, errNewEra) && !errors.Is(err, errLacksOwn) && ctx.Err() == nil {
 			f.left[source.Key] = time.Now()
 			f.noteMove(source, err)
 		}
@@ -110,7 +112,7 @@ func (f *follower) stream(ctx context.Context, source Source, silence time.Durat
 	asking, limit := ask.NewLimit(ctx, func() { leave(ask.ErrSilent) })
 	defer limit.Stop()
 	limit.Reset(silence)
-	call, err := source.Feed(asking, &api.FeedRequest{After: uint64(f.store.Coverage().Tip.Height)})
+	call, err := source.Feed(asking, &api.FeedRequest{After: uint64(f.store.Coverage().Tip.Height), OwnAbove: new(uint64(f.ownAbove))})
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
@@ -175,6 +177,7 @@ func (f *follower) witnessBefore(w *owed.Witness) *owed.Witness {
 }
 
 func (f *follower) cutTo(w *owed.Witness) error {
+	f.ownAbove = 0
 	return f.cut(w, func() error {
 		if w != nil && w.Root.Height < f.store.Coverage().Floor {
 			return fmt.Errorf("%w: block %d", ErrCut, w.Root.Height)

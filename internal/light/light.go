@@ -5,7 +5,7 @@
 //	follow.go   takes the feed from one source after another
 //	take.go     checks each response, and stores it
 //	compare.go  shows the roots to the other full nodes in turn, and so finds a source that lags
-//	own.go      checks that the feed has the node's own packs
+//	own.go      keeps the node's own packs until the feed places them, and checks that it does
 //
 // The invariant: a View ends at a witnessed root whose block is on the store's own chain, and the store has every entry that the root says is owed.
 package light

@@ -56,7 +56,7 @@ func (t *taker) take(ctx context.Context, res *api.FeedResponse) error {
 	}
 	if t.list == nil || page.Last().Height > t.list.Root.Height {
 		return falsely("it sent blocks that no root covers")
-	} else if err := t.open(page, res.Selection.Packs); err != nil {
+	} else if err := t.open(page, res); err != nil {
 		return err
 	}
 	return t.keepPage(page)
@@ -141,13 +141,16 @@ func (t *taker) join(page *chartstore.Page) error {
 }
 
 // open requires the entries that the list names, each with its proof, and no others.
-func (t *taker) open(page *chartstore.Page, packs []*api.SelectedPack) error {
-	for _, selected := range packs {
+func (t *taker) open(page *chartstore.Page, res *api.FeedResponse) error {
+	for _, selected := range res.Selection.Packs {
 		receipts, err := api.OpenSelected(&page.Commit, selected)
 		if err != nil {
 			return falseError{err}
 		}
 		page.Receipts = append(page.Receipts, receipts...)
+	}
+	if err := t.addOwn(page, res.Own); err != nil {
+		return err
 	}
 	var due owed.Positions
 	for i := range page.Commit.Proposals[:page.Blocks] {
@@ -166,6 +169,28 @@ func (t *taker) open(page *chartstore.Page, packs []*api.SelectedPack) error {
 			return falseError{ledger.ErrFeed}
 		}
 	}
+	return nil
+}
+
+// addOwn puts the entries of the node's own packs among a page's others. If it lacks one, it must ask again for that too.
+func (t *taker) addOwn(page *chartstore.Page, placed []*api.SelectedPack) error {
+	byPosition := func(a, b ledger.Receipt) int { return cmp.Compare(a.Position, b.Position) }
+	if !slices.IsSortedFunc(page.Receipts, byPosition) {
+		return falsely("it sent entries out of order")
+	}
+	for _, p := range placed {
+		receipts, err := t.own.open(&page.Commit, p)
+		if errors.Is(err, errLacksOwn) && page.Last().Height <= t.ownAbove {
+			return falsely("it left out a pack that this node has asked for")
+		} else if errors.Is(err, errLacksOwn) {
+			t.ownAbove = max(t.list.Root.Height, ledger.Height(t.highest.Load()))
+		}
+		if err != nil {
+			return err
+		}
+		page.Receipts = append(page.Receipts, receipts...)
+	}
+	slices.SortStableFunc(page.Receipts, byPosition)
 	return nil
 }
 

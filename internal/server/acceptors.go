@@ -35,6 +35,7 @@ func (s *appendServer) newPacker(config *Config) *packer.Packer {
 	c.OneWordWillDo = s.oneHospitalVotes
 	c.Sync = func() error { return s.commits.keptFolder.Append(context.Background()) }
 	if s.light != nil {
+		c.Made = s.light.NoteMade
 		c.Listed = func(l *packer.Listed) {
 			s.light.NoteOwn(&l.Commit.Proposals[0].Header, l.First, (&ledger.Listing{Pack: ledger.Pack{PackHeader: l.Pack.PackHeader}, Skips: l.Pack.Skips}).Taken())
 		}

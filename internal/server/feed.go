@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -85,8 +87,9 @@ func listed(list *owed.List, blocks []*ledger.Block, from, stop ledger.Position)
 type feeder struct {
 	lister
 	reads *readServer
-	sent  ledger.Height
-	list  *owed.List // nil once the stream has reached its root
+	*api.FeedRequest
+	sent ledger.Height
+	list *owed.List // nil once the stream has reached its root
 }
 
 // Feed holds none of the places of reads: a full node serves hundreds for as long as they run.
@@ -96,7 +99,7 @@ func (f forwarder) Feed(ctx context.Context, req *api.FeedRequest, client *conne
 	}
 	return f.activity.useChain(ctx, func(ctx context.Context) error {
 		ctx, cancel := context.WithCancel(ctx)
-		fd := &feeder{lister: lister{host: f.host, hospital: caller(ctx).Hospital}, reads: f.reads, sent: ledger.Height(req.After)}
+		fd := &feeder{lister: lister{host: f.host, hospital: caller(ctx).Hospital}, reads: f.reads, FeedRequest: req, sent: ledger.Height(req.After)}
 		pages, failure := make(chan *api.FeedResponse), error(nil)
 		go func() {
 			defer close(pages)
@@ -165,10 +168,13 @@ func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 	if err != nil {
 		return nil, err
 	}
+	own, positions := f.partOwn(caller(ctx).Key, span.Blocks[:count], positions)
 	entries, count, err := f.reads.readGranted(ctx, span, count, positions, choice{stop: math.MaxUint64})
 	if err != nil {
 		return nil, err
 	}
+	res.Own = slices.DeleteFunc(own, func(p *api.SelectedPack) bool { return int(p.Block) >= count })
+	entries.trees = &f.packTrees
 	last := span.Blocks[count-1]
 	if entries.span, err = f.shortened(ctx, span, count); err != nil {
 		return nil, err
@@ -184,6 +190,48 @@ func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 		err = f.reads.pacer.awaitLink(ctx, size)
 	}
 	return res, cmp.Or(err, f.reads.activity.checkBranch(ctx))
+}
+
+// partOwn takes the entries of the packs that the caller has out of some positions, and places those packs.
+// Most of what a hospital is owed is its own, and the node need then neither read nor send it.
+func (f *feeder) partOwn(signer ledger.Key, blocks []*ledger.Block, positions []ledger.Position) (own []*api.SelectedPack, others []ledger.Position) {
+	for i, b := range blocks {
+		if f.OwnAbove == nil || uint64(b.Height) <= *f.OwnAbove || len(positions) == 0 || positions[0] >= b.End() {
+			continue
+		}
+		end := b.First
+		for j := range b.Packs {
+			first := end
+			end += ledger.Position(b.Packs[j].Taken())
+			if b.Packs[j].Signer.Key == signer && first < end {
+				own = append(own, &api.SelectedPack{Block: uint32(i), Placement: ledger.Marshal(f.packTrees.of(b).Place(j))})
+				others = append(others, positions[:countBefore(positions, first)]...)
+				positions = positions[countBefore(positions, end):]
+			}
+		}
+	}
+	return own, append(others, positions...)
+}
+
+// packTrees keeps those of the latest blocks, in which every feed places its packs. A nil one keeps none.
+type packTrees [64]atomic.Pointer[blockTree]
+
+type blockTree struct {
+	block ledger.Header
+	*ledger.PackTree
+}
+
+func (t *packTrees) of(b *ledger.Block) *ledger.PackTree {
+	if t == nil {
+		return ledger.NewPackTree(b.Packs)
+	}
+	slot := &t[int(b.Height%ledger.Height(len(t)))] //nolint:gosec // it is under the length
+	known := slot.Load()
+	if known == nil || known.block != b.Header {
+		known = &blockTree{b.Header, ledger.NewPackTree(b.Outline().Packs)}
+		slot.Store(known)
+	}
+	return known.PackTree
 }
 
 // shortened returns the first blocks of a span, with the nearest certificate.

@@ -17,6 +17,7 @@ type found struct {
 	// If proved is not nil, it is all the entries that may be given. Otherwise they are in the span's bodies.
 	proved []pack.Proved
 	prover *pack.Prover // opens those bodies
+	trees  *packTrees   // may be nil
 }
 
 // readBlock returns a span that begins with a block, and has the bodies that are needed unless this node is scoped.
@@ -144,7 +145,7 @@ func (f found) eachPlaced(visit func(*chosen, *ledger.Placement)) error {
 	block, listing := -1, -1
 	return f.each(func(e *chosen) {
 		if e.block != block {
-			packs = ledger.NewPackTree(f.span.Blocks[e.block].Packs)
+			packs = f.trees.of(f.span.Blocks[e.block])
 			block = e.block
 			listing = -1
 		}

@@ -31,6 +31,7 @@ type host struct {
 	feeds        feed.Source
 	light        *light.Node
 	prover       pack.Prover
+	packTrees    packTrees
 	node         Node
 	forkDetector ForkDetector
 	upstream     *upstream

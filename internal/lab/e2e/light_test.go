@@ -252,7 +252,7 @@ func relist(res *api.FeedResponse, change func(*owed.List)) bool {
 	return true
 }
 
-// tricks are what a source can do to a response. None can pass, but for the last, which is to say nothing.
+// tricks are what a source can do to a response. The last two are only for a feed.
 var tricks = []struct {
 	name string
 	play func(*api.FeedResponse) bool
@@ -265,10 +265,10 @@ var tricks = []struct {
 		return true
 	}},
 	{"hides a block's entries from its list too", func(res *api.FeedResponse) bool {
-		return relist(res, func(l *owed.List) { l.Blocks, res.Selection.Packs = nil, nil })
+		return relist(res, func(l *owed.List) { l.Blocks, res.Selection.Packs, res.Own = nil, nil, nil })
 	}},
 	{"passes a block off as one that the node has", func(res *api.FeedResponse) bool {
-		return relist(res, func(l *owed.List) { l.Start, l.Blocks, res.Selection.Packs = l.End(), nil, nil })
+		return relist(res, func(l *owed.List) { l.Start, l.Blocks, res.Selection.Packs, res.Own = l.End(), nil, nil, nil })
 	}},
 	{"adds an entry again", func(res *api.FeedResponse) bool {
 		if len(res.GetSelection().GetPacks()) == 0 {
@@ -280,6 +280,11 @@ var tricks = []struct {
 	{"reorders entries", func(res *api.FeedResponse) bool {
 		slices.Reverse(res.GetSelection().GetPacks())
 		return len(res.GetSelection().GetPacks()) > 1
+	}},
+	{"hides the node's own pack", func(res *api.FeedResponse) bool {
+		had := len(res.Own) > 0
+		res.Own = nil
+		return had
 	}},
 	{"limps", func(res *api.FeedResponse) bool {
 		res.Reset()
@@ -419,7 +424,7 @@ func TestALightNodeCannotFalsifyItsOwnHospitalsGoClient(t *testing.T) {
 	c.followers[1].end()
 	c.followers = slices.Delete(c.followers, 1, 2)
 	c.stop(twinOld) // so that the clients' first choice is the light node
-	for _, trick := range tricks[:len(tricks)-1] {
+	for _, trick := range tricks[:len(tricks)-2] {
 		lying := c.newFront(c.settings(twinLight), c.credentialsOf(c.hospital.Profile))
 		lying.play(trick.play)
 		dial := func(ctx context.Context, _, address string) (net.Conn, error) { return lying.dial(ctx, address) }
