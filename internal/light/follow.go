@@ -17,6 +17,7 @@ import (
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/owed"
 	"example.com/kestrel/internal/pace"
+	"example.com/kestrel/internal/store/chartstore"
 	"example.com/kestrel/ledger"
 )
 
@@ -66,7 +67,7 @@ func (f *follower) follow(ctx context.Context) {
 	f.left, f.offers = map[ledger.Key]time.Time{}, map[ledger.Key]*owed.List{}
 	silence := pace.NewBackoff(leastSilence, mostSilence)
 	rest := pace.NewBackoff(pace.FirstRetry, pace.SlowestRetry)
-	for ctx.Err() == nil {
+	for lackedAt := chartstore.Top; ctx.Err() == nil; {
 		sources := f.sources()
 		i := slices.IndexFunc(sources, func(s Source) bool { return time.Since(f.left[s.Key]) > avoidFor })
 		if i < 0 {
@@ -86,7 +87,9 @@ func (f *follower) follow(ctx context.Context) {
 		} else if errors.Is(err, ask.ErrSilent) {
 			silence.Grow()
 		}
-		if !errors.Is(err, errReplica) && !errors.Is(err, errNewEra) && !errors.Is(err, errLacksOwn) && ctx.Err() == nil {
+		if height := f.store.Coverage().Tip.Height; errors.Is(err, errLacksOwn) && height != lackedAt { // only once at a height, or a liar could keep the node
+			lackedAt = height
+		} else if !errors.Is(err, errReplica) && !errors.Is(err, errNewEra) && ctx.Err() == nil {
 			f.left[source.Key] = time.Now()
 			f.noteMove(source, err)
 		}

@@ -81,7 +81,6 @@ func (o *ownPacks) open(commit *ledger.Commit, placed *api.SelectedPack) (receip
 	if p == nil {
 		return nil, errLacksOwn
 	}
-	placement.PackHeader = p.PackHeader // with the signature, which the id does not cover
 	entries, tree, err := pack.Open(p)
 	for i := 0; i < len(entries) && err == nil; i++ {
 		if offset, skip := placement.Skips.Find(uint64(i)); skip == nil {

@@ -87,7 +87,11 @@ func (t *taker) checkList(ctx context.Context, encoded []byte, page *chartstore.
 			return nil, err
 		}
 	}
-	err := list.Check(t.Lineage, t.Hospital, t.cluster.Barred)
+	out := t.cluster.Barred
+	if owed.IsEpochEnd(list.Root.Height) { // no later root can stand in for it, and a leaver may have been revoked since it signed
+		out = nil
+	}
+	err := list.Check(t.Lineage, t.Hospital, out)
 	if err != nil && !errors.Is(err, ledger.ErrFeedSigners) { // the source may count a leaver that this node cannot
 		err = falseError{err}
 	}
