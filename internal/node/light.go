@@ -49,6 +49,6 @@ func (n *node) collectLight(s scrape) {
 	s.gauge("light_disputed", "1 if a root that this light node was given is in doubt.", oneIf(f.Dispute != ""))
 	s.gauge("light_store_bytes", "What this light node's store takes of the disk.", float64(f.Bytes))
 	s.counter("light_received_bytes_total", "Bytes of the feed that this light node has been sent.", uint64(f.Received)) //nolint:gosec // a count
-	s.counter("light_moves_total", "Sources that this light node has left.", uint64(f.Moves)) //nolint:gosec // a count
-	s.counter("light_false_sources_total", "Those of them that sent something false.", uint64(f.Refused)) //nolint:gosec // a count
+	s.counter("light_moves_total", "Sources that this light node has left.", uint64(f.Moves))                            //nolint:gosec // a count
+	s.counter("light_false_sources_total", "Those of them that sent something false.", uint64(f.Refused))                //nolint:gosec // a count
 }

@@ -22,6 +22,7 @@ type jsonPage struct {
 	LastBlock string      `json:"last_block"`
 	Scope     *string     `json:"scope,omitempty"`
 	Fresh     *jsonProof  `json:"fresh,omitempty"`
+	Owed      []byte      `json:"owed,omitempty"`
 }
 
 type jsonProof struct {
@@ -43,7 +44,7 @@ type jsonEntry struct {
 
 // marshalPage takes a page that has entries, and so no selection.
 func marshalPage(p *api.ReadResponse) ([]byte, error) {
-	page := jsonPage{p.From, p.Next, p.End, make([]jsonEntry, len(p.Entries)), notNull(p.Span), notNull(p.Before), p.Leaving, p.Era, p.LastBlock, p.Scope, nil}
+	page := jsonPage{p.From, p.Next, p.End, make([]jsonEntry, len(p.Entries)), notNull(p.Span), notNull(p.Before), p.Leaving, p.Era, p.LastBlock, p.Scope, nil, p.Owed}
 	if p.Fresh != nil {
 		page.Fresh = &jsonProof{notNull(p.Fresh.Commit), notNull(p.Fresh.NoncePath)}
 	}

@@ -202,7 +202,7 @@ func (w *twins) newFront(source *config.Node, caller *enrol.Credentials) *front 
 	others.Transport, others.ErrorLog = w.transport(caller.ClientTLS()), slog.NewLogLogger(slog.DiscardHandler, 0)
 	mux.Handle("/", others)
 	web := &http.Server{Handler: mux, TLSConfig: source.Credentials.ServerTLS(), ErrorLog: others.ErrorLog} //nolint:gosec // a test's
-	go web.ServeTLS(listener, "", "")                                                                                                 //nolint:errcheck // it ends when closed
+	go web.ServeTLS(listener, "", "")                                                                       //nolint:errcheck // it ends when closed
 	w.Cleanup(func() { _ = web.Close() })
 	return f
 }
