@@ -23,8 +23,9 @@ const maxOwnProblems = 32 // of all members together
 // A statusServer describes the cluster and its members.
 type statusServer struct {
 	*host
-	activity  *activity
-	freshness *freshness
+	endorsements *endorsementFetcher
+	activity     *activity
+	freshness    *freshness
 
 	archive    func(*paxos.Status) *api.ArchiveStatus
 	unanswered func(time.Duration) []ledger.Key
@@ -36,9 +37,14 @@ func (s *statusServer) Members(ctx context.Context, req *api.MembersRequest) (*a
 	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
 		call.ResponseHeader().Set(api.IncarnationHeader, strconv.FormatUint(uint64(status.Seat.Incarnation), 10))
 	}
-	id := caller(ctx)
-	res := s.listMembers(status, id.Hospital, req)
-	if id.Node && id.Scoped { // a light node judges its readers' keys by these
+	if req.Endorse {
+		return &api.MembersResponse{Endorsement: s.endorse(status, caller(ctx).Key)}, nil
+	}
+	res := s.listMembers(status, caller(ctx).Hospital, req)
+	res.Time = uint64(time.Now().UnixMilli())
+	if id := caller(ctx); id.Hospital == s.credentials.Hospital && !id.Node {
+		res.Endorsements = s.endorsements.latest().encoded
+	} else if id.Node && id.Scoped { // a light node judges its readers' keys by these
 		for _, r := range status.Membership.Revoked {
 			if status.Membership.Member(r.Key) == nil && status.Membership.Revokes(r.Key, id.Hospital) {
 				res.Revoked = append(res.Revoked, r.Key[:])
