@@ -3140,7 +3140,11 @@ type LookupRequest struct {
 	// With selections and no origin: let the node send positions in place of all the entries. Set it to check another node's answer.
 	Positions bool `protobuf:"varint,17,opt,name=positions,proto3" json:"positions,omitempty"`
 	// Let the node send the interim HTTP status 102, four times a second, while the lookup waits for an archive that is answering.
-	SayWorking    bool `protobuf:"varint,18,opt,name=say_working,json=sayWorking,proto3" json:"say_working,omitempty"`
+	SayWorking bool `protobuf:"varint,18,opt,name=say_working,json=sayWorking,proto3" json:"say_working,omitempty"`
+	// With selections and no origin: send positions in place of all the entries, and sign them. Nodes ask each other for that.
+	SignedPositions bool `protobuf:"varint,19,opt,name=signed_positions,json=signedPositions,proto3" json:"signed_positions,omitempty"`
+	// With as_of and no origin: have a node of your own hospital fetch another hospital's signed positions too.
+	Witness       bool `protobuf:"varint,20,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3297,6 +3301,20 @@ func (x *LookupRequest) GetPositions() bool {
 func (x *LookupRequest) GetSayWorking() bool {
 	if x != nil {
 		return x.SayWorking
+	}
+	return false
+}
+
+func (x *LookupRequest) GetSignedPositions() bool {
+	if x != nil {
+		return x.SignedPositions
+	}
+	return false
+}
+
+func (x *LookupRequest) GetWitness() bool {
+	if x != nil {
+		return x.Witness
 	}
 	return false
 }
@@ -3530,7 +3548,12 @@ type LookupResponse struct {
 	// Unset if the key has never been linked.
 	Chart *Chart `protobuf:"bytes,10,opt,name=chart,proto3" json:"chart,omitempty"`
 	// In order, of all the entries, if the request allowed that. The page then has no entry, selection or brief.
-	Positions     []uint64 `protobuf:"varint,11,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	Positions []uint64 `protobuf:"varint,11,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	// With signed_positions: the node's key, and its signature on the positions. See the formats.
+	Signer    []byte `protobuf:"bytes,12,opt,name=signer,proto3" json:"signer,omitempty"`
+	Signature []byte `protobuf:"bytes,13,opt,name=signature,proto3" json:"signature,omitempty"`
+	// With witness: the other hospital's answer to the same request, unless that was late. Believe only what its signature covers.
+	Witness       *LookupResponse `protobuf:"bytes,14,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3638,6 +3661,27 @@ func (x *LookupResponse) GetChart() *Chart {
 func (x *LookupResponse) GetPositions() []uint64 {
 	if x != nil {
 		return x.Positions
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetSigner() []byte {
+	if x != nil {
+		return x.Signer
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetWitness() *LookupResponse {
+	if x != nil {
+		return x.Witness
 	}
 	return nil
 }
@@ -7516,7 +7560,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12\x16\n" +
 	"\x06system\x18\a \x01(\tR\x06system\x12'\n" +
 	"\x0funchanged_since\x18\b \x01(\tR\x0eunchangedSince\x12\x17\n" +
-	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\x84\x04\n" +
+	"\aunix_ms\x18\t \x01(\x04R\x06unixMs\"\xc9\x04\n" +
 	"\rLookupRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x12\n" +
@@ -7540,7 +7584,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bchart_at\x18\x10 \x01(\x04R\achartAt\x12\x1c\n" +
 	"\tpositions\x18\x11 \x01(\bR\tpositions\x12\x1f\n" +
 	"\vsay_working\x18\x12 \x01(\bR\n" +
-	"sayWorking\"b\n" +
+	"sayWorking\x12)\n" +
+	"\x10signed_positions\x18\x13 \x01(\bR\x0fsignedPositions\x12\x18\n" +
+	"\awitness\x18\x14 \x01(\bR\awitness\"b\n" +
 	"\x05Chart\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12+\n" +
 	"\x05links\x18\x02 \x03(\v2\x15.kestrel.v1.ChartLinkR\x05links\x12\x18\n" +
@@ -7554,7 +7600,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\fR\x03key\"\x83\x03\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\"\xef\x03\n" +
 	"\x0eLookupResponse\x12+\n" +
 	"\aentries\x18\x01 \x03(\v2\x11.kestrel.v1.EntryR\aentries\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\tR\x04asOf\x12#\n" +
@@ -7570,7 +7616,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"last_block\x18\t \x01(\tR\tlastBlock\x12'\n" +
 	"\x05chart\x18\n" +
 	" \x01(\v2\x11.kestrel.v1.ChartR\x05chart\x12\x1c\n" +
-	"\tpositions\x18\v \x03(\x04R\tpositions\"\xa6\x01\n" +
+	"\tpositions\x18\v \x03(\x04R\tpositions\x12\x16\n" +
+	"\x06signer\x18\f \x01(\fR\x06signer\x12\x1c\n" +
+	"\tsignature\x18\r \x01(\fR\tsignature\x124\n" +
+	"\awitness\x18\x0e \x01(\v2\x1a.kestrel.v1.LookupResponseR\awitness\"\xa6\x01\n" +
 	"\x10CopyIndexRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\bR\adigests\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +
@@ -8076,87 +8125,88 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	28, // 31: kestrel.v1.LookupResponse.selections:type_name -> kestrel.v1.Selection
 	42, // 32: kestrel.v1.LookupResponse.briefs:type_name -> kestrel.v1.Brief
 	40, // 33: kestrel.v1.LookupResponse.chart:type_name -> kestrel.v1.Chart
-	28, // 34: kestrel.v1.CopyChartsResponse.selections:type_name -> kestrel.v1.Selection
-	2,  // 35: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
-	61, // 36: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
-	65, // 37: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
-	66, // 38: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	70, // 39: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 40: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	70, // 41: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	77, // 42: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	78, // 43: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	74, // 44: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	73, // 45: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
-	75, // 46: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	76, // 47: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	79, // 48: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 49: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	88, // 50: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
-	88, // 51: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
-	89, // 52: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
-	92, // 53: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 54: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 55: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 56: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 57: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 58: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 59: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 60: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	39, // 61: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	34, // 62: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	30, // 63: kestrel.v1.Log.Feed:input_type -> kestrel.v1.FeedRequest
-	32, // 64: kestrel.v1.Log.CompareFeeds:input_type -> kestrel.v1.CompareFeedsRequest
-	44, // 65: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	46, // 66: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
-	48, // 67: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
-	50, // 68: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	52, // 69: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	59, // 70: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
-	55, // 71: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	57, // 72: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	62, // 73: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	64, // 74: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	68, // 75: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	71, // 76: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	80, // 77: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	82, // 78: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	84, // 79: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	90, // 80: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	86, // 81: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	8,  // 82: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 83: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 84: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 85: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 86: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 87: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 88: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	43, // 89: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	36, // 90: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	31, // 91: kestrel.v1.Log.Feed:output_type -> kestrel.v1.FeedResponse
-	33, // 92: kestrel.v1.Log.CompareFeeds:output_type -> kestrel.v1.CompareFeedsResponse
-	45, // 93: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	47, // 94: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
-	49, // 95: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	51, // 96: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	53, // 97: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	60, // 98: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	56, // 99: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	58, // 100: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	63, // 101: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	67, // 102: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	69, // 103: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	72, // 104: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	81, // 105: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	83, // 106: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	85, // 107: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	91, // 108: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	87, // 109: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	82, // [82:110] is the sub-list for method output_type
-	54, // [54:82] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	43, // 34: kestrel.v1.LookupResponse.witness:type_name -> kestrel.v1.LookupResponse
+	28, // 35: kestrel.v1.CopyChartsResponse.selections:type_name -> kestrel.v1.Selection
+	2,  // 36: kestrel.v1.HeadRequest.confirm:type_name -> kestrel.v1.Confirm
+	61, // 37: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
+	65, // 38: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
+	66, // 39: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
+	70, // 40: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	3,  // 41: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	70, // 42: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	77, // 43: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	78, // 44: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	74, // 45: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	73, // 46: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
+	75, // 47: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	76, // 48: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	79, // 49: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 50: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	88, // 51: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	88, // 52: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	89, // 53: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	92, // 54: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 55: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 56: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 57: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 58: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 59: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 60: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 61: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	39, // 62: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	34, // 63: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	30, // 64: kestrel.v1.Log.Feed:input_type -> kestrel.v1.FeedRequest
+	32, // 65: kestrel.v1.Log.CompareFeeds:input_type -> kestrel.v1.CompareFeedsRequest
+	44, // 66: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	46, // 67: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
+	48, // 68: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
+	50, // 69: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	52, // 70: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	59, // 71: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	55, // 72: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	57, // 73: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	62, // 74: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	64, // 75: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	68, // 76: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	71, // 77: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	80, // 78: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	82, // 79: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	84, // 80: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	90, // 81: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	86, // 82: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	8,  // 83: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 84: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 85: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 86: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 87: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 88: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 89: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	43, // 90: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	36, // 91: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	31, // 92: kestrel.v1.Log.Feed:output_type -> kestrel.v1.FeedResponse
+	33, // 93: kestrel.v1.Log.CompareFeeds:output_type -> kestrel.v1.CompareFeedsResponse
+	45, // 94: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	47, // 95: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
+	49, // 96: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	51, // 97: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	53, // 98: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	60, // 99: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	56, // 100: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	58, // 101: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	63, // 102: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	67, // 103: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	69, // 104: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	72, // 105: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	81, // 106: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	83, // 107: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	85, // 108: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	91, // 109: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	87, // 110: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	83, // [83:111] is the sub-list for method output_type
+	55, // [55:83] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
