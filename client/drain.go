@@ -12,11 +12,8 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-const (
-	// A drained node has tellWithin to show that it knows of its lease. Its clients then have moveWithin to move.
-	tellWithin = 5 * time.Second
-	moveWithin = time.Second
-)
+// moveWithin bounds the wait for a drained node's clients to move. Those of earlier releases stay until it stops.
+const moveWithin = 5 * time.Second
 
 // Drain waits until the log can spare one of the hospital's nodes, and returns once that node may be stopped.
 // It needs the credentials of an operator of that hospital, or the node's own. It calls report, unless that is nil, with what it waits for.
@@ -32,12 +29,10 @@ func (c *Client) Drain(ctx context.Context, name string, length time.Duration, r
 	if err != nil || lease.Until.IsZero() {
 		return lease, err
 	}
-	telling, cancel := context.WithTimeout(ctx, tellWithin)
+	moving, cancel := context.WithTimeout(ctx, moveWithin)
 	defer cancel()
-	// A node that does not answer has no clients to send on.
-	if c.operator.awaitOwnWord(telling, name, (*api.StatusResponse).GetDrained) == nil && !await.Sleep(ctx, moveWithin) {
-		return lease, ended(ctx, errors.New("the node is drained, and its clients are still moving"))
-	}
+	// The lease holds whether or not the node answers.
+	_ = c.operator.awaitOwnWord(moving, name, func(s *api.StatusResponse) bool { return s.GetDrained() && s.GetAppendStreams() == 0 })
 	return lease, nil
 }
 

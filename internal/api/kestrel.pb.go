@@ -5732,9 +5732,10 @@ type StatusResponse struct {
 	DisksFullInS uint64 `protobuf:"varint,73,opt,name=disks_full_in_s,json=disksFullInS,proto3" json:"disks_full_in_s,omitempty"`
 	// What members have told this node that they cannot do. Each is among the problems too.
 	Troubles []*MemberTrouble `protobuf:"bytes,90,rep,name=troubles,proto3" json:"troubles,omitempty"`
-	// Set only if `own` was asked for: the node knows that it is drained; and why it is not ready, a drain aside.
-	Drained bool   `protobuf:"varint,110,opt,name=drained,proto3" json:"drained,omitempty"`
-	Unready string `protobuf:"bytes,111,opt,name=unready,proto3" json:"unready,omitempty"`
+	// Set only if `own` was asked for: the node knows that it is drained; why it is not ready, a drain aside; and how many append streams it has.
+	Drained       bool   `protobuf:"varint,110,opt,name=drained,proto3" json:"drained,omitempty"`
+	Unready       string `protobuf:"bytes,111,opt,name=unready,proto3" json:"unready,omitempty"`
+	AppendStreams uint32 `protobuf:"varint,112,opt,name=append_streams,json=appendStreams,proto3" json:"append_streams,omitempty"`
 	// Only in answer to `own`: whether the node's log and key were on encrypted volumes when it started.
 	// "encrypted", "declared" by its operator, "plain" or "unknown".
 	Volume        string `protobuf:"bytes,100,opt,name=volume,proto3" json:"volume,omitempty"`
@@ -6008,6 +6009,13 @@ func (x *StatusResponse) GetUnready() string {
 		return x.Unready
 	}
 	return ""
+}
+
+func (x *StatusResponse) GetAppendStreams() uint32 {
+	if x != nil {
+		return x.AppendStreams
+	}
+	return 0
 }
 
 func (x *StatusResponse) GetVolume() string {
@@ -7800,7 +7808,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x10drained_until_ms\x18\x1e \x01(\x04R\x0edrainedUntilMs\x12!\n" +
 	"\fawaits_drain\x18\x1f \x01(\bR\vawaitsDrain\"!\n" +
 	"\rStatusRequest\x12\x10\n" +
-	"\x03own\x18\x01 \x01(\bR\x03own\"\xfa\b\n" +
+	"\x03own\x18\x01 \x01(\bR\x03own\"\xa1\t\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -7840,7 +7848,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0fdisks_full_in_s\x18I \x01(\x04R\fdisksFullInS\x125\n" +
 	"\btroubles\x18Z \x03(\v2\x19.kestrel.v1.MemberTroubleR\btroubles\x12\x18\n" +
 	"\adrained\x18n \x01(\bR\adrained\x12\x18\n" +
-	"\aunready\x18o \x01(\tR\aunready\x12\x16\n" +
+	"\aunready\x18o \x01(\tR\aunready\x12%\n" +
+	"\x0eappend_streams\x18p \x01(\rR\rappendStreams\x12\x16\n" +
 	"\x06volume\x18d \x01(\tR\x06volumeB\f\n" +
 	"\n" +
 	"_tolerates\"N\n" +

@@ -167,7 +167,7 @@ func (f forwarder) Members(ctx context.Context, req *api.MembersRequest) (*api.M
 // Status needs the leader's verdict on this moment, which the relay would bring too late.
 func (f forwarder) Status(ctx context.Context, req *api.StatusRequest) (*api.StatusResponse, error) {
 	if req.Own {
-		res := &api.StatusResponse{Node: f.credentials.Name, Volume: f.statuses.volume, Drained: f.drained()}
+		res := &api.StatusResponse{Node: f.credentials.Name, Volume: f.statuses.volume, Drained: f.drained(), AppendStreams: f.openStreams.Load()}
 		if caughtUp := f.statuses.caughtUp; caughtUp != nil {
 			if err := caughtUp(); err != nil {
 				res.Unready = err.Error()

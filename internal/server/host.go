@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -19,6 +20,8 @@ import (
 // A host is the node that the server answers for. Every part of the server embeds the same host.
 // The host's methods only ask the node: state that a call changes belongs to a part.
 type host struct {
+	openStreams atomic.Uint32 // of entries; a drain waits for their clients to move
+
 	credentials  *enrol.Credentials
 	lineage      *ledger.Lineage
 	holder       *holder.Holder
