@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,7 +49,7 @@ command does not lengthen a lease. If it gives up, the node leaves the line.`,
 			shown = p
 		})
 		if err != nil && ctx.Err() != nil && shown.Switched == 0 { // a lease that no one awaits would only hold the others up
-			return errors.Join(err, leaveLine(ctx, c, name))
+			return leaveLine(ctx, c, name, cmp.Or(shown.Waiting, "no acceptor had answered"))
 		} else if err != nil {
 			return err
 		}
@@ -65,14 +66,15 @@ command does not lengthen a lease. If it gives up, the node leaves the line.`,
 }
 
 // leaveLine takes back a drain after its context has ended.
-func leaveLine(ctx context.Context, c *client.Client, name string) error {
+func leaveLine(ctx context.Context, c *client.Client, name, waiting string) error {
 	const limit = 5 * time.Second
+	err := fmt.Errorf("%w (%s)", context.Cause(ctx), waiting)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit)
 	defer cancel()
 	if c.Undrain(ctx, name) != nil {
-		return errors.New(name + " may still be in line: run kestrel node undrain")
+		return fmt.Errorf("%w: %s may still be in line, so run kestrel node undrain --now", err, name)
 	}
-	return errors.New(name + " is not drained, and has left the line")
+	return fmt.Errorf("%w: %s is not drained, and has left the line", err, name)
 }
 
 func undrainCommand() *cobra.Command {
