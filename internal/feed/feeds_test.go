@@ -145,9 +145,10 @@ func TestANodeWithAFalseTableIsOutvotedAndCopiesTheTrueOne(t *testing.T) {
 	tell(t, func(w *world) {
 		damaged, hidden := w.nodes[0], new(atomic.Bool)
 		damaged.loseFeeds()
-		hidden.Store(true)
 		damaged.bendDays = func(hospital string) bool { return hospital == "east" && hidden.Load() }
 		damaged.start()
+		w.settle()
+		hidden.Store(true)
 		w.write("east", "new")
 		w.log.Later += uint64((26 * time.Hour).Milliseconds())
 		w.write("west", "new")

@@ -112,9 +112,7 @@ func (f *follower) run(ctx context.Context) error {
 func (f *follower) begin(ctx context.Context) error {
 	why := f.doubt
 	f.doubt = doubt{}
-	if err := f.Folder.FS.MkdirAll(f.Folder.Dir); err != nil {
-		return err
-	} else if err := f.Folder.Replace(awakeFile, nil); err != nil {
+	if err := f.noteAwake(); err != nil {
 		return err
 	} else if err := f.saves.open(ctx); err != nil {
 		return err
@@ -158,6 +156,16 @@ func (f *follower) begin(ctx context.Context) error {
 		f.draft.tick, f.draft.witnessed = own.tick, own.witnessed
 	}
 	return nil
+}
+
+// noteAwake has the feeds run after a restart too.
+func (f *follower) noteAwake() error {
+	if files, _ := f.Folder.List("."); len(files) > 0 {
+		return nil
+	} else if err := f.Folder.FS.MkdirAll(f.Folder.Dir); err != nil {
+		return err
+	}
+	return f.Folder.Replace(awakeFile, nil)
 }
 
 // listen gives any signer the time to be heard. Lists that are begun afresh would lack the blocks that have been discarded.

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
@@ -34,9 +36,9 @@ type Status struct {
 type health struct {
 	*Config
 	witness *witness
+	table   atomic.Pointer[table] // nil unless this node is ready
 
 	mu               sync.Mutex
-	table            *table // nil unless this node is ready
 	failure, unsaved error
 	status           Status
 	tooFew, stalled  int // checks in a row
@@ -46,14 +48,11 @@ type health struct {
 func (h *health) running(t *table) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.table, h.failure = t, nil
+	h.table.Store(t)
+	h.failure = nil
 }
 
-func (h *health) stopped() {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.table = nil
-}
+func (h *health) stopped() { h.table.Store(nil) }
 
 // fail notes why the pass stands still, and reports whether that is news.
 func (h *health) fail(err error) bool {
@@ -92,7 +91,7 @@ func (h *health) check() {
 	moves := newest != nil && (now.Witnessed >= head.Height || now.Witnessed > h.status.Witnessed && newest.Header.Time+staleMillis >= head.Time)
 	inARow(&h.tooFew, now.Awake && now.Signers < now.Needed)
 	inARow(&h.failing, now.Awake && h.failure != nil)
-	inARow(&h.stalled, now.Awake && h.table != nil && !moves)
+	inARow(&h.stalled, now.Awake && h.table.Load() != nil && !moves)
 	say := func(format string, args ...any) { now.Problems = append(now.Problems, fmt.Sprintf(format, args...)) }
 	switch {
 	case h.failing >= patientChecks:
@@ -103,7 +102,7 @@ func (h *health) check() {
 		say("its newest witnessed root of the feeds is behind the log, so its light nodes are too: see whether it or the acceptors are short of processors")
 	}
 	if now.Awake && time.Since(differedAt) < differFor {
-		say("nodes have signed different roots of the feeds, last for block %d, so a table is damaged or a signer lies: "+
+		say("nodes have signed different roots of the feeds, from block %d, so a table is damaged or a signer lies: "+
 			"a node that is outvoted copies the others' table, and logs that", differedIn)
 	}
 	if now.Awake && h.unsaved != nil {
@@ -122,7 +121,7 @@ func inARow(checks *int, found bool) {
 // Status returns what was so at most a second ago.
 func (f *Feeds) Status() Status {
 	f.health.mu.Lock()
-	status, table := f.health.status, f.health.table
+	status, table := f.health.status, f.health.table.Load()
 	f.health.mu.Unlock()
 	if status.Awake {
 		status.ListBytes, _ = f.shelf.use()
@@ -133,22 +132,18 @@ func (f *Feeds) Status() Status {
 	return status
 }
 
-// Inheriting reports whether this node should agree to no release yet: it cannot sign, and a leaver can. It does not block.
+// Inheriting reports whether this node should agree to no release yet: it cannot sign, and a leaver can. The consensus loop calls it, so it takes no lock.
 // A leaver that does not sign has nothing to give, so feeds that are broken everywhere hold up no replacement.
 func (f *Feeds) Inheriting() bool {
 	wokeAt := f.wokeAt.Load()
 	if wokeAt == nil || !f.config.serves() {
 		return false
 	}
-	f.health.mu.Lock()
-	ready := f.health.table != nil
-	f.health.mu.Unlock()
-	if ready {
+	if f.health.table.Load() != nil {
 		return false
 	}
 	membership := f.config.Membership()
-	return time.Since(*wokeAt) < heardFor || slices.ContainsFunc(f.witness.heard(), func(node ledger.Key) bool {
-		m := membership.Member(node)
-		return m != nil && m.IsLeaver() && !membership.Waived(m)
+	return time.Since(*wokeAt) < heardFor || slices.ContainsFunc(membership.Keys((*state.Member).IsLeaver), func(leaver ledger.Key) bool {
+		return f.witness.hears(leaver) && !membership.Waived(membership.Member(leaver))
 	})
 }

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -39,9 +38,8 @@ func (m *call) Code(c *ledger.Codec) { ledger.Optional(c, &m.vote) }
 
 // A record is the latest votes of one node.
 type record struct {
-	votes   map[ledger.Height]vote
-	order   []ledger.Height
-	heardAt time.Time
+	votes map[ledger.Height]vote
+	order []ledger.Height
 }
 
 func (r *record) add(v vote) {
@@ -71,7 +69,8 @@ func (p *pending) endsEpoch() bool { return p.tick.Header.Height == EpochEnd(p.t
 // A root that differs from this node's is counted, and accuses no one: either table may be damaged.
 type witness struct {
 	*Config
-	shelf *shelf
+	shelf   *shelf
+	heardAt sync.Map // by a node's key, when it last sent a signature
 
 	mu      sync.Mutex
 	records map[ledger.Key]*record
@@ -185,12 +184,11 @@ func (w *witness) recordOf(node ledger.Key) *record {
 
 // take notes the vote of a node that may be a signer. It is live if that node has just sent it.
 func (w *witness) take(node ledger.Key, v vote, live bool) {
-	w.mu.Lock()
-	r := w.recordOf(node)
 	if live {
-		r.heardAt = time.Now()
+		w.heardAt.Store(node, time.Now())
 	}
-	r.add(v)
+	w.mu.Lock()
+	w.recordOf(node).add(v)
 	w.compare(v)
 	var done *Tick
 	if i := slices.IndexFunc(w.pending, func(p *pending) bool { return p.tick.Root.Height == v.root.Height }); i >= 0 {
@@ -209,7 +207,10 @@ func (w *witness) compare(v vote) {
 	switch unwitnessed := w.newest == nil || w.newest.Root.Height <= own.root.After; {
 	case v.root.After == own.root.After:
 		w.differences++
-		w.differedAt, w.differedIn = time.Now(), v.root.Height
+		if time.Since(w.differedAt) >= differFor {
+			w.differedIn = v.root.Height
+		}
+		w.differedAt = time.Now()
 	case !unwitnessed:
 	case v.root.After > own.root.After:
 		w.doubt.after = max(w.doubt.after, v.root.After)
@@ -286,22 +287,29 @@ func (w *witness) repeat() {
 	w.mu.Lock()
 	latest := w.latest
 	membership := w.Membership()
-	maps.DeleteFunc(w.records, func(node ledger.Key, r *record) bool {
-		return !runsFeeds(membership.Member(node)) && time.Since(r.heardAt) > chaseFor
-	})
+	for node := range w.records {
+		if !runsFeeds(membership.Member(node)) && !w.hears(node) {
+			delete(w.records, node)
+			w.heardAt.Delete(node)
+		}
+	}
 	w.mu.Unlock()
 	if latest != nil || len(w.heard()) == 0 {
 		w.broadcast(&call{latest})
 	}
 }
 
+// hears reports whether another node is signing. It takes no lock.
+func (w *witness) hears(node ledger.Key) bool {
+	at, ever := w.heardAt.Load(node)
+	return ever && time.Since(at.(time.Time)) < heardFor
+}
+
 // heard lists the other nodes that are signing.
 func (w *witness) heard() (nodes []ledger.Key) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for node, r := range w.records {
-		if time.Since(r.heardAt) < heardFor {
-			nodes = append(nodes, node)
+	for node := range w.heardAt.Range {
+		if w.hears(node.(ledger.Key)) {
+			nodes = append(nodes, node.(ledger.Key))
 		}
 	}
 	return nodes

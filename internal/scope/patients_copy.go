@@ -115,6 +115,7 @@ func (p *Patients) CopyPatients(ctx context.Context, req *api.CopyPatientsReques
 			return nil, err
 		}
 		page.covered = extentOf(first).through(page.covered)
+		runs = slices.DeleteFunc(runs, func(r run) bool { return r.extent().Tip.Height < low })
 	}
 	for _, hospital := range hospitalsOf(runs) {
 		switch {
@@ -223,6 +224,9 @@ func (p *Patients) copyThrough(ctx context.Context, h hole) error {
 	if isGone(err) {
 		return noCopyError{through: height}
 	} else if err != nil {
+		return err
+	}
+	if err := p.copyRecent(ctx, h, last); !errors.As(err, new(noCopyError)) {
 		return err
 	}
 	c := newCopier(&p.config)

@@ -94,3 +94,34 @@ func (r *dayReader) flush() (err error) {
 	r.day, r.found = 0, false
 	return err
 }
+
+// recentMillis is for how long after a midnight the feeds may still need the day before.
+const recentMillis = 2 * 60 * 60 * 1000
+
+// copyRecent copies the top of a large hole by itself, from the last block before the present day. The feeds need no more, with a saved table,
+// and the rest of an old log's sets takes hours. It returns a [noCopyError] if the hole is to be copied whole.
+func (p *Patients) copyRecent(ctx context.Context, h hole, last *ledger.Header) error {
+	head, _ := p.config.Head()
+	midnight := (head.Time - min(head.Time, recentMillis)) / dayMillis * dayMillis
+	if h.entries <= maxReadEntries || h.until < midnight || midnight <= uint64(p.parting()) {
+		return noCopyError{}
+	}
+	low, high := h.low, h.high // the block that is sought is among these, unless the hole has none before midnight
+	for low < high {
+		middle := high - (high-low)/2
+		header, err := p.header(ctx, middle)
+		if err != nil {
+			return noCopyError{}
+		} else if header.Time < midnight {
+			low = middle
+		} else {
+			high = middle - 1
+		}
+	}
+	if low == h.low {
+		return noCopyError{}
+	}
+	c := newCopier(&p.config)
+	c.lacking, c.hole, c.low = &p.lacking, h, low
+	return p.copyAgreed(ctx, c, last)
+}

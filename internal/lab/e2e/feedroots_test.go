@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -56,16 +57,23 @@ func TestTheFeedsRootsGoOnThroughReplacementsAndAGeneralRestart(t *testing.T) {
 	s.start(replica)
 	s.wantRoots("n1", "n2", "n3", replica)
 
-	s.replace(swaps([]string{"n1", "n2"}, "n4", "n5"))
-	var ready float64
-	for _, name := range []string{"n3", "n4", "n5"} {
-		m, err := s.metricsOf(name)
-		s.must(err)
-		ready += m["kestrel_feed_ready"]
+	// A file in the place of its folder keeps each newcomer from making a table.
+	blockers := []string{filepath.Join(s.dataDir("n4"), feed.Folder), filepath.Join(s.dataDir("n5"), feed.Folder)}
+	s.must(errors.Join(os.WriteFile(blockers[0], nil, 0o600), os.WriteFile(blockers[1], nil, 0o600)))
+	replaced := make(chan error, 1)
+	go func() {
+		_, err := s.cluster.Operator.Replace(s.ctx, swaps([]string{"n1", "n2"}, "n4", "n5"), nil)
+		replaced <- err
+	}()
+	s.awaitStatus(func(status *client.Status) bool {
+		return !status.Healthy && !slices.Contains(status.Acceptors, "n1") && strings.Contains(strings.Join(status.Problems, "\n"), "cannot work out the feeds")
+	})
+	s.wantRoots("n3", replica) // which only the leavers' signatures allow
+	if len(replaced) > 0 {
+		t.Fatalf("the replacement ended while one acceptor had the table (%v)", <-replaced)
 	}
-	if ready < 2 {
-		t.Errorf("the leavers were released while %v acceptors had the table", ready)
-	}
+	s.must(errors.Join(os.Remove(blockers[0]), os.Remove(blockers[1])))
+	s.must(<-replaced)
 	s.erase("n1", "n2")
 	left := []string{"n3", "n4", "n5", replica}
 	s.wantRoots(left...)
