@@ -75,10 +75,8 @@ type FeedRoot struct {
 	Leaves uint64
 	Tree   Hash
 
-	LastEpoch Hash   // the hash of the FeedRoot of the last block of the epoch before, or zero in the first epoch that has feeds
-	Table     Hash   // the hash of the table of patients, as it was last saved
-	Horizon   uint64 // the first UTC day that the table has rows of; it never falls
-	Barred    Hash   // the hash of the keys that are revoked or shut out by the log
+	Table   Hash   // the hash of the table of patients, as it was last saved
+	Horizon uint64 // the first UTC day that the table has rows of; it never falls
 }
 
 // Hash names the root.
@@ -109,10 +107,8 @@ func (r *FeedRoot) Code(c *Codec) {
 	Uint64(c, &r.After)
 	Uint64(c, &r.Leaves)
 	r.Tree.Code(c)
-	r.LastEpoch.Code(c)
 	r.Table.Code(c)
 	Uint64(c, &r.Horizon)
-	r.Barred.Code(c)
 }
 
 // A FeedTree is the tree of one block's leaves.
