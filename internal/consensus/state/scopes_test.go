@@ -92,3 +92,25 @@ func TestAScopedNodeNeverHasASeat(t *testing.T) {
 	check(t, c.admitScoped("s1", false))
 	c.wantRefused(c.do("replace n1=s1"), "seat")
 }
+
+func TestFromProtocol9TheHorizonIsAWholeDayAndNeverFalls(t *testing.T) {
+	c := clerkAt(t, ledger.Protocol8, 0)
+	c.agree(ledger.Scoping(2))
+	c.install(ledger.Protocol9, "n1", "n2", "n3")
+	if scopes := c.membership().Scopes; scopes.ByDays(c.Head().Height+1) || scopes.Periods[0].Day != 0 {
+		t.Errorf("at version 8 the scopes are %+v", scopes)
+	}
+	c.agree(ledger.Upgrading(ledger.Protocol9))
+	switched := c.Head()
+	c.agree(ledger.Scoping(5))
+	scopes, today := throughSnapshot(t, c.State).Membership.Scopes, switched.Time/state.DayMillis
+	if scopes.ByDays(switched.Height-1) || !scopes.ByDays(switched.Height) {
+		t.Errorf("the switch was in block %d, and the days begin at %d", switched.Height, scopes.ByDaysFrom)
+	}
+	for later, want := range []uint64{today - 2, today - 2, today - 2, today - 2, today - 1} {
+		day := today + uint64(later)
+		if got := scopes.Horizon(&ledger.Header{Height: c.Head().Height + 1, Time: (day+1)*state.DayMillis - 1}); got != want || scopes.HorizonOn(day) != want {
+			t.Errorf("%d days after a longer period the horizon is %d, and %d at midnight, want %d", later, got, scopes.HorizonOn(day), want)
+		}
+	}
+}
