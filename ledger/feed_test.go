@@ -55,7 +55,7 @@ func TestAFeedRootsSignatureCoversTheRootAndTheLog(t *testing.T) {
 		t.Fatal(err)
 	}
 	other := root
-	other.Barred[0]++
+	other.Table[0]++
 	if root.Verify(ledger.Hash{2}, ledger.KeyOf(private), signature) == nil || other.Verify(log, ledger.KeyOf(private), signature) == nil {
 		t.Fatal("the signature passed for another log or another root")
 	}

@@ -166,10 +166,24 @@ func TestANodeWithAFalseTableIsOutvotedAndCopiesTheTrueOne(t *testing.T) {
 	})
 }
 
+// falsify changes an answer so that it still decodes: lists have one position more.
+func falsify(of subject, body []byte) []byte {
+	var e epoch
+	if of == ofManifest || of == ofPage || ledger.Unmarshal(body, &e) != nil {
+		body[len(body)-1] ^= 1
+		return body
+	}
+	first := e.lists[slices.IndexFunc(e.lists, func(l list) bool { return len(l) > 0 })]
+	first[len(first)-1]++
+	return ledger.Marshal(&e)
+}
+
 func TestANewcomerTakesNoFalseCopy(t *testing.T) {
-	for name, lied := range map[string]subject{"lists": ofNewest, "manifest": ofManifest, "page": ofPage} {
+	for name, lied := range map[string]subject{"lists": ofNewest, "old lists": ofEpoch, "manifest": ofManifest, "page": ofPage} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(w *world) {
+				w.idle(ledger.FeedEpoch)
+				w.grow(10)
 				time.Sleep(time.Minute)
 				w.publishFrom(w.log.Head().Height) // so the lists can only be copied
 				heir, all, lies := w.nodes[3], new(atomic.Bool), new(atomic.Int64)
@@ -182,12 +196,12 @@ func TestANewcomerTakesNoFalseCopy(t *testing.T) {
 					if !l.answer && l.subject == lied {
 						ids = append(ids, l.id)
 					} else if slices.Contains(ids, l.id) && len(l.body) > 0 && (all.Load() || from != w.nodes[2]) {
-						l.body[len(l.body)/3] ^= 1
+						l.body = falsify(lied, l.body)
 						lies.Add(1)
 					}
 				}))
 				w.replace(w.nodes[0], heir)
-				w.await("it has been lied to", func() bool { return lies.Load() >= 6 })
+				w.await("it has been lied to", func() bool { return lies.Load() >= 2 })
 				all.Store(false)
 				w.grow(5)
 				w.wantAllFeeds(0)

@@ -280,8 +280,13 @@ func (h *story) strikes() map[string]func() {
 			h.rest()
 			h.stopAll()
 			h.checked = min(h.checked, h.earlier.Head().Height)
+			givenUp := h.log.Head().Height
 			h.restore(h.earlier)
 			h.earlier = h.log.Fork()
+			if h.rng.IntN(2) == 0 { // the new era has other blocks at the same heights
+				h.grow(5)
+				h.idle(givenUp + 1)
+			}
 			h.startAll()
 		},
 		"a replacement": func() {
