@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"crypto/ed25519"
+	"crypto"
 	"fmt"
 )
 
@@ -13,20 +13,20 @@ type ArchiveKey struct {
 }
 
 // SignArchiveKey returns the root key's word for a public key.
-func SignArchiveKey(log, public Hash, root ed25519.PrivateKey) ArchiveKey {
-	return ArchiveKey{public, sign(root, ArchiveKeyMessage(log, public))}
+func SignArchiveKey(log, public Hash, root crypto.Signer) (ArchiveKey, error) {
+	signature, err := signBy(root, archiveKeyMessage(log, public))
+	return ArchiveKey{public, signature}, err
 }
 
 // Verify requires the signature of a root key, for the given log.
 func (k *ArchiveKey) Verify(log Hash, root Key) error {
-	if err := verify(root, ArchiveKeyMessage(log, k.Public), k.Signature); err != nil {
+	if err := verify(root, archiveKeyMessage(log, k.Public), k.Signature); err != nil {
 		return fmt.Errorf("the root key of this log has not signed the archive key: %w", err)
 	}
 	return nil
 }
 
-// ArchiveKeyMessage returns the bytes that the root key signs.
-func ArchiveKeyMessage(log, public Hash) []byte {
+func archiveKeyMessage(log, public Hash) []byte {
 	return message(kindArchiveKey, func(c *Codec) {
 		log.Code(c)
 		public.Code(c)
