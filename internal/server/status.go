@@ -44,6 +44,12 @@ func (s *statusServer) Members(ctx context.Context, req *api.MembersRequest) (*a
 	res.Time = uint64(time.Now().UnixMilli())
 	if id := caller(ctx); id.Hospital == s.credentials.Hospital && !id.Node {
 		res.Endorsements = s.endorsements.latest().encoded
+	} else if id.Node && id.Scoped { // a light node judges its readers' keys by these
+		for _, r := range status.Membership.Revoked {
+			if status.Membership.Member(r.Key) == nil && status.Membership.Revokes(r.Key, id.Hospital) {
+				res.Revoked = append(res.Revoked, r.Key[:])
+			}
+		}
 	}
 	return res, nil
 }
