@@ -141,6 +141,7 @@ func TestTheLeadersHeadCoversABlockOnlyWhileTheThirdHospitalIsAway(t *testing.T)
 				cover := coverAt(t, l, signer(l, 0, new(atomic.Int32)), slowThird)
 				order := func(byThird bool, within time.Duration) {
 					t.Helper()
+					synctest.Wait() // for calls that still read the log
 					block, before, began := l.Append("order").Header, signed.Load(), time.Now()
 					err := cover.Begin(&block)(t.Context())
 					if got := signed.Load() > before; err != nil || got != byThird || time.Since(began) > within+10*time.Millisecond {
