@@ -5452,7 +5452,11 @@ type Member struct {
 	Version  string `protobuf:"bytes,17,opt,name=version,proto3" json:"version,omitempty"`
 	Protocol uint32 `protobuf:"varint,18,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// It holds only its hospital's patients' entries, and serves only that hospital's scoped readers.
-	Scoped        bool `protobuf:"varint,19,opt,name=scoped,proto3" json:"scoped,omitempty"`
+	Scoped bool `protobuf:"varint,19,opt,name=scoped,proto3" json:"scoped,omitempty"`
+	// If it is drained: when its lease ends, in milliseconds since 1970. It may be stopped at any moment, so use another node.
+	DrainedUntilMs uint64 `protobuf:"varint,30,opt,name=drained_until_ms,json=drainedUntilMs,proto3" json:"drained_until_ms,omitempty"`
+	// It is in line for a drain.
+	AwaitsDrain   bool `protobuf:"varint,31,opt,name=awaits_drain,json=awaitsDrain,proto3" json:"awaits_drain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5606,6 +5610,20 @@ func (x *Member) GetScoped() bool {
 	return false
 }
 
+func (x *Member) GetDrainedUntilMs() uint64 {
+	if x != nil {
+		return x.DrainedUntilMs
+	}
+	return 0
+}
+
+func (x *Member) GetAwaitsDrain() bool {
+	if x != nil {
+		return x.AwaitsDrain
+	}
+	return false
+}
+
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Give only this node's name, its own trouble and its volume, from memory. It commits nothing, and asks no other node.
@@ -5714,6 +5732,9 @@ type StatusResponse struct {
 	DisksFullInS uint64 `protobuf:"varint,73,opt,name=disks_full_in_s,json=disksFullInS,proto3" json:"disks_full_in_s,omitempty"`
 	// What members have told this node that they cannot do. Each is among the problems too.
 	Troubles []*MemberTrouble `protobuf:"bytes,90,rep,name=troubles,proto3" json:"troubles,omitempty"`
+	// Set only if `own` was asked for: the node knows that it is drained; and why it is not ready, a drain aside.
+	Drained bool   `protobuf:"varint,110,opt,name=drained,proto3" json:"drained,omitempty"`
+	Unready string `protobuf:"bytes,111,opt,name=unready,proto3" json:"unready,omitempty"`
 	// Only in answer to `own`: whether the node's log and key were on encrypted volumes when it started.
 	// "encrypted", "declared" by its operator, "plain" or "unknown".
 	Volume        string `protobuf:"bytes,100,opt,name=volume,proto3" json:"volume,omitempty"`
@@ -5973,6 +5994,20 @@ func (x *StatusResponse) GetTroubles() []*MemberTrouble {
 		return x.Troubles
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
+func (x *StatusResponse) GetUnready() string {
+	if x != nil {
+		return x.Unready
+	}
+	return ""
 }
 
 func (x *StatusResponse) GetVolume() string {
@@ -7741,7 +7776,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04time\x18\a \x01(\x04R\x04time\x12 \n" +
 	"\vendorsement\x18\b \x01(\fR\vendorsement\x12\"\n" +
 	"\fendorsements\x18\t \x03(\fR\fendorsements\x12\x18\n" +
-	"\arevoked\x18\x1e \x03(\fR\arevoked\"\xe9\x03\n" +
+	"\arevoked\x18\x1e \x03(\fR\arevoked\"\xb6\x04\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +
@@ -7761,9 +7796,11 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06voting\x18\x10 \x01(\bR\x06voting\x12\x18\n" +
 	"\aversion\x18\x11 \x01(\tR\aversion\x12\x1a\n" +
 	"\bprotocol\x18\x12 \x01(\rR\bprotocol\x12\x16\n" +
-	"\x06scoped\x18\x13 \x01(\bR\x06scoped\"!\n" +
+	"\x06scoped\x18\x13 \x01(\bR\x06scoped\x12(\n" +
+	"\x10drained_until_ms\x18\x1e \x01(\x04R\x0edrainedUntilMs\x12!\n" +
+	"\fawaits_drain\x18\x1f \x01(\bR\vawaitsDrain\"!\n" +
 	"\rStatusRequest\x12\x10\n" +
-	"\x03own\x18\x01 \x01(\bR\x03own\"\xc6\b\n" +
+	"\x03own\x18\x01 \x01(\bR\x03own\"\xfa\b\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -7801,7 +7838,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\n" +
 	"disks_full\x18H \x01(\bR\tdisksFull\x12%\n" +
 	"\x0fdisks_full_in_s\x18I \x01(\x04R\fdisksFullInS\x125\n" +
-	"\btroubles\x18Z \x03(\v2\x19.kestrel.v1.MemberTroubleR\btroubles\x12\x16\n" +
+	"\btroubles\x18Z \x03(\v2\x19.kestrel.v1.MemberTroubleR\btroubles\x12\x18\n" +
+	"\adrained\x18n \x01(\bR\adrained\x12\x18\n" +
+	"\aunready\x18o \x01(\tR\aunready\x12\x16\n" +
 	"\x06volume\x18d \x01(\tR\x06volumeB\f\n" +
 	"\n" +
 	"_tolerates\"N\n" +
@@ -7972,9 +8011,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\x12G\n" +
 	"\bEvidence\x12\x1b.kestrel.v1.EvidenceRequest\x1a\x1c.kestrel.v1.EvidenceResponse0\x01\x12B\n" +
 	"\aMembers\x12\x1a.kestrel.v1.MembersRequest\x1a\x1b.kestrel.v1.MembersResponse\x12?\n" +
-	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xd4\x02\n" +
+	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\x9f\x03\n" +
 	"\x05Admin\x12A\n" +
-	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse0\x01\x12<\n" +
+	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse0\x01\x12I\n" +
+	"\x0eSubmitOwnDrain\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse0\x01\x12<\n" +
 	"\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x19.kestrel.v1.VouchResponse\x12B\n" +
 	"\aShutOut\x12\x1a.kestrel.v1.ShutOutRequest\x1a\x1b.kestrel.v1.ShutOutResponse\x12B\n" +
 	"\aActions\x12\x1a.kestrel.v1.ActionsRequest\x1a\x1b.kestrel.v1.ActionsResponse\x12B\n" +
@@ -8170,40 +8210,42 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	68, // 76: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
 	71, // 77: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
 	80, // 78: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	82, // 79: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	84, // 80: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	90, // 81: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	86, // 82: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	8,  // 83: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 84: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 85: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 86: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 87: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 88: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 89: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	43, // 90: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	36, // 91: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	31, // 92: kestrel.v1.Log.Feed:output_type -> kestrel.v1.FeedResponse
-	33, // 93: kestrel.v1.Log.CompareFeeds:output_type -> kestrel.v1.CompareFeedsResponse
-	45, // 94: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	47, // 95: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
-	49, // 96: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	51, // 97: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	53, // 98: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	60, // 99: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	56, // 100: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	58, // 101: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	63, // 102: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	67, // 103: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	69, // 104: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	72, // 105: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	81, // 106: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	83, // 107: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	85, // 108: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	91, // 109: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	87, // 110: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	83, // [83:111] is the sub-list for method output_type
-	55, // [55:83] is the sub-list for method input_type
+	80, // 79: kestrel.v1.Admin.SubmitOwnDrain:input_type -> kestrel.v1.SubmitRequest
+	82, // 80: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	84, // 81: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	90, // 82: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	86, // 83: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	8,  // 84: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 85: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 86: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 87: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 88: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 89: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 90: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	43, // 91: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	36, // 92: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	31, // 93: kestrel.v1.Log.Feed:output_type -> kestrel.v1.FeedResponse
+	33, // 94: kestrel.v1.Log.CompareFeeds:output_type -> kestrel.v1.CompareFeedsResponse
+	45, // 95: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	47, // 96: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
+	49, // 97: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	51, // 98: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	53, // 99: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	60, // 100: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	56, // 101: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	58, // 102: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	63, // 103: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	67, // 104: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	69, // 105: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	72, // 106: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	81, // 107: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	81, // 108: kestrel.v1.Admin.SubmitOwnDrain:output_type -> kestrel.v1.SubmitResponse
+	83, // 109: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	85, // 110: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	91, // 111: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	87, // 112: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	84, // [84:113] is the sub-list for method output_type
+	55, // [55:84] is the sub-list for method input_type
 	55, // [55:55] is the sub-list for extension type_name
 	55, // [55:55] is the sub-list for extension extendee
 	0,  // [0:55] is the sub-list for field type_name

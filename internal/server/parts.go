@@ -49,7 +49,10 @@ func assemble(config *Config) *server {
 	reads := &readServer{host: host, activity: activity, quotas: quotas, commits: commits, pacer: pacer, freshness: freshness}
 	lookups := &lookupServer{host: host, quotas: quotas, pacer: pacer, freshness: freshness, reads: reads}
 	lookups.outside.gainsPerHour = config.GainsPerHour
-	statuses := &statusServer{host: host, activity: activity, freshness: freshness, archive: config.Archive, unanswered: config.Unanswered, volume: config.Volume}
+	statuses := &statusServer{
+		host: host, activity: activity, freshness: freshness, archive: config.Archive, unanswered: config.Unanswered,
+		caughtUp: config.CaughtUp, volume: config.Volume,
+	}
 	statuses.endorsements = &endorsementFetcher{host: host, last: new(endorsed)}
 	appends := &appendServer{host: host, activity: activity, quotas: quotas, commits: commits, rights: rights, freshness: freshness}
 	appends.packer = appends.newPacker(config)
