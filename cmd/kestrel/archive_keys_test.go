@@ -260,3 +260,38 @@ func TestANewConsortiumIsSealedUnlessItDeclines(t *testing.T) {
 		run = runIn(t, dir)
 	}
 }
+
+func TestARecoveryRecordsAgainAKeyWhoseBlockItGivesUp(t *testing.T) {
+	d, _, _ := startSealing(t, dev.Options{Sealed: true, Scoped: 1})
+	d.awaitKey(1)
+	d.awaitWhole()
+	check(t, d.Stop("n2"))
+	d.agree("archive", "rotate")
+	d.awaitStatus("the log has a second key", func() {}, func(s *client.Status) bool { return s.Archive.LogKeys == 2 })
+	newer := filepath.Join(t.TempDir(), "newer")
+	check(t, d.Kill("n1", "n3"))
+	check(t, os.Rename(filepath.Join(d.node("n1").DataDir, logkey.File), newer))
+	d.strike("n2")
+	check(t, os.Remove(filepath.Join(d.node("n2").DataDir, logkey.File)))
+
+	restore := []string{"--keep", d.node("n2").DataDir, "--nodes", "n1,n2,n3", "--give-up", "10m", "--give-up-pending"}
+	d.consortium("recover", restore...).exits(cli.ExitUsage, "was not given", "--lost-key")
+	d.consortium("recover", append(restore, "--keys", newer)...).exits(cli.ExitDone)
+	file := filepath.Join(d.options.Dir, "consortium", "recovery-1")
+	for _, name := range []string{"n1", "n2", "n3", "n4"} {
+		kestrel(t, "", "node", "recover", "--config", d.node(name).Config, file).exits(cli.ExitDone)
+	}
+	text, err := os.ReadFile(newer)
+	check(t, err)
+	forScoped, err := os.ReadFile(filepath.Join(filepath.Dir(file), "scoped-recovery-1"))
+	check(t, err)
+	for _, held := range logkey.Parse(text) {
+		if _, err := os.Stat(filepath.Join(d.node("n4").DataDir, logkey.File)); err == nil || bytes.Contains(forScoped, held.Key[:]) {
+			t.Fatal("the recovery gives a scoped node a log key")
+		}
+	}
+	d.up()
+	d.awaitKey(3) // the first, the one that was given up, and the era's own
+	d.awaitWhole()
+	d.mustRead()
+}

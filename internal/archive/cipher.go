@@ -3,7 +3,6 @@ package archive
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -86,20 +85,37 @@ func (a *Archive) isSealed(kind Kind, object []byte) bool {
 	return kind.isConfidential() && len(object) >= sealedHeadBytes && bytes.HasPrefix(object, a.labelOf(sealedVersion))
 }
 
-// seal returns the object to store, given its form in the clear.
-func (a *Archive) seal(ctx context.Context, kind Kind, inClear []byte) ([]byte, error) {
-	if !kind.isConfidential() {
-		return inClear, nil
+// roomBytes is enough before any content for all that its object adds to it.
+func (k Kind) roomBytes() int {
+	if !k.isConfidential() {
+		return headBytes
 	}
-	key, err := a.keysIn(ctx).Sealing(ctx)
-	if key == nil {
-		return inClear, err
+	return int(sealedSize(maxBytes[k]) - maxBytes[k]) //nolint:gosec // under a megabyte
+}
+
+// room returns a buffer to which the content of an object is to be appended.
+func (k Kind) room() []byte { return make([]byte, k.roomBytes()) }
+
+// frame turns a buffer from [Kind.room] into the object to store, in place. The content must be within maxBytes.
+func (a *Archive) frame(ctx context.Context, kind Kind, buffer []byte) (_ []byte, err error) {
+	var key *logkey.Key
+	if kind.isConfidential() {
+		if key, err = a.keysIn(ctx).Sealing(ctx); err != nil {
+			return nil, err
+		}
 	}
-	content, id := inClear[kind.clearHeadBytes():], key.ID()
-	head := slices.Concat(a.labelOf(sealedVersion), id[:], make([]byte, saltBytes))
-	rand.Read(head[len(head)-saltBytes:])
-	head = binary.BigEndian.AppendUint64(head, uint64(len(content)))
-	return key.For(head, string(kind)).Seal(head, content), nil
+	var head []byte
+	rest := len(buffer) - kind.roomBytes()
+	if key != nil {
+		id := key.ID()
+		head = binary.BigEndian.AppendUint64(slices.Concat(a.labelOf(sealedVersion), id[:], newSalt()), uint64(rest)) //nolint:gosec // not negative
+		rest = len(key.For(head, string(kind)).Seal(buffer, rest))
+	} else if kind != Index {
+		head = append(a.label(), newSalt()...)
+	}
+	object := buffer[len(buffer)-rest-len(head):]
+	copy(object, head)
+	return object, nil
 }
 
 // clearHeadBytes is how far into an object in the clear its content begins.
@@ -126,7 +142,7 @@ func (a *Archive) openHead(ctx context.Context, kind Kind, object []byte) (*seal
 	return &sealedHead{key.For(head, string(kind)), binary.BigEndian.Uint64(head[sealedHeadBytes-8:])}, nil
 }
 
-// content returns what an object holds, whether it is sealed or not.
+// content returns what an object holds, whether it is sealed or not. It overwrites a sealed one.
 func (a *Archive) content(ctx context.Context, kind Kind, object []byte) ([]byte, error) {
 	if !a.isSealed(kind, object) {
 		return a.clearContent(kind, object)

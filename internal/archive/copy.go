@@ -101,7 +101,7 @@ func (a *Archive) CopyObject(ctx context.Context, from *Archive, o Object) (wrot
 	}
 	content, err := a.content(ctx, kind, data)
 	if err == nil {
-		_, err = a.putSalted(ctx, kind, n, append(a.newHead(), content...))
+		_, err = a.putSalted(ctx, kind, n, append(kind.room(), content...))
 	}
 	return err == nil, err
 }
@@ -134,7 +134,7 @@ func (a *Archive) lackedObject(ctx context.Context, from *Archive, kind Kind, n 
 func (a *Archive) isTwin(ctx context.Context, kind Kind, n Name, other []byte) (bool, error) {
 	own, err := a.getContent(ctx, kind, n)
 	if err == nil {
-		other, err = a.content(ctx, kind, other)
+		other, err = a.content(ctx, kind, bytes.Clone(other))
 	}
 	if Unusable(err) {
 		return false, nil

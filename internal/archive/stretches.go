@@ -140,7 +140,7 @@ func (a *Archive) PutIndexPart(ctx context.Context, p IndexPart, object []byte) 
 			return err
 		}
 		tried = free
-		stored, err := a.seal(ctx, Index, object)
+		stored, err := a.frame(ctx, Index, append(Index.room(), object...))
 		if err != nil {
 			return err
 		}

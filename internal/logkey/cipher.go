@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/hkdf"
 	"crypto/sha256"
+	"errors"
 	"io"
 
 	"github.com/minio/sio"
@@ -38,18 +39,27 @@ func ContentBytes(sealed uint64) uint64 {
 	return sealed - min(sealed, (sealed+sealedChunkBytes-1)/sealedChunkBytes*chunkExtraBytes)
 }
 
-// Seal returns a head, followed by some content in its sealed form.
-func (k ObjectKey) Seal(head, content []byte) []byte {
-	object := bytes.NewBuffer(append(make([]byte, 0, uint64(len(head))+SealedBytes(uint64(len(content)))), head...))
-	w := must(sio.EncryptWriter(object, k.config()))
-	must(w.Write(content))
+// Seal overwrites a buffer that ends in some content, so that it ends in the sealed form, and returns that.
+// The buffer must have [SealedBytes] at least. A second buffer would cost half as much again as the cipher does.
+func (k ObjectKey) Seal(buffer []byte, contentBytes int) []byte {
+	sealed := buffer[uint64(len(buffer))-SealedBytes(uint64(contentBytes)):] //nolint:gosec // not negative
+	// The writer holds each chunk apart while it seals it, and so never overtakes the content.
+	w := must(sio.EncryptWriter(bytes.NewBuffer(sealed[:0]), k.config()))
+	must(w.Write(buffer[len(buffer)-contentBytes:]))
 	must(0, w.Close())
-	return object.Bytes()
+	return sealed
 }
 
-// Open returns the whole content. It fails if any byte has changed, or the end is cut off.
+// Open overwrites sealed content with the content, and returns that. It fails if any byte has changed, or the end is cut off.
 func (k ObjectKey) Open(sealed []byte) ([]byte, error) {
-	return sio.DecryptBuffer(make([]byte, 0, len(sealed)), sealed, k.config())
+	r := must(sio.DecryptReader(bytes.NewReader(sealed), k.config())) // which also holds each chunk apart
+	content := sealed[:ContentBytes(uint64(len(sealed)))]
+	if _, err := io.ReadFull(r, content); err != nil {
+		return nil, err
+	} else if n, err := r.Read(make([]byte, 1)); n > 0 || !errors.Is(err, io.EOF) {
+		return nil, errors.Join(errors.New("the content does not end with its last chunk"), err)
+	}
+	return content, nil
 }
 
 // Chunks returns where the chunks lie that hold a run of some content, whose whole size is given. The run must be within the content.

@@ -17,12 +17,36 @@ func random(n int) []byte {
 	return data
 }
 
+func sealCopy(key ObjectKey, content []byte) []byte {
+	return key.Seal(append(make([]byte, SealedBytes(uint64(len(content)))-uint64(len(content))), content...), len(content))
+}
+
+func FuzzSealedContent(f *testing.F) {
+	key := New().For(nil, "bodies")
+	content := random(chunkBytes + 9)
+	sealed := sealCopy(key, content)
+	for _, keep := range []int{0, 5, chunkExtraBytes, sealedChunkBytes + 5, sealedChunkBytes + chunkExtraBytes, len(sealed)} {
+		f.Add(keep, []byte("tail"))
+		f.Add(keep, []byte{})
+	}
+	f.Fuzz(func(t *testing.T, keep int, tail []byte) {
+		spoilt := slices.Concat(sealed[:min(max(keep, 0), len(sealed))], tail)
+		sound := bytes.Equal(spoilt, sealed)
+		if run, err := key.OpenRun(spoilt, 3, chunkBytes); err == nil && !bytes.Equal(run, content[3:][:chunkBytes]) {
+			t.Error("a false run opens")
+		}
+		if _, err := key.Open(spoilt); (err == nil) != sound {
+			t.Errorf("it opens with %v", err)
+		}
+	})
+}
+
 func TestEveryRunOfSealedContentOpensAlone(t *testing.T) {
 	key := New().For([]byte("head"), "bodies")
 	for _, size := range []uint64{1, chunkBytes - 1, chunkBytes, chunkBytes + 1, 3 * chunkBytes} {
 		content := random(int(size))
-		sealed := key.Seal(nil, content)
-		if whole, err := key.Open(sealed); err != nil || !bytes.Equal(whole, content) || SealedBytes(size) != uint64(len(sealed)) || ContentBytes(SealedBytes(size)) != size {
+		sealed := sealCopy(key, content)
+		if whole, err := key.Open(bytes.Clone(sealed)); err != nil || !bytes.Equal(whole, content) || SealedBytes(size) != uint64(len(sealed)) || ContentBytes(SealedBytes(size)) != size {
 			t.Fatalf("%d bytes take %d, and open with %v", size, len(sealed), err)
 		}
 		edges := slices.DeleteFunc([]uint64{0, 1, chunkBytes - 1, chunkBytes, chunkBytes + 1, 2 * chunkBytes, size - 1, size}, func(at uint64) bool { return at > size })
@@ -40,16 +64,16 @@ func TestEveryRunOfSealedContentOpensAlone(t *testing.T) {
 func TestContentOpensOnlyWholeAndUnderItsOwnHeadAndKind(t *testing.T) {
 	key, head := New(), []byte("head")
 	own := key.For(head, "bodies")
-	sealed := own.Seal(nil, random(2*chunkBytes))
+	sealed := sealCopy(own, random(2*chunkBytes))
 	for name, other := range map[string]ObjectKey{"key": New().For(head, "bodies"), "head": key.For([]byte("other"), "bodies"), "kind": key.For(head, "outlines")} {
-		if _, err := other.Open(sealed); err == nil {
+		if _, err := other.Open(bytes.Clone(sealed)); err == nil {
 			t.Errorf("it opens under another %s", name)
 		}
 	}
 	flipped := bytes.Clone(sealed)
 	flipped[99] ^= 1
 	for name, spoilt := range map[string][]byte{"flipped": flipped, "cut": sealed[:sealedChunkBytes], "without its start": sealed[sealedChunkBytes:]} {
-		if _, err := own.Open(spoilt); err == nil {
+		if _, err := own.Open(bytes.Clone(spoilt)); err == nil {
 			t.Errorf("it opens %s", name)
 		}
 	}
@@ -91,20 +115,14 @@ func TestAKeyNeverPrints(t *testing.T) {
 	}
 }
 
-// Each reports the cores that one pass over the peak's 139 MB/s takes.
-func BenchmarkAtThePeak(b *testing.B) {
-	key, content := New(), random(8<<20)
-	sealed := key.For(nil, "bodies").Seal(nil, content)
-	for name, pass := range map[string]func(){
-		"seal": func() { key.For(nil, "bodies").Seal(nil, content) },
-		"open": func() { must(key.For(nil, "bodies").Open(sealed)) },
-	} {
-		b.Run(name, func(b *testing.B) {
-			b.SetBytes(int64(len(content)))
-			for b.Loop() {
-				pass()
-			}
-			b.ReportMetric(b.Elapsed().Seconds()*139e6/float64(b.N*len(content)), "cores")
-		})
+// Each of two stores is given the peak's 139 MB/s, sealed by its uploader and opened by its checker.
+func BenchmarkTwoStoresAtThePeak(b *testing.B) {
+	const contentBytes = 8 << 20
+	key, buffer := New(), random(int(SealedBytes(contentBytes)))
+	b.SetBytes(contentBytes)
+	for b.Loop() {
+		object := key.For(nil, "bodies")
+		must(object.Open(object.Seal(buffer, contentBytes)))
 	}
+	b.ReportMetric(2*b.Elapsed().Seconds()*139e6/float64(b.N*contentBytes), "cores")
 }
