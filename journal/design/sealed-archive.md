@@ -35,10 +35,21 @@ Two stores compare objects by content, or each would copy the other's twin for e
 
 ## Measured
 
-MEASURED
+Cores at the peak's 139 MB/s, on one core of a busy Xeon at 2.8 GHz. Each of two stores has its own segments, so the archivers make four passes: two seals and two openings. The first estimate had three.
+
+| | Seal | Open | Four passes |
+|---|--:|--:|--:|
+| Into a second buffer, as first built (`b5ac0b46`) | 0.089 to 0.101 | 0.078 to 0.081 | 0.33 to 0.36 |
+| In place (`BenchmarkTwoStoresAtThePeak`, three runs) | | | **0.21, 0.22, 0.23** |
+| Bare AES-256-GCM, in place, one run | 0.054 | | 0.22 |
+
+So the first build missed the budget of 0.25, and the second is at the cipher's own speed. Filling a store and the scrub add passes of their own.
+
+`TestNoBlockBecomesUnopenable` passed 400 seeds, with 1,707 keys, 2,098 lost files of keys and 2,577 stores that refused wraps. It catches each of three planted bugs at its third seed.
 
 ## What is left
 
 - An object in the clear is still read and attested after the switch. A corrupt uploader could store one, but could as well publish it.
 - Old wraps cannot be deleted, so a former archive key opens all that was sealed before it was replaced. Only new stores end that, and even they keep the old log keys for the objects that are copied as they are.
+- No command takes a recorded key out of the log. If one is lost from every node and every wrap, the cluster stays unhealthy, its objects are never mended, and each release takes a waiver.
 - A restore that gives up the block of `archive seal` gives up the command. It must be given again.
