@@ -41,6 +41,7 @@ const (
 	kindFeedRoot     Kind = 26
 	kindEndorsement  Kind = 28
 	kindArchiveKey   Kind = 27
+	kindPositions    Kind = 29
 
 	kindGenesis Kind = 32
 	kindGroup   Kind = 33

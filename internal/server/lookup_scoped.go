@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/index"
 	"example.com/kestrel/internal/pack"
 	patients "example.com/kestrel/internal/scope"
 	"example.com/kestrel/ledger"
@@ -26,7 +27,7 @@ const (
 
 var (
 	errNotHeld     = errors.New("this node does not hold all of the key's entries")
-	errManyOutside = fmt.Errorf("%w: a key may look up %d patients outside its hospital's scope at once, and then %d a second",
+	errManyOutside = fmt.Errorf("%w: a key may look up %d patients outside its hospital's scope at once, and then %d a second, or limits.patients_gained_per_hour if that is more",
 		errBusy, outsideBurst, outsidePerSecond)
 )
 
@@ -96,6 +97,12 @@ func (s *lookupServer) chargeChart(ctx context.Context, req *api.LookupRequest) 
 	return stranger
 }
 
+// namesAndLacks reports whether a scoped caller has named a user, and the visits alone show that its hospital is not owed an entry.
+func (s *lookupServer) namesAndLacks(ctx context.Context, l *chartLookup, hit index.Hit) bool {
+	return s.charts != nil && judgesOthers(ctx, l.LookupRequest) && l.User != "" && !l.OwedOnly && len(l.chart.Pairs) == 0 &&
+		!s.charts.MayHaveMet(caller(ctx).Hospital, l.chart.Keys[0])(hit.Position)
+}
+
 // grantChart is grantLookup for each key of a chart by itself, so that each key's record says whether that key was out of scope.
 func (s *lookupServer) grantChart(ctx context.Context, l *chartLookup, b *ledger.Block, positions []ledger.Position) error {
 	for rest := slices.Clone(positions); len(rest) > 0; {
@@ -136,6 +143,9 @@ func (s *lookupServer) grantLookup(ctx context.Context, req *api.LookupRequest, 
 
 // outsideLookups limits the lookups that go outside a scope. The zero value is ready.
 type outsideLookups struct {
+	// A stranger is looked up before the order that makes the patient the hospital's. So the rate is at least that of such gains.
+	gainsPerHour int
+
 	mu sync.Mutex
 	// By the keys of the caller and the sender. Otherwise any node could use up a caller's share in its name.
 	accounts map[[2]ledger.Key]*outsideAccount
@@ -172,7 +182,7 @@ func (o *outsideLookups) account(c *call) *outsideAccount {
 	keys := [2]ledger.Key{c.caller.Key, c.sender.Key}
 	a := o.accounts[keys]
 	if a == nil {
-		a = &outsideAccount{limiter: rate.NewLimiter(outsidePerSecond, outsideBurst)}
+		a = &outsideAccount{limiter: rate.NewLimiter(rate.Limit(max(outsidePerSecond, float64(o.gainsPerHour)/time.Hour.Seconds())), outsideBurst)}
 		o.accounts[keys] = a
 	}
 	if time.Since(a.since) > outsideFreeFor {
