@@ -36,4 +36,7 @@ All on four cores of a shared machine. The figure is the longest gap of any hosp
 | Scenario | Gap | |
 |---|---|---|
 | `patching`: 22 nodes, 800 appends a second | 1.79 s, which fails | The cores were full. One hospital had a gap of 0.87 s before the first drain, and the simulated network ran 318 ms late. Every other rule held |
-| `patching-small`: 14 nodes, 200 a second | 0.53 s | It was written after that failure, and does not take its place |
+| the same, once a drain waited for the node's clients to move | 2.03 s, which fails | A fixed second had stopped nodes under clients that were still moving, with gaps of 1.3 to 1.8 s. Now all but two gaps over 1 s were at the leader's death. Gaps of 0.8 s came with no fault |
+| `patching-small`: 14 nodes, 200 a second | 0.53 s before that change; 0.88 and 0.48 s after it | Seeds 1, 2 and 3. It was written after the first failure, and does not take the place of `patching`, which has yet to run on a machine with room |
+
+The simulator's night passed 90 seeds. It failed when the reserve, the test of seats or the hospital's rule was taken out.
