@@ -100,6 +100,13 @@ func TestALightNodeServesItsHospitalAndHoldsNothingElse(t *testing.T) {
 	}
 }
 
+func TestALightNodesConsumerAndBridges(t *testing.T) {
+	t.Parallel()
+	c := startLightCluster(t)
+	c.awaitStore(c.callNode(c.scoped.Profile, c.scoped.Node))
+	consumeAndBridge(t, c)
+}
+
 func TestALightNodeEndsTheReadOfAKeyThatIsRevoked(t *testing.T) {
 	t.Parallel()
 	c := startLightCluster(t)

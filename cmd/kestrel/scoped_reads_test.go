@@ -67,7 +67,10 @@ func TestAScopedKeyReadsAndLooksUpWithItsNodeAndWithout(t *testing.T) {
 
 func TestAScopedKeysConsumerAndBridges(t *testing.T) {
 	t.Parallel()
-	c := startScopedCluster(t)
+	consumeAndBridge(t, startScopedCluster(t))
+}
+
+func consumeAndBridge(t *testing.T, c scopedCluster) {
 	own, other := c.inbound(c.scoped.Profile), c.inbound(c.ProfilePath())
 	order := func(at *bridge, id, patient string, more ...string) string {
 		return at.insist(hl7Message("RDE", id, patient, more...))

@@ -32,6 +32,21 @@ The node leaves a source at an error, at a false response, after 600 ms of silen
 - **That the node can check that each entry is owed.** It cannot: a link that was made before the hospital gained the patient is never in its feed, and nor is an own entry from before its store. It checks what is conclusive, which is that another's entry has a key, and that its own packs are there. No minority can add an entry, since the list is signed.
 - **That node info could say "light".** Its byte for a scoped node implies a replica. So a Go client tries any gateway-only node of its hospital for a read that takes lists. A plain one passes that on.
 
+## Measured
+
+Three acceptors, a replica, a node of each form and the load shared four cores of a machine with a load of 130 to 170. The log took 15,000 entries of 1 KB a second, an eighth of the peak.
+Both forms ran side by side for 20 s. Each hospital wrote 105 entries a second, or 0.7%, was owed 20 more of another's, and had one follower. Delivery is from a block's time to that follower.
+
+| | Cores | In, MB/s | Written to disk, MB/s | Memory, MiB | Delivery: median; p99, ms |
+|---|--:|--:|--:|--:|--:|
+| the old form, two runs | 0.29, 0.30 | 0.87, 0.94 | 5.6, 8.6 | 283, 461 | 107; 228 and 98; 210 |
+| light, the same runs | 0.21, 0.21 | 0.46, 0.50 | 0.8, 1.6 | 91, 95 | 61; 117 and 57; 100 |
+| the old form, writing nothing | 0.14 | 0.62 | 3.9 | 356 | |
+| light, writing nothing, two runs | 0.079, 0.075 | 0.14, 0.12 | 0.7, 1.7 | 88, 96 | |
+
+The goal of 0.05 cores for a member that writes nothing is missed. Nearly half of its profile is signatures, and its store then grew by about 0.15 MB/s: the log made some 150 blocks a second.
+The old form's figures grow with the log's rate, and an idle light node's only with its blocks. That was not measured here, nor was the sources' cost with many light nodes.
+
 ## What is left
 
 - Lookups, old marks and receipts go to the acceptors. The store has no index by key yet, and `chartstore.Store.Get` cannot read a block that has no commit of its own.

@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -11,12 +13,14 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
@@ -44,7 +48,8 @@ type twins struct {
 	hospital dev.Scoped
 	skew     atomic.Int64 // of every node's clock
 	stops    map[string]func()
-	front    *front // through which the light node reaches the replica
+	front    *front   // through which the light node reaches the replica
+	others   []*front // likewise, from its next start
 }
 
 func startTwins(t *testing.T, retain int64, skew time.Duration) *twins {
@@ -85,7 +90,10 @@ func (w *twins) start(name string) {
 	machine := node.RealMachine()
 	machine.Now = func() time.Time { return time.Now().Add(time.Duration(w.skew.Load())) }
 	if name == twinLight {
-		machine.Dial = w.front.dial
+		fronts := append([]*front{w.front}, w.others...)
+		machine.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return fronts[max(0, slices.IndexFunc(fronts, func(f *front) bool { return f.of == address }))].dial(ctx, address)
+		}
 	}
 	c := w.settings(name)
 	logger := slog.New(slog.NewTextHandler(w.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("at", name)
@@ -200,6 +208,7 @@ func (w *twins) newFront(source *config.Node, caller *enrol.Credentials) *front 
 	mux.Handle(api.LogReadProcedure, tricked)
 	others := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: f.of})
 	others.Transport, others.ErrorLog = w.transport(caller.ClientTLS()), slog.NewLogLogger(slog.DiscardHandler, 0)
+	others.ModifyResponse = f.changePage
 	mux.Handle("/", others)
 	web := &http.Server{Handler: mux, TLSConfig: source.Credentials.ServerTLS(), ErrorLog: others.ErrorLog} //nolint:gosec // a test's
 	go web.ServeTLS(listener, "", "")                                                                       //nolint:errcheck // it ends when closed
@@ -263,16 +272,36 @@ func (f *front) Read(ctx context.Context, req *api.ReadRequest, to *connect.Serv
 	}
 	defer call.Close()
 	for call.Receive() {
-		page := call.Msg()
-		f.locked(func() {
-			if asFeed := (&api.FeedResponse{Owed: page.Owed, Selection: page.Selection}); f.trick != nil && f.trick(asFeed) {
-				page.Owed, page.Selection = asFeed.Owed, asFeed.Selection
-				f.played++
-			}
-		})
-		if err := to.Send(page); err != nil {
+		f.playOn(call.Msg())
+		if err := to.Send(call.Msg()); err != nil {
 			return err
 		}
 	}
 	return call.Err()
+}
+
+func (f *front) playOn(page *api.ReadResponse) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if asFeed := (&api.FeedResponse{Owed: page.Owed, Selection: page.Selection}); f.trick != nil && f.trick(asFeed) {
+		page.Owed, page.Selection = asFeed.Owed, asFeed.Selection
+		f.played++
+	}
+}
+
+// changePage plays the trick on an answer to ReadPage. That call goes by the proxy, which keeps the header that names its caller.
+func (f *front) changePage(res *http.Response) error {
+	if res.Request.URL.Path != api.LogReadPageProcedure || res.StatusCode != http.StatusOK {
+		return nil
+	}
+	page := new(api.ReadResponse)
+	body, err := io.ReadAll(res.Body)
+	if err = errors.Join(err, res.Body.Close(), proto.Unmarshal(body, page)); err != nil {
+		return err
+	}
+	f.playOn(page)
+	body, err = proto.Marshal(page)
+	res.Body, res.ContentLength = io.NopCloser(bytes.NewReader(body)), -1
+	res.Header.Del("Content-Length")
+	return err
 }

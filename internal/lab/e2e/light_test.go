@@ -437,6 +437,43 @@ func TestALightNodeCannotFalsifyItsOwnHospitalsGoClient(t *testing.T) {
 	}
 }
 
+func TestNoOneAcceptorCanHideAnEntryFromAReadThatALightNodePassesOn(t *testing.T) {
+	slowtest.Mark(t)
+	c := newComparison(t, 0, 0)
+	c.order(50, 100)
+	c.match("some orders", 0)
+	c.disconnect()
+	c.stop(twinLight)
+	for _, name := range []string{"n1", "n2", "n3"} {
+		c.others = append(c.others, c.newFront(c.settings(name), c.settings(twinLight).Credentials))
+	}
+	c.start(twinLight)
+	light, want := c.callAt(twinLight, c.hospital.Profile), c.owed(0)
+	for _, liar := range c.others { // one of them is the node's upstream
+		liar.play(tricks[0].play)
+		var given []ledger.Position
+		req := &api.ReadRequest{SinceUnixMs: 1} // only acceptors say where a time falls
+		c.until("the last page", func(ctx context.Context) error {
+			page, err := light.ReadPage(ctx, req)
+			if err != nil {
+				return err
+			}
+			for _, e := range page.Entries {
+				given = append(given, ledger.Position(e.Position))
+			}
+			req = &api.ReadRequest{From: page.Next}
+			if page.Next < uint64(len(c.log)) {
+				return errors.New("there are more")
+			}
+			return nil
+		})
+		if !slices.Equal(given, want) {
+			t.Fatalf("the read has %v, want %v", given, want)
+		}
+		liar.play(nil)
+	}
+}
+
 func TestALightNodeGoesThroughADiscard(t *testing.T) {
 	slowtest.Mark(t)
 	c := newComparison(t, 8<<20, 0)
