@@ -148,6 +148,7 @@ type rig struct {
 	sources [3]source
 	reach   []Source
 	forks   atomic.Int64
+	excess  atomic.Int64
 }
 
 func newRig(t *testing.T) *rig {
@@ -160,7 +161,7 @@ func newRig(t *testing.T) *rig {
 		r.reach = append(r.reach, Source{LogClient: api.NewLogClient(&http.Client{Transport: web.Client().Transport}, web.URL), Key: ledger.Key{byte(i)}})
 	}
 	r.serve(r.branch)
-	r.node = New(Config{FS: vfs.NewMem(), Dir: "store", Hospital: ours, Lineage: r.log.Lineage, Logger: slog.New(slog.DiscardHandler), Excess: func(int64) int64 { return 0 }})
+	r.node = New(Config{FS: vfs.NewMem(), Dir: "store", Hospital: ours, Lineage: r.log.Lineage, Logger: slog.New(slog.DiscardHandler), Excess: func(int64) int64 { return r.excess.Load() }})
 	r.start()
 	t.Cleanup(func() { r.stop() })
 	return r
@@ -275,6 +276,14 @@ func TestARestoreCutsTheStoreToTheEpochBeforeItsBase(t *testing.T) {
 	r.start()
 	r.awaitBlock(last)
 	r.wantStore(restored, 1)
+
+	// A full disk then takes the first epoch, and the store goes on from that epoch's end.
+	r.excess.Store(1)
+	r.await("the drop", func() bool { _, err := r.node.View().Locate(2); return err != nil })
+	r.stop()
+	r.start()
+	r.awaitBlock(restored.add(theirs, "ann", true))
+	r.wantStore(restored, 3)
 }
 
 func TestARootThatMostAcceptorsHaveFalsifiedIsDisputed(t *testing.T) {
