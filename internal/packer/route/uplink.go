@@ -38,7 +38,7 @@ type uplink struct {
 }
 
 // admit budgets for a pack that should have so many copies, and reports whether there is room for more than one.
-func (u *uplink) admit(now time.Duration, bytes, copies int) (room bool) {
+func (u *uplink) admit(now time.Duration, bytes, copies int, backedUp bool) (room bool) {
 	if u.OneCopy || u.BytesPerSecond == 0 {
 		return !u.OneCopy
 	}
@@ -46,7 +46,7 @@ func (u *uplink) admit(now time.Duration, bytes, copies int) (room bool) {
 	if queued {
 		u.budget.Charge(now, 0, 0) // a burst would refill the queue as fast as it drains, so the savings lapse
 	}
-	room = u.budget.Debt(now) <= uplinkQueue && !u.full(now) && !queued
+	room = u.budget.Debt(now) <= uplinkQueue && !u.full(now) && !queued && !backedUp
 	if room {
 		bytes *= copies
 	}
