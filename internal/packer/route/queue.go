@@ -41,23 +41,9 @@ func (r *Router) backedUp() bool {
 	holders := r.holders[:min(len(r.holders), r.copies)]
 	queued := 0
 	for _, l := range holders {
-		if r.queueOf(l) > trialQueue() {
+		if r.queueOf(l) > uplinkQueue {
 			queued++
 		}
 	}
-	if trial() == 3 {
-		return queued >= 2
-	}
-	return trial() > 0 && 2*queued > len(holders)
-}
-
-// trial is the variant of the moment: none; the queue's rule; that, with a forwarder that has no queue; that, with 10 ms and two holders.
-// They take turns of 6 s for 192 s, in which the load begins on a multiple of 24 s.
-func trial() int64 { return time.Now().Unix() / 6 % 4 }
-
-func trialQueue() time.Duration {
-	if trial() == 3 {
-		return 10 * time.Millisecond
-	}
-	return uplinkQueue
+	return 2*queued > len(holders)
 }
