@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// With fewer replicas than this the acceptors share the work, for each replica's share would fill its link.
+	// With fewer replicas than this for each store, the acceptors share the work. Each replica's share would otherwise fill its link,
+	// and no acceptor would stand in, since all the replicas would be equally slow.
 	enoughReplicas = 4
 	// hospitalsAcrossDeals must vouch for a block that no pair may. One of them is honest, whichever two are not.
 	hospitalsAcrossDeals = 3
@@ -37,7 +38,7 @@ type Archivers struct {
 func NewArchivers(membership *state.Membership, leader ledger.Key, store string) *Archivers {
 	a := &Archivers{membership: membership, leader: leader, store: store, deal: membership.Deal(), hospitals: map[ledger.Key]string{}}
 	followers := a.enlist()
-	if len(a.first) < enoughReplicas {
+	if len(a.first) < enoughReplicas*max(1, len(a.deal.Stores)) {
 		a.first = append(a.first, followers...)
 	} else {
 		a.reserves = append(followers, a.reserves...)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"sort"
 	"time"
 
 	"example.com/kestrel/internal/store/disk"
@@ -153,8 +154,13 @@ func (c *cutter) lag(committed *ledger.Header, now time.Time) time.Duration {
 
 // at returns the segment that has the block, or nil.
 func (c *cutter) at(h ledger.Height) *segment {
-	if i := slices.IndexFunc(c.segments, func(p *segment) bool { return p.Has(h) }); i >= 0 {
+	if i := c.search(h); i < len(c.segments) && c.segments[i].Has(h) {
 		return c.segments[i]
 	}
 	return nil
+}
+
+// search returns the index of the first segment that does not end below a height.
+func (c *cutter) search(h ledger.Height) int {
+	return sort.Search(len(c.segments), func(i int) bool { return c.segments[i].High >= h })
 }

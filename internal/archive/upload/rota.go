@@ -25,6 +25,8 @@ const (
 	maxDoublings = 3
 	// comparedSegments is how many nearby segments a task is compared with.
 	comparedSegments = 7
+	// They are sought among maxNeighbours, some of which are the holder's own.
+	maxNeighbours = 4 * comparedSegments
 )
 
 // A duty is the upload of one segment, or the check of one upload, and whose turn it is.

@@ -127,23 +127,22 @@ func (p *segment) reject(next int, now time.Time) {
 	p.upload.give(next, now)
 }
 
-// neighbours returns one duty of each segment after the one with a height. For the last segment it returns those before, the nearest first.
-func (u *Uploader) neighbours(height ledger.Height, of func(*segment) *duty) []*duty {
-	var earlier, later []*duty
-	for _, p := range u.cut.segments {
-		switch d := of(p); {
-		case d == nil:
-		case p.Low > height:
-			later = append(later, d)
-		case p.High < height:
-			earlier = append(earlier, d)
+// neighbours returns one duty of each of the nearest segments after the one with a height. For the last segment it returns those before, the nearest first.
+// Each tick asks this of every duty that is late, so it must not grow with the backlog.
+func (u *Uploader) neighbours(height ledger.Height, of func(*segment) *duty) (duties []*duty) {
+	segments := u.cut.segments
+	collect := func(from, step int) {
+		for i := from; 0 <= i && i < len(segments) && len(duties) < maxNeighbours; i += step {
+			if d := of(segments[i]); d != nil && !segments[i].Has(height) {
+				duties = append(duties, d)
+			}
 		}
 	}
-	if len(later) > 0 {
-		return later
+	at := u.cut.search(height)
+	if collect(at, 1); len(duties) == 0 {
+		collect(at-1, -1)
 	}
-	slices.Reverse(earlier)
-	return earlier
+	return duties
 }
 
 // uploadOf returns nil for a segment that says nothing of how long an upload takes: it has no entry yet, or was uploaded out of turn.
