@@ -75,3 +75,10 @@ The worst seconds of the real slots were 121, 147, 127, 197 and 303 ms, and thos
 - **A replacement has no long tail, and appends do not feel it.** The last machine is in the new round 60 ms after nine tenths. Nearly all of its 1.9 s is the newcomers' catching up, during which the old round goes on.
 - **The tail is one machine.** The busiest hospital has 86% of the slowest 1%, in the seconds when its host took about three of its eight cores.
   Its five copies are 175 MB/s. In its worst seconds TCP sent 154 and 222 segments again, where 3 is usual, and a pack's flight rose from 43 ms to 296. The acceptors were no slower.
+
+## Two more questions
+
+The runs with sixteen hospitals left two changes to try, which need real TCP and separate machines' processors:
+
+- Does sending one copy while most holders' connections have a queue shorten the busiest hospital's tail, on a capped link and on a starved host?
+- Does the archive keep up with 1.5 times the peak if the acceptors share its work, and what does that cost at the peak?
