@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// With fewer replicas than this for each store, the acceptors share the work. Each replica's share would otherwise fill its link,
-	// and no acceptor would stand in, since all the replicas would be equally slow.
+	// With fewer replicas than this the acceptors share the work, for each replica's share would fill its link.
 	enoughReplicas = 4
+	// A replica uploads at most about segmentsOfReplica between two seams of the log, to all the stores together. That is 32 MiB/s, and as much in checks.
+	// The acceptors take the rest. Waiting for them to stand in would not do, since replicas that all have too much are all equally slow.
+	segmentsOfReplica = 8
 	// hospitalsAcrossDeals must vouch for a block that no pair may. One of them is honest, whichever two are not.
 	hospitalsAcrossDeals = 3
 )
@@ -32,22 +34,39 @@ type Archivers struct {
 	acceptors []ledger.Key          // with leavers, who witness until the next round
 	hospitals map[ledger.Key]string // of all
 	offset    uint64                // where this store's rota begins, so that two stores' turns fall on different links
+	overflow  *Archivers            // with the acceptors first, if the replicas are first here
 }
 
 // NewArchivers returns those of a store, under the leader of the last committed block.
 func NewArchivers(membership *state.Membership, leader ledger.Key, store string) *Archivers {
 	a := &Archivers{membership: membership, leader: leader, store: store, deal: membership.Deal(), hospitals: map[ledger.Key]string{}}
 	followers := a.enlist()
-	if len(a.first) < enoughReplicas*max(1, len(a.deal.Stores)) {
-		a.first = append(a.first, followers...)
-	} else {
-		a.reserves = append(followers, a.reserves...)
+	if len(a.first) < enoughReplicas {
+		a.setRota(append(a.first, followers...), a.reserves)
+		return a
 	}
+	overflow := *a
+	overflow.setRota(followers, slices.Concat(a.first, a.reserves))
+	a.setRota(a.first, slices.Concat(followers, a.reserves))
+	if len(overflow.first) > 0 {
+		a.overflow = &overflow
+	}
+	return a
+}
 
+func (a *Archivers) setRota(first, reserves []ledger.Key) {
+	a.first, a.reserves = slices.Clone(first), slices.Clone(reserves)
 	if stores := len(a.deal.Stores); stores > 1 {
-		place := max(0, slices.Index(a.deal.Stores, store))
+		place := max(0, slices.Index(a.deal.Stores, a.store))
 		a.offset = uint64(max(place, place*len(a.first)/(2*stores))) //nolint:gosec // not negative
 		a.dropUnpaired(slices.Concat(a.first, a.reserves))
+	}
+}
+
+// ForSegment returns the same archivers, in their order for a segment that has so many others between it and the last seam.
+func (a *Archivers) ForSegment(earlier int) *Archivers {
+	if a.overflow != nil && earlier*max(1, len(a.deal.Stores)) >= segmentsOfReplica*len(a.first) {
+		return a.overflow
 	}
 	return a
 }

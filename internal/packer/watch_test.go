@@ -11,6 +11,8 @@ import (
 
 func (s *packStream) RoundTrip() time.Duration { return s.home.roundTrip }
 
+func (s *packStream) Unacknowledged() int { return 0 }
+
 // newWatchedCluster has a far sponsor, and a near acceptor that watches.
 func newWatchedCluster(t *testing.T) (c *cluster, m *packer.Packer, sponsor, watcher *home) {
 	c = newCluster(t, 2)

@@ -28,8 +28,9 @@ const (
 // A segment is the blocks that go into the archive together.
 type segment struct {
 	disk.Range
-	number uint64 // its place in the rota
-	closed bool
+	number  uint64 // its place in the rota
+	earlier int    // segments since the last seam
+	closed  bool
 
 	time   uint64    // of its first block with entries or a change of members, as in a header
 	seenAt time.Time // when this node met that block; zero if there is none
@@ -61,6 +62,7 @@ type cutter struct {
 
 	// These are of the last segment as the log alone would cut it, with no flush.
 	number     uint64
+	earlier    int
 	bytes      int
 	hasEntries bool
 }
@@ -101,8 +103,9 @@ func (c *cutter) add(b size, now time.Time) {
 	if seam || c.bytes >= segmentBytes {
 		// Between seams the segments go round in turn. Each seam starts the numbers at a place of its own.
 		c.number++
+		c.earlier++
 		if seam {
-			c.number = scatter(b.height)
+			c.number, c.earlier = scatter(b.height), 0
 		}
 		c.bytes = 0
 		c.hasEntries = false
@@ -112,7 +115,7 @@ func (c *cutter) add(b size, now time.Time) {
 	}
 	p := c.open()
 	if p == nil {
-		p = &segment{Range: disk.Range{Low: b.height}, number: c.number}
+		p = &segment{Range: disk.Range{Low: b.height}, number: c.number, earlier: c.earlier}
 		c.segments = append(c.segments, p)
 	}
 	p.High = b.height

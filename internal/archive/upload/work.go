@@ -59,7 +59,7 @@ func (u *Uploader) assign(ctx context.Context, from ledger.Height, covered disk.
 	slices.SortFunc(claims, func(a, b *claim) int { return a.seenAt.Compare(b.seenAt) })
 
 	for _, p := range u.cut.segments {
-		p.upload.follow(u.archivers, func() []ledger.Key { return u.archivers.Order(p.number) }, now)
+		p.upload.follow(u.archivers, func() []ledger.Key { return u.archivers.ForSegment(p.earlier).Order(p.number) }, now)
 		if !p.closed {
 			p.upload.give(0, now) // its first turn is yet to begin
 			continue
@@ -70,7 +70,8 @@ func (u *Uploader) assign(ctx context.Context, from ledger.Height, covered disk.
 	}
 	for _, c := range claims {
 		c.check.follow(u.archivers, func() []ledger.Key {
-			return u.archivers.Checkers(u.cut.at(c.Attestation.Tip.Height).number, c.heights(), c.signers()...)
+			p := u.cut.at(c.Attestation.Tip.Height)
+			return u.archivers.ForSegment(p.earlier).Checkers(p.number, c.heights(), c.signers()...)
 		}, now)
 		if !c.check.done && !c.pairedAt.IsZero() {
 			u.finish(&c.check, c.Signatures[len(c.Signatures)-1].By, c.pairedAt)
