@@ -144,3 +144,22 @@ func TestWhatIsOlderThanTheDealIsReadBackTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestTheAcceptorsTakeWhatIsBeyondTheReplicasShare(t *testing.T) {
+	const acceptors, replicas = 7, 5
+	a := NewArchivers(members(acceptors, replicas, "main", "second"), key(0), "main")
+	share := segmentsOfReplica * replicas / 2
+	for earlier := range 2 * share {
+		order := a.ForSegment(earlier).Order(uint64(earlier))
+		first := slices.Index(a.All(), order[0])
+		if first == 0 || first < acceptors != (earlier >= share) || len(order) != len(a.Order(0)) {
+			t.Errorf("segment %d goes first to node %d, of %d", earlier, first, len(order))
+		}
+		if checkers := a.ForSegment(earlier).Checkers(uint64(earlier), blocks(1, 1), order[0]); !a.Pairs(order[0], checkers[0]) {
+			t.Errorf("the first check of segment %d would not count", earlier)
+		}
+	}
+	if many := NewArchivers(members(acceptors, 10, "main", "second"), key(0), "main"); many.ForSegment(35) != many {
+		t.Error("ten replicas are given help with the peak")
+	}
+}

@@ -8,8 +8,12 @@ import (
 // A link may carry less than it is said to, as when it is shared, loses packets, or its machine is short of processor.
 // The budget cannot see that, and an unanswered pack may be the log's fault. What TCP has yet to have acknowledged is the link's own.
 
-// queueSlackBytes of a link's queue are not counted. A receiver may hold back its acknowledgement of a last segment, which can be this large.
-const queueSlackBytes = 64 << 10
+const (
+	// A body that waits longer than mostQueue would have got to its holder as soon by way of another acceptor. journal/design/the-real-queue.md has the trials.
+	mostQueue = 10 * time.Millisecond
+	// queueSlackBytes of a link's queue are not counted. A receiver may hold back its acknowledgement of a last segment, which can be this large.
+	queueSlackBytes = 64 << 10
+)
 
 // SetUnacknowledged tells the router how many of the bytes that it has taken from the link have yet to be known to have arrived.
 func (l *Link) SetUnacknowledged(bytes int) { l.unacknowledged = bytes }
@@ -36,14 +40,13 @@ func (r *Router) queueOf(l *Link) (waited time.Duration) {
 	return max(0, waited)
 }
 
-// backedUp reports whether most of the next pack's copies would wait behind a queue. Fewer such holders are slow or dead themselves, and are passed over as laggards.
+// backedUp reports whether more than the next pack's spare copy would wait behind a queue.
 func (r *Router) backedUp() bool {
-	holders := r.holders[:min(len(r.holders), r.copies)]
 	queued := 0
-	for _, l := range holders {
-		if r.queueOf(l) > uplinkQueue {
+	for _, l := range r.holders[:min(len(r.holders), r.copies)] {
+		if r.queueOf(l) > mostQueue {
 			queued++
 		}
 	}
-	return 2*queued > len(holders)
+	return queued > 1
 }
