@@ -155,7 +155,7 @@ func TestTheAcceptorsTakeWhatIsBeyondTheReplicasShare(t *testing.T) {
 		if first == 0 || first < acceptors != (earlier >= share) || len(order) != len(a.Order(0)) {
 			t.Errorf("segment %d goes first to node %d, of %d", earlier, first, len(order))
 		}
-		if checkers := a.ForSegment(earlier).Checkers(uint64(earlier), blocks(1, 1), order[0]); !a.Pairs(order[0], checkers[0]) {
+		if checkers := a.ForSegment(earlier).Checkers(uint64(earlier), blocks(1, 1)[0], order[0]); !a.Pairs(order[0], checkers[0]) {
 			t.Errorf("the first check of segment %d would not count", earlier)
 		}
 	}
