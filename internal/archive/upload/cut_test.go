@@ -20,7 +20,8 @@ func TestNodesThatBeginApartCutAlikeFromTheNextSeam(t *testing.T) {
 	}
 	type cut struct {
 		ranges.Range
-		turn uint64
+		turn    uint64
+		earlier int
 	}
 	const seam = segmentMillis / blockMillis
 	cutsAfterSeam := func(from ledger.Height) (cuts []cut) {
@@ -30,12 +31,15 @@ func TestNodesThatBeginApartCutAlikeFromTheNextSeam(t *testing.T) {
 		}
 		for _, p := range c.segments {
 			if p.Low >= seam {
-				cuts = append(cuts, cut{p.Range, p.number})
+				cuts = append(cuts, cut{p.Range, p.number, p.earlier})
 			}
 		}
 		return cuts
 	}
 	want := cutsAfterSeam(1)
+	if want[0].earlier != 0 || want[9].earlier != 9 {
+		t.Fatalf("the segments are not counted from the seam: %v", want)
+	}
 	for from := ledger.Height(2); from <= seam; from += 11 {
 		if got := cutsAfterSeam(from); len(want) < 10 || !slices.Equal(got, want) {
 			t.Fatalf("from block %d the cuts are %v, and from block 1 %v", from, got, want)
