@@ -101,6 +101,13 @@ type ArchiveStatus struct {
 	TrimmedBlocks uint64     `json:"trimmed_blocks"`
 	ShortBlocks   uint64     `json:"short_blocks"`
 	Asks          []StoreAsk `json:"asks"`
+
+	// ArchiveKey is the public half, in hex, of the key to which log keys are wrapped. It is empty while the archive is in the clear.
+	ArchiveKey string `json:"archive_key,omitempty"`
+	// LogKeys counts those that the log has recorded. LogKeyDue says that the present one, which is of LogKeySince, is about to be replaced.
+	LogKeys     int       `json:"log_keys,omitempty"`
+	LogKeySince time.Time `json:"log_key_since,omitzero"`
+	LogKeyDue   bool      `json:"log_key_due,omitempty"`
 }
 
 // A Member is a node that the log has admitted.
@@ -119,6 +126,13 @@ type Member struct {
 	Successor   string     `json:"successor,omitempty"` // who took over its roles
 	Heartbeat   *Heartbeat `json:"heartbeat,omitempty"` // nil if the node that answered does not hear from it
 	Heard       *Heard     `json:"heard,omitempty"`     // nil if word of it comes only through other replicas, or not at all
+
+	// DrainedUntil is when its lease ends, or zero if it holds none. AwaitsDrain says that it is in line for one.
+	DrainedUntil time.Time `json:"drained_until,omitzero"`
+	AwaitsDrain  bool      `json:"awaits_drain,omitempty"`
+
+	// Volume is the member's own word, if it was asked and answered: "encrypted", "declared", "plain" or "unknown".
+	Volume string `json:"volume,omitempty"`
 
 	// Its program's version, and the latest protocol version that the program has, as the member last said.
 	Version  string          `json:"version"`

@@ -48,15 +48,19 @@ const (
 
 // A node is a member at one address.
 type node struct {
-	info      ledger.NodeInfo // verified; zero if only the address is known
-	address   string
-	order     uint64                     // breaks ties, differently in each client, to spread the load
-	link      func() link                // for all but appends, which must not queue behind reads
-	view      atomic.Pointer[api.Member] // what the client believes of it, or nil
-	heard     atomic.Bool                // it has answered for itself, and has not failed to since
-	member    atomic.Bool                // a charter or other nodes show that it is one (word.go)
-	disowned  atomic.Bool                // it is not shown to be one, and an acceptor has said that it is none
-	overtaken atomic.Bool                // a node that was asked later answered first, and it has not answered since
+	info        ledger.NodeInfo // verified; zero if only the address is known
+	address     string
+	order       uint64                     // breaks ties, differently in each client, to spread the load
+	link        func() link                // for all but appends, which must not queue behind reads
+	view        atomic.Pointer[api.Member] // what the client believes of it, or nil
+	heard       atomic.Bool                // it has answered for itself, and has not failed to since
+	member      atomic.Bool                // a charter or other nodes show that it is one (word.go)
+	disowned    atomic.Bool                // it is not shown to be one, and an acceptor has said that it is none
+	overtaken   atomic.Bool                // a node that was asked later answered first, and it has not answered since
+	witnessless atomic.Bool                // its last page of a lookup came without the second hospital's positions
+
+	endorsedAt   *atomic.Pointer[time.Time] // when others last said that it is a member (endorsed.go); shared by all its addresses
+	unendorsable atomic.Bool                // it is the only acceptor
 
 	// Guarded by the directory's lock.
 	hearsay
@@ -81,9 +85,11 @@ func (n *node) inBackoff() bool {
 // those that could become acceptors, and the one that the caller names. See members.go for whom it believes.
 type directory struct {
 	client    *core
+	madeAt    time.Time
 	cacheFile string
 	seeds     []string                  // addresses at which to look for members, and for nothing else
 	trouble   await.Signal              // a call finds no node, so the members may have changed
+	lapsed    await.Signal              // a call would have taken its own node's word, had that been endorsed lately
 	seedsFrom atomic.Int64              // where the next survey begins among them
 	busy      atomic.Pointer[busyNode]  // the latest
 	fullAt    atomic.Pointer[time.Time] // when a node last said that the disks are full
@@ -96,12 +102,13 @@ type directory struct {
 	lists   []list           // the latest few, each from another node
 	barred  map[ledger.Key]map[string]bool
 
-	seatNames map[string]bool // of the charter's acceptors
+	seatNames     map[string]bool // of the charter's acceptors
+	seatHospitals map[ledger.Key]string
 }
 
 func newDirectory(c *core, profile *Profile) *directory {
 	d := &directory{
-		client: c, cacheFile: profile.CacheFile, seeds: profile.addresses(), trouble: await.NewSignal(),
+		client: c, madeAt: time.Now(), cacheFile: profile.CacheFile, seeds: profile.addresses(), trouble: await.NewSignal(), lapsed: await.NewSignal(),
 		nodes: map[ledger.Key]*node{}, aliases: map[string]*node{}, barred: map[ledger.Key]map[string]bool{},
 	}
 	for _, f := range profile.Genesis.Founders {
@@ -114,7 +121,8 @@ func newDirectory(c *core, profile *Profile) *directory {
 }
 
 func (d *directory) newNode(info ledger.NodeInfo, address string) *node {
-	n := &node{info: info, address: address, order: rand.Uint64()} //nolint:gosec // no secret
+	n := &node{info: info, address: address, order: rand.Uint64(), endorsedAt: new(atomic.Pointer[time.Time])} //nolint:gosec // no secret
+	n.endorsedAt.Store(&d.madeAt)                                                                              // a new client has had no time to hear otherwise
 	n.backoff = pace.NewBackoff(pace.FirstRetry, pace.SlowestRetry)
 	n.link = sync.OnceValue(func() link { return d.linkTo(d.client.sockets, n) })
 	return n
@@ -131,6 +139,7 @@ func (d *directory) all() []*node {
 
 func released(m *api.Member) bool { return m.GetStanding() == api.Standing_STANDING_RELEASED }
 func hasRole(m *api.Member) bool  { return m.GetAcceptor() || m.GetMatchmaker() }
+func drained(m *api.Member) bool  { return m.GetDrainedUntilMs() > 0 }
 func relayed(m *api.Member) bool  { return m.GetReplica() || m.GetGatewayOnly() }
 
 func (d *directory) rank(n *node) rank {
@@ -138,7 +147,7 @@ func (d *directory) rank(n *node) rank {
 	switch own := m.GetHospital() == d.client.credentials.Hospital; {
 	case m == nil || released(m) || m.GetBarred() || n.disowned.Load():
 		return rankStray
-	case m.GetStanding() != api.Standing_STANDING_SERVING:
+	case m.GetStanding() != api.Standing_STANDING_SERVING, drained(m):
 		return rankLeaving
 	case own && (m.GetVoting() || relayed(m) && n.heard.Load()):
 		return rankOwn

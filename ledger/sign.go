@@ -39,7 +39,9 @@ const (
 	kindAccess       Kind = 24
 	kindSets         Kind = 25
 	kindFeedRoot     Kind = 26
+	kindEndorsement  Kind = 28
 	kindArchiveKey   Kind = 27
+	kindPositions    Kind = 29
 
 	kindGenesis Kind = 32
 	kindGroup   Kind = 33

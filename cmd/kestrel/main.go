@@ -18,7 +18,7 @@ func rootCommand() *cobra.Command {
 		// Setting up.
 		consortiumCommand(), joinCommand(),
 		cli.Group("share", "Keep a share of a key", checkShareCommand()),
-		cli.Group("node", "Set up and run a node", nodeInitCommand(), nodeRunCommand(), drawSeatCommand(), applyRecoveryCommand()),
+		cli.Group("node", "Set up and run a node", nodeInitCommand(), nodeRunCommand(), drainCommand(), undrainCommand(), drawSeatCommand(), applyRecoveryCommand()),
 		cli.Group("profile", "Set up a client", profileInitCommand()),
 		// Using the log.
 		appendCommand(), readCommand(), lookupCommand(), linkCommand(), consumeCommand(),
@@ -27,7 +27,7 @@ func rootCommand() *cobra.Command {
 		statusCommand(), targetsCommand(), consoleCommand(), memberCommand(), upgradeCommand(), vouchCommand(), revokeCommand(), shutOutCommand(), actionsCommand(),
 		scopeCommand(), accessCommand(),
 		// Checking and blaming.
-		verifyCommand(), auditCommand(), archiveCommand(), orphansCommand(),
+		verifyCommand(), withKeys(auditCommand()), archiveCommand(), withKeys(orphansCommand()),
 		cli.Group("evidence", "Keep evidence for an auditor", exportCommand(), reportCommand()),
 		versionCommand(),
 	)

@@ -49,10 +49,12 @@ type Options struct {
 	// acceptors first, then spares, then replicas, then scoped nodes.
 	Acceptors, Spares, Replicas int
 	Scoped                      int               // each of a hospital of its own
+	Light                       bool              // the scoped nodes are light ones
 	Retain                      int64             // bytes on each node; without Archive, the rest is discarded
 	Archive                     string            // the main store; with no Stores and no Copies, the cluster adds [OwnStore]
 	Stores                      map[string]string // the archive's others
 	Copies                      int               // 0 is the default
+	Sealed                      bool              // the archive is sealed from its first object
 	ReplaceAfter                time.Duration     // 0 turns self-healing off
 }
 

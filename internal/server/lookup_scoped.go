@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/index"
 	"example.com/kestrel/internal/pack"
 	patients "example.com/kestrel/internal/scope"
 	"example.com/kestrel/ledger"
@@ -26,14 +27,14 @@ const (
 
 var (
 	errNotHeld     = errors.New("this node does not hold all of the key's entries")
-	errManyOutside = fmt.Errorf("%w: a key may look up %d patients outside its hospital's scope at once, and then %d a second",
+	errManyOutside = fmt.Errorf("%w: a key may look up %d patients outside its hospital's scope at once, and then %d a second, or limits.patients_gained_per_hour if that is more",
 		errBusy, outsideBurst, outsidePerSecond)
 )
 
 // Whatever tells a scoped key that a patient has an entry which its hospital is not owed is limited and recorded: an answer, a brief or a refusal.
 
 // judgesOthers reports whether the answer to a lookup depends on entries that the caller's hospital may not be owed.
-// A hospital is owed all its own entries, so a lookup of only those is the same whatever others have written.
+// A hospital is owed all its own entries, so a lookup of only those gives the same entries whatever others have written.
 func judgesOthers(ctx context.Context, req *api.LookupRequest) bool {
 	id := caller(ctx)
 	return id.Scoped && req.Origin != id.Hospital
@@ -42,7 +43,11 @@ func judgesOthers(ctx context.Context, req *api.LookupRequest) bool {
 // admitLookup refuses a scoped key that has used up its allowance any patient who is not its hospital's.
 // It runs before the index is asked. A key could otherwise tell who has entries by which lookups are busy.
 func (s *lookupServer) admitLookup(ctx context.Context, req *api.LookupRequest) error {
-	if !judgesOthers(ctx, req) || s.outside.hasRoom(callOf(ctx), pack.HashKey(req.Key)) || s.treats(ctx, req.Key) {
+	allowance := &s.outside
+	if !judgesOthers(ctx, req) { // the answer tells of a stranger only by its chart
+		allowance = &s.charted
+	}
+	if !caller(ctx).Scoped || allowance.hasRoom(callOf(ctx), pack.HashKey(req.Key)) || s.treats(ctx, req.Key) {
 		return nil
 	}
 	return s.quotas.refuse(callOf(ctx), errManyOutside)
@@ -75,13 +80,27 @@ func (s *lookupServer) charge(ctx context.Context, key string) bool {
 }
 
 // chargeStranger charges for an answer that tells where another hospital's patient has entries, and does not judge those entries.
-// It reports whether the patient is such a stranger.
-func (s *lookupServer) chargeStranger(ctx context.Context, req *api.LookupRequest) bool {
-	stranger := judgesOthers(ctx, req) && !s.treats(ctx, req.Key)
-	if stranger {
+func (s *lookupServer) chargeStranger(ctx context.Context, req *api.LookupRequest) {
+	if judgesOthers(ctx, req) && !s.treats(ctx, req.Key) {
 		s.outside.charge(callOf(ctx), pack.HashKey(req.Key))
 	}
+}
+
+// chargeChart is chargeStranger for an answer that tells which keys are linked, even if it has only the hospital's own entries.
+// It reports whether the patient is a stranger.
+func (s *lookupServer) chargeChart(ctx context.Context, req *api.LookupRequest) bool {
+	stranger := caller(ctx).Scoped && !s.treats(ctx, req.Key)
+	if stranger {
+		s.outside.charge(callOf(ctx), pack.HashKey(req.Key))
+		s.charted.charge(callOf(ctx), pack.HashKey(req.Key))
+	}
 	return stranger
+}
+
+// namesAndLacks reports whether a scoped caller has named a user, and the visits alone show that its hospital is not owed an entry.
+func (s *lookupServer) namesAndLacks(ctx context.Context, l *chartLookup, hit index.Hit) bool {
+	return s.charts != nil && judgesOthers(ctx, l.LookupRequest) && l.User != "" && !l.OwedOnly && len(l.chart.Pairs) == 0 &&
+		!s.charts.MayHaveMet(caller(ctx).Hospital, l.chart.Keys[0])(hit.Position)
 }
 
 // grantChart is grantLookup for each key of a chart by itself, so that each key's record says whether that key was out of scope.
@@ -124,6 +143,9 @@ func (s *lookupServer) grantLookup(ctx context.Context, req *api.LookupRequest, 
 
 // outsideLookups limits the lookups that go outside a scope. The zero value is ready.
 type outsideLookups struct {
+	// A stranger is looked up before the order that makes the patient the hospital's. So the rate is at least that of such gains.
+	gainsPerHour int
+
 	mu sync.Mutex
 	// By the keys of the caller and the sender. Otherwise any node could use up a caller's share in its name.
 	accounts map[[2]ledger.Key]*outsideAccount
@@ -160,7 +182,7 @@ func (o *outsideLookups) account(c *call) *outsideAccount {
 	keys := [2]ledger.Key{c.caller.Key, c.sender.Key}
 	a := o.accounts[keys]
 	if a == nil {
-		a = &outsideAccount{limiter: rate.NewLimiter(outsidePerSecond, outsideBurst)}
+		a = &outsideAccount{limiter: rate.NewLimiter(rate.Limit(max(outsidePerSecond, float64(o.gainsPerHour)/time.Hour.Seconds())), outsideBurst)}
 		o.accounts[keys] = a
 	}
 	if time.Since(a.since) > outsideFreeFor {
