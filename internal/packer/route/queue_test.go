@@ -57,3 +57,23 @@ func TestASingleCopyAvoidsTheQueues(t *testing.T) {
 		t.Errorf("once one queue had gone, the next pack had %d copies", copies)
 	}
 }
+
+func TestAHolderThatLaggedIsTriedAgainBeforeItIsTrustedWithAnOnlyCopy(t *testing.T) {
+	s := newSender()
+	s.send(1)
+	s.add(testPackBytes)
+	s.Listed(s.flights[0].pack, keysOf(s.links[2:]))
+	s.uplink.OneCopy = true
+	laggard := s.links[1]
+	laggard.missed = false
+	for s.now < suspectFor {
+		s.sortLinks()
+		if _, forwarded := s.send(20); forwarded[laggard] > 0 {
+			t.Fatalf("at %v it forwarded %d packs", s.now, forwarded[laggard])
+		}
+	}
+	s.send(20)
+	if _, forwarded := s.send(20); forwarded[laggard] == 0 {
+		t.Error("it is never trusted again")
+	}
+}
