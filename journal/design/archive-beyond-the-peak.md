@@ -21,6 +21,7 @@ Its plan had also lowered a node's limit on appended bytes, by mistake, from 256
 | the acceptors too, unless there are four replicas for each store (`b8b06bf9`) | 0 | 22, and 2 from 95 s on | 7.9, 8.2 | 232 |
 | **the replicas up to 32 MiB/s each, and the acceptors the rest** (`8efa1b88`) | 0 | 6.4 | 4.7, 4.6 | 225 |
 
+A further run of the third, for 90 s, had a lag of 21 s. Its stores lost 17% of their processors, and those of the second 19%, against 3% in the table's last run. So the lags do not tell the last two rules apart.
 The second uses the acceptors on a quiet log too, and so fails the test that replicas spare them. Sharing by the lag was only reasoned about: nodes see the lag at different moments, so they would disagree on whose turn it is.
 The chosen rule counts the segments since the last seam, which every node does alike, and needs no message.
 
