@@ -82,3 +82,5 @@ The runs with sixteen hospitals left two changes to try, which need real TCP and
 
 - Does sending one copy while most holders' connections have a queue shorten the busiest hospital's tail, on a capped link and on a starved host?
 - Does the archive keep up with 1.5 times the peak if the acceptors share its work, and what does that cost at the peak?
+
+After those changes the table is to be made again with sixty hospitals, and once more with [light nodes](light-nodes.md), whose sources have never fed sixty.

@@ -140,7 +140,8 @@ func (u *Uploader) neighbours(height ledger.Height, of func(*segment) *duty) (du
 		}
 	}
 	at := u.cut.search(height)
-	if collect(at, 1); len(duties) == 0 {
+	collect(at, 1)
+	if len(duties) == 0 {
 		collect(at-1, -1)
 	}
 	return duties
