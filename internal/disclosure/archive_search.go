@@ -2,18 +2,19 @@ package disclosure
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/ranges"
 )
 
-// searchArchive passes each batch that keepers have dropped to found, unless a search has seen it. It reports whether it could read all.
+// searchArchive visits each batch that keepers have dropped, unless the search has seen it. It reports whether it could read all.
 //
 // Each dropped batch is in as many stores as the log needs copies. So it may leave one store fewer than that unread,
 // if it has met every batch that this node knows any store to have.
-func (r *Recorder) searchArchive(ctx context.Context, histories map[seriesID]*history, found func(hashed)) (whole bool) {
-	all := r.remotes()
+func (s *searcher) searchArchive(ctx context.Context) (whole bool) {
+	all, histories := s.remotes(), s.histories
 	anyDropped := slices.ContainsFunc(all, func(in remote) bool { return !in.old.empty() })
 	for _, h := range histories {
 		anyDropped = anyDropped || h.dropped != place{}
@@ -24,20 +25,20 @@ func (r *Recorder) searchArchive(ctx context.Context, histories map[seriesID]*hi
 	seen := new(catalog)
 	seen.reset()
 	for id, h := range histories {
-		for _, l := range h.links {
-			seen.add(id, l.Run, ranges.Range{Low: l.Number, High: l.Number})
+		for _, in := range h.spans {
+			seen.add(id, in.first.Run, ranges.Range{Low: in.first.Number, High: in.last.Number})
 		}
 	}
 	unread, unstocked := 0, 0
 	for i, from := range foundFirst(all) {
-		if from.Archive == nil || !r.searchStore(ctx, from.Archive, seen, found) {
+		if from.Archive == nil || !s.searchStore(ctx, from.Archive, seen) {
 			unread++
 		} else if !from.Stocked {
 			unstocked++
 		}
 		later := len(all) - i - 1
 		metAll := !slices.ContainsFunc(all, func(in remote) bool { return !seen.covers(&in.old) })
-		whole = unread+later == 0 || metAll && unread+later+unstocked < min(r.config.Copies(), len(all))
+		whole = unread+later == 0 || metAll && unread+later+unstocked < min(s.config.Copies(), len(all))
 		if whole {
 			break
 		}
@@ -51,20 +52,43 @@ func (r *Recorder) searchArchive(ctx context.Context, histories map[seriesID]*hi
 }
 
 // searchStore is searchArchive for one store.
-func (r *Recorder) searchStore(ctx context.Context, from Archive, seen *catalog, found func(hashed)) (whole bool) {
+func (s *searcher) searchStore(ctx context.Context, from Archive, seen *catalog) (whole bool) {
 	whole = true
-	everyObject := func(archive.Name) bool { return true }
-	err := r.eachObject(ctx, from, archive.OldRecords, 0, everyObject, func(_ archive.Name, batches []hashed, damaged bool) error {
+	wanted := func(n archive.Name) bool { return !s.skipObject(n, seen) }
+	err := s.eachObject(ctx, from, archive.OldRecords, 0, wanted, func(_ archive.Name, batches []hashed, damaged bool) error {
 		whole = whole && !damaged
 		for _, b := range batches {
 			if !seen.has(b.batch) {
 				seen.add(b.series(), b.Run, ranges.Range{Low: b.Number, High: b.Number})
-				found(b)
+				s.visit(b)
 			}
 		}
 		return nil
 	})
 	return whole && err == nil
+}
+
+// skipObject reports whether an object's digest will do in its place: if the search has seen all of its batches, or none, and none matches.
+func (s *searcher) skipObject(n archive.Name, seen *catalog) bool {
+	name := digestOfObject(n)
+	d := s.digests.get(name)
+	if d == nil {
+		return false
+	}
+	have := d.held()
+	unseen := seen.lacking(d.series, have)
+	if len(unseen) == 0 {
+		return true
+	} else if !maps.EqualFunc(unseen, have, slices.Equal) || s.mayMatch(name, d) {
+		return false
+	}
+	for run, all := range have {
+		for _, numbers := range all {
+			seen.add(d.series, run, numbers)
+		}
+	}
+	s.skip(d)
+	return true
 }
 
 func foundFirst(all []remote) []remote {

@@ -24,6 +24,7 @@ type testArchive struct {
 	names   map[archive.Kind][]archive.Name
 	objects [][][]byte
 	away    error
+	gets    int
 
 	leaving, unstocked atomic.Bool
 }
@@ -60,7 +61,7 @@ func (a *testArchive) ListRecords(_ context.Context, kind archive.Kind, after ar
 }
 
 func (a *testArchive) GetRecords(_ context.Context, _ archive.Kind, n archive.Name) (batches [][]byte, _ error) {
-	err := a.call(func() { batches = a.objects[n.Bytes-1] })
+	err := a.call(func() { batches, a.gets = a.objects[n.Bytes-1], a.gets+1 })
 	return batches, err
 }
 

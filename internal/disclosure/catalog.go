@@ -199,6 +199,9 @@ func (r *Recorder) readObject(ctx context.Context, from Archive, kind archive.Ki
 		sound = append(sound, r.genuine(id, batches)...)
 	}
 	slices.Reverse(sound)
+	if kind == archive.OldRecords && len(sound) == len(encoded) {
+		r.digestObject(n, sound)
+	}
 	return sound, nil
 }
 

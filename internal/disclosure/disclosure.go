@@ -3,7 +3,7 @@
 // A node adds up events in memory (pending.go), and signs them in batches that form a hash chain (batch.go). It saves each
 // batch (store.go), and hands it to two keepers. The keepers are the acceptors, which pass all batches to each other and to
 // each newcomer (spread.go, push.go, keep.go, takeover.go), and store them in the archive (archive*.go, remote.go, catalog.go, scrub.go).
-// Any keeper can then say who was given a key's entries (report.go, search.go),
+// Any keeper can then say who was given a key's entries (report.go, search.go, digest*.go),
 // and where a chain has a gap (gaps.go). An operator can add what a revoked node never handed over (late.go).
 //
 // A record is dropped only when it is safe elsewhere, or its entries are gone (drop.go). A key that causes too many is refused (allowance.go).
@@ -94,8 +94,9 @@ type Config struct {
 
 // A Recorder makes one node's records, and on a keeper holds every node's. A nil one notes nothing.
 type Recorder struct {
-	config Config
-	store  *store
+	config  Config
+	store   *store
+	digests digests
 
 	routine, outOfScope chain
 	opening             await.Mutex
@@ -143,11 +144,12 @@ func New(config Config) *Recorder {
 	config.MaxBytes, config.KeyBytes = max(config.MaxBytes, leastBytes), cmp.Or(config.KeyBytes, DefaultKeyBytes)
 	r := &Recorder{
 		config: config, export: newExport(&config),
-		store:   &store{folder: config.Folder, maxBytes: config.MaxBytes, outgrown: await.NewSignal()},
+		store:   &store{folder: config.Folder, maxBytes: config.MaxBytes, outgrown: await.NewSignal(), changed: await.NewSignal()},
 		routine: chain{id: seriesID{self, false}}, outOfScope: chain{id: seriesID{self, true}},
 		sealing: newSchedule(), relaying: newSchedule(), spreading: await.NewSignal(), regrouped: await.NewSignal(),
 		keepers: map[Member]*keeper{}, closed: await.NewSignal(), announcement: newAnnouncement(),
 	}
+	r.digests.store, r.digests.searched = r.store, await.NewSignal()
 	r.notes.folder, r.notes.pending, r.notes.export = config.Folder, &r.routine.pending, r.export
 	return r
 }
@@ -232,6 +234,8 @@ func (r *Recorder) Run(ctx context.Context) {
 	tasks.Go(func() { r.keepArchiving(ctx) })
 	tasks.Go(func() { r.keepReopening(ctx) })
 	tasks.Go(func() { r.keepAnnouncing(ctx) })
+	tasks.Go(func() { r.keepDigesting(ctx) })
+	tasks.Go(func() { r.keepRereading(ctx) })
 	r.keepSealing(ctx)
 	tasks.Wait()
 

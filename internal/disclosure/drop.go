@@ -93,6 +93,7 @@ func (s *store) oldestFiles(spare func(*file) bool) (oldest []tail) {
 func (s *store) noteCost() {
 	over := s.largestOverBound() != nil
 	s.over.Store(over)
+	s.changed.Raise()
 	if over {
 		s.outgrown.Raise()
 	}

@@ -34,26 +34,59 @@ type gap struct {
 // A history is what a search has seen of one series.
 type history struct {
 	node, hospital string
-	links          []link
+	namedAt        place // the batch that has those names
+	spans          []span
 	dropped        place
 	head           *place // what the node has said of its chain just now
 	silent         bool   // it was asked, and did not say
 	unscoped       bool   // its key had the right to every entry, in some run
 }
 
-// A link is a batch without its events.
-type link struct {
-	place
-	sum, previous   ledger.Hash
-	final, overflow bool
+// A span is consecutive batches of one run, without their events. Each after the first joins the one before, and lost nothing.
+type span struct {
+	first, last place
+	previous    ledger.Hash // of the first
+	overflow    bool        // of the first
+	sum         ledger.Hash // of the last
+	final       bool        // of the last
 }
 
 func (h *history) add(b hashed) {
-	h.node, h.hospital = b.Node.Name, b.Node.Hospital
-	if preamble := b.preamble(); preamble != nil && !preamble.Scoped {
-		h.unscoped = true
+	at, preamble := place{b.Run, b.Number, b.Time}, b.preamble()
+	h.merge(&history{
+		node: b.Node.Name, hospital: b.Node.Hospital, namedAt: at, unscoped: preamble != nil && !preamble.Scoped,
+		spans: []span{{at, at, b.Previous, b.Lost > 0, b.sum, b.Final}},
+	})
+}
+
+func (h *history) merge(more *history) {
+	if more.namedAt.compare(h.namedAt) >= 0 {
+		h.node, h.hospital, h.namedAt = more.node, more.hospital, more.namedAt
 	}
-	h.links = append(h.links, link{place{b.Run, b.Number, b.Time}, b.sum, b.Previous, b.Final, b.Lost > 0})
+	h.unscoped = h.unscoped || more.unscoped
+	h.spans = append(h.spans, more.spans...)
+}
+
+func (h *history) sort() {
+	slices.SortFunc(h.spans, func(a, b span) int { return a.first.compare(b.first) })
+}
+
+// joinSpans makes the spans as long as they can be. It fails if two batches have one number.
+func (h *history) joinSpans() bool {
+	h.sort()
+	joined := []span{h.spans[0]}
+	for _, s := range h.spans[1:] {
+		switch before := &joined[len(joined)-1]; {
+		case s.first.compare(before.last) <= 0:
+			return false
+		case s.first.Run == before.last.Run && s.first.Number == before.last.Number+1 && s.previous == before.sum && !s.overflow:
+			before.last, before.sum, before.final = s.last, s.sum, s.final
+		default:
+			joined = append(joined, s)
+		}
+	}
+	h.spans = joined
+	return true
 }
 
 // gaps finds none at the end of the records of a member that is not in the gathering, if it closed them.
@@ -94,41 +127,43 @@ func (h *history) gaps(keptFirst bool) (gaps []gap) {
 	add := func(cause string, from, until uint64) {
 		gaps = append(gaps, gap{cause: cause, from: from, until: until})
 	}
-	slices.SortFunc(h.links, func(a, b link) int { return a.compare(b.place) })
-	last := link{place: h.dropped, final: true} // its hash is not known
+	h.sort()
+	before := span{last: h.dropped, final: true} // its hash is not known
 	if h.dropped != (place{}) {
 		add(dropped, 0, h.dropped.Time)
 	}
-	for _, l := range h.links {
-		if l.compare(h.dropped) <= 0 || l.sum == last.sum {
+	for _, s := range h.spans {
+		if s.last.compare(h.dropped) <= 0 || s.sum == before.sum {
 			continue
 		}
-		joined := l.previous == last.sum || last.place == h.dropped && h.dropped != place{}
+		last, next := before.last, s.first
+		joined := s.previous == before.sum || last == h.dropped && h.dropped != place{}
 		switch {
-		case l.Run == last.Run && l.Number > last.Number+1, l.Run != last.Run && l.Number > 1:
-			add(hole, last.Time, l.Time)
-		case l.Run != last.Run && !last.final && !keptFirst:
-			add(cut, last.Time, l.Time)
-		case !joined && (!keptFirst || l.previous != ledger.Hash{}):
-			add(broken, last.Time, l.Time)
-		case l.overflow && !keptFirst:
-			add(overflow, last.Time, l.Time)
+		case next.compare(h.dropped) <= 0: // the span goes on from the last batch that was dropped
+		case next.Run == last.Run && next.Number > last.Number+1, next.Run != last.Run && next.Number > 1:
+			add(hole, last.Time, next.Time)
+		case next.Run != last.Run && !before.final && !keptFirst:
+			add(cut, last.Time, next.Time)
+		case !joined && (!keptFirst || s.previous != ledger.Hash{}):
+			add(broken, last.Time, next.Time)
+		case s.overflow && !keptFirst:
+			add(overflow, last.Time, next.Time)
 		}
-		last = l
+		before = s
 	}
 	switch {
 	case h.head != nil && h.lacks(*h.head):
-		add(hole, last.Time, 0)
+		add(hole, before.last.Time, 0)
 	case h.head != nil || keptFirst:
 	case h.silent:
-		add(silent, last.Time, 0)
-	case !last.final:
-		add(cut, last.Time, 0)
+		add(silent, before.last.Time, 0)
+	case !before.final:
+		add(cut, before.last.Time, 0)
 	}
 	return gaps
 }
 
 func (h *history) lacks(p place) bool {
-	_, has := slices.BinarySearchFunc(h.links, p, link.compare)
+	has := slices.ContainsFunc(h.spans, func(s span) bool { return s.first.compare(p) <= 0 && p.compare(s.last) <= 0 })
 	return p.Number > 0 && !has && p.compare(h.dropped) != 0
 }

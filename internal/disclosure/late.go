@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"example.com/kestrel/internal/enrol"
@@ -112,16 +113,9 @@ func (s lateSearch) add(l *late, lineage *ledger.Lineage, matches func(*batch, *
 	}
 }
 
-// each passes on the events of each late batch that is not in its node's chain.
-func (s lateSearch) each(histories map[seriesID]*history, found func(*batch, *Event)) {
-	if len(s) == 0 {
-		return
-	}
-	for _, h := range histories {
-		for _, l := range h.links {
-			delete(s, l.sum)
-		}
-	}
+// each passes on the events of each late batch that is not among those of the chains that matched.
+func (s lateSearch) each(matched map[ledger.Hash]bool, found func(*batch, *Event)) {
+	maps.DeleteFunc(s, func(sum ledger.Hash, _ *batch) bool { return matched[sum] })
 	for _, b := range s {
 		for i := range b.Events {
 			found(b, &b.Events[i])

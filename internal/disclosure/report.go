@@ -19,7 +19,7 @@ const (
 // Report says who was given a patient's entries, who has gained the patient, who holds everything, and what is not known.
 func (r *Recorder) Report(ctx context.Context, g *Gathering, p *Patient, req *api.DisclosuresRequest) (*api.DisclosuresResponse, error) {
 	t := tally{lines: map[cursor]*api.Disclosure{}, after: cursor(req.GetAfter()), key: p.Key}
-	histories, whole, err := r.search(ctx, p.matcher(), t.add)
+	histories, whole, err := r.search(ctx, p.Key, p.matcher(), t.add)
 	if err != nil {
 		return nil, err
 	}

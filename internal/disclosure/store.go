@@ -43,6 +43,7 @@ type store struct {
 
 	over     atomic.Bool  // it is beyond its bound
 	outgrown await.Signal // is raised when it is found to be
+	changed  await.Signal // is raised when a digest may be due
 
 	mu        await.Mutex
 	loaded    bool
@@ -63,6 +64,14 @@ type series struct {
 type held map[uint64]ranges.Ranges
 
 func (h held) add(run uint64, numbers ranges.Range) { h[run] = h[run].With(numbers) }
+
+func (h held) clone() held {
+	clone := held{}
+	for run, numbers := range h {
+		clone[run] = slices.Clone(numbers)
+	}
+	return clone
+}
 
 type file struct {
 	name    string
@@ -181,14 +190,18 @@ func (s *store) loadFile(in *series, suffix string, size int) error {
 }
 
 // read returns the sound batches in a part of a file. It needs no lock. A file that has been dropped has none.
-func (s *store) read(name string, from, until int) (batches []*batch, _ error) {
+func (s *store) read(name string, from, until int) ([]*batch, error) {
 	data, err := s.folder.Read(name, 0, from, until-from)
+	return parseBatches(data), disk.UnlessUnreadable(err)
+}
+
+func parseBatches(data []byte) (batches []*batch) {
 	for _, record := range disk.Records(data, salt) {
 		if b := new(batch); ledger.Unmarshal(record.Body, b) == nil {
 			batches = append(batches, b)
 		}
 	}
-	return batches, disk.UnlessUnreadable(err)
+	return batches
 }
 
 func (s *store) seriesOf(id seriesID) *series {

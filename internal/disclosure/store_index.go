@@ -73,7 +73,7 @@ func (s *store) saveIndex() error {
 func (s *store) noteRot(id seriesID, name string) {
 	_ = s.locked(func() error { // or else the next search tries again
 		for _, f := range s.series[id].files {
-			if f.name == name {
+			if f.name == name && !f.rotten {
 				f.rotten = true
 				return s.saveIndex()
 			}

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.com/kestrel/internal/pack"
@@ -16,12 +17,12 @@ import (
 // A countingFS counts the openings of files of batches.
 type countingFS struct {
 	vfs.FS
-	opened int
+	opened atomic.Int64
 }
 
 func (c *countingFS) Open(name string, flags vfs.Flags) (vfs.File, error) {
-	if strings.Contains(name, "-routine-") {
-		c.opened++
+	if strings.Contains(name, "-routine-") && !strings.Contains(name, digestFolder) {
+		c.opened.Add(1)
 	}
 	return c.FS.Open(name, flags)
 }
@@ -41,8 +42,8 @@ func TestAStartReadsFewFilesAndRotInTheRestIsMended(t *testing.T) {
 		after, id := &store{folder: before.folder}, w.node("n6").routine.id
 		after.folder.FS = counted
 		w.must(after.load())
-		if a, b := after.series[id], before.series[id]; counted.opened > maxUnindexed || a.cost != b.cost || !reflect.DeepEqual(a.have, b.have) {
-			t.Errorf("it read %d files of %d, and has %v of %v", counted.opened, len(b.files), a.have, b.have)
+		if a, b := after.series[id], before.series[id]; counted.opened.Load() > maxUnindexed || a.cost != b.cost || !reflect.DeepEqual(a.have, b.have) {
+			t.Errorf("it read %d files of %d, and has %v of %v", counted.opened.Load(), len(b.files), a.have, b.have)
 		}
 
 		name := id.fileName("000000000001")
