@@ -1,14 +1,19 @@
 package state_test
 
 import (
+	"crypto"
 	"testing"
 
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/ledger"
 )
 
-func (c clerk) sealingTo(public byte) ledger.Command {
-	return ledger.SealingTo(ledger.SignArchiveKey(c.ID, ledger.Hash{public}, c.Root))
+func (c clerk) sealingTo(public byte) ledger.Command { return c.sealingBy(c.Root, c.ID, public) }
+
+func (c clerk) sealingBy(root crypto.Signer, log ledger.Hash, public byte) ledger.Command {
+	signed, err := ledger.SignArchiveKey(log, ledger.Hash{public}, root)
+	check(c.t, err)
+	return ledger.SealingTo(signed)
 }
 
 func (c clerk) recordKey(fact state.Fact, id byte, at ledger.Height) error {
@@ -24,10 +29,10 @@ func (c clerk) wantKeys(present byte, count int, due bool) {
 
 func TestSealingTakesTheRootKeyAndTwoHospitals(t *testing.T) {
 	c := newClerk(t, 3, 0)
-	forged := ledger.SignArchiveKey(c.ID, ledger.Hash{1}, c.operatorOf("x").Private)
-	c.wantRefused(c.try(c.Request(c.operatorOf("x"), ledger.SealingTo(forged))), "root key has not signed")
-	foreign := ledger.SignArchiveKey(ledger.Hash{9}, ledger.Hash{1}, c.Root)
-	c.wantRefused(c.try(c.Request(c.operatorOf("x"), ledger.SealingTo(foreign))), "root key has not signed")
+	forged := c.sealingBy(c.operatorOf("x").Private, c.ID, 1)
+	c.wantRefused(c.try(c.Request(c.operatorOf("x"), forged)), "root key has not signed")
+	foreign := c.sealingBy(c.Root, ledger.Hash{9}, 1)
+	c.wantRefused(c.try(c.Request(c.operatorOf("x"), foreign)), "root key has not signed")
 	c.wantRefused(c.try(c.Request(c.operatorOf("x"), ledger.DrawingLogKey(1))), "in the clear")
 
 	c.say(c.operatorOf("x"), c.sealingTo(1))
