@@ -10,8 +10,8 @@ import (
 
 // Operators of two hospitals say which systems may link, and how often. asks.go has how their asks are kept.
 
-// MaxLinkers has room for four systems of every hospital.
-const MaxLinkers = 4 * MaxHospitals
+// MaxLinkers has room for four systems of each of a thousand hospitals.
+const MaxLinkers = 4096
 
 // A Linker is a system that may make links, and may undo any.
 type Linker struct {

@@ -43,7 +43,7 @@ func TestASnapshotIsRebuiltFromItsChunksInAnyOrder(t *testing.T) {
 	}
 
 	addKeys(pageKeys) // a folder also has chunks for the next snapshot
-	s.Sessions.hospitals[0].rows.settleRecent()
+	s.Sessions.hospitals[0].rows.settleRecent(minLevelRows)
 	loose := slices.Concat(want.Chunks, s.Keys.Pages()[3:], s.Sessions.hospitals[0].rows.settled[0].chunks)
 	for seed := range uint64(3) {
 		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(loose), func(i, j int) { loose[i], loose[j] = loose[j], loose[i] })

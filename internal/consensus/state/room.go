@@ -24,8 +24,10 @@ func (r Room) Refusal(hospital string) string {
 		return ""
 	}
 	text := fmt.Sprintf("%d hospitals have written to this log, so it has no room for %s", len(r), hospital)
-	if len(r) < MaxHospitals {
-		text += fmt.Sprintf(": after kestrel upgrade 7 it has room for %d", MaxHospitals)
+	for _, later := range []ledger.Protocol{ledger.Protocol7, ledger.Protocol9} {
+		if most := mostHospitals(later); len(r) < most {
+			return text + fmt.Sprintf(": after kestrel upgrade %d it has room for %d", later, most)
+		}
 	}
 	return text
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAFollowerKnowsAtOnceThatTheLogHasNoRoom(t *testing.T) {
-	for protocol, most := range map[ledger.Protocol]int{first: state.MaxHospitals6, second: state.MaxHospitals} {
+	for protocol, most := range map[ledger.Protocol]int{first: state.MaxHospitals6, second: state.MaxHospitals7} {
 		l := ledgertest.NewAt(protocol, 1, 1, 0)
 		follower := l.State.Clone()
 		for i := range most {
@@ -24,7 +24,7 @@ func TestAFollowerKnowsAtOnceThatTheLogHasNoRoom(t *testing.T) {
 		}
 		room := follower.Room()
 		why := room.Refusal("newcomer")
-		if !strings.HasPrefix(why, fmt.Sprint(most, " hospitals")) || strings.Contains(why, "upgrade") != (protocol == first) || room.Refusal("h0") != "" {
+		if !strings.HasPrefix(why, fmt.Sprint(most, " hospitals")) || !strings.Contains(why, map[ledger.Protocol]string{first: "upgrade 7", second: "upgrade 9"}[protocol]) || room.Refusal("h0") != "" {
 			t.Errorf("at version %d a newcomer is told %q, and the first hospital %q", protocol, why, room.Refusal("h0"))
 		}
 	}

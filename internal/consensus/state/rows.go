@@ -19,7 +19,7 @@ const (
 	maxRecentRows = 8192
 	// minLevelRows is the fewest recent rows that are worth settling.
 	minLevelRows = 512
-	// Each level of settled rows is more than levelRatio times the next, so a hospital has three at most.
+	// Each level of settled rows is more than levelRatio times the next, so a hospital has four at most.
 	levelRatio = 8
 
 	// A settled row is a writer's hash, date and cohort, and then its session, in big-endian order.
@@ -124,7 +124,7 @@ func (t *rows) findSettled(id rowID) (Session, bool) {
 // add adds a row whose ID no recent row has.
 func (t *rows) add(r row) {
 	if len(t.recent) >= maxRecentRows {
-		t.settleRecent()
+		t.settleRecent(minLevelRows)
 	}
 	t.recent = append(t.recent, r)
 	if 2*len(t.recent) > len(t.index) {
@@ -134,9 +134,9 @@ func (t *rows) add(r row) {
 	*t.index.slot(t.recent, r.rowID) = uint16(len(t.recent))
 }
 
-// settleRecent moves the recent rows to the newest level, unless they are few.
-func (t *rows) settleRecent() {
-	if len(t.recent) < minLevelRows {
+// settleRecent moves the recent rows to the newest level, unless they are fewer than least.
+func (t *rows) settleRecent(least int) {
+	if len(t.recent) < least {
 		return
 	}
 	data := t.takeRecent()

@@ -12,8 +12,9 @@ import (
 
 const (
 	// MaxHospitals bounds the hospitals that ever write to one log. Only the root can name one.
-	MaxHospitals = 1024
-	// MaxHospitals6 is that bound at protocol version 6.
+	MaxHospitals = 4096
+	// MaxHospitals7 is that bound at protocol versions 7 and 8, and MaxHospitals6 at version 6.
+	MaxHospitals7 = 1024
 	MaxHospitals6 = 256
 	// MaxSessions bounds one hospital's writers. Past it an eighth of them expire, and none of another hospital's.
 	MaxSessions = 160_000
@@ -25,10 +26,13 @@ const (
 
 	// Each hospital has a turn to settle its recent rows once in settleBlocks, so that idle writers leave them.
 	// Active writers come back at the cost of one search each, which is little beside their entries in so many blocks.
-	settleBlocks = MaxHospitals
+	settleBlocks = 1024
 	// Every checkpoint encodes all hospitals' recent rows, and every copy of the table copies them, while the consensus
 	// loop waits. Beyond maxAllRecentRows, which is three times the peak's writers, a hospital does not wait for its turn.
 	maxAllRecentRows = 4 * maxRecentRows
+	// Many small hospitals could pass that with none having minLevelRows. So from protocol version 9,
+	// while all together have over half as many, a hospital settles in its turn as few as minCrowdedRows.
+	minCrowdedRows = 64
 )
 
 // ErrExpired reports a writer whose session may have been forgotten, so that
@@ -87,11 +91,17 @@ func (s *Sessions) hospital(name string) *hospital {
 }
 
 func (s *Sessions) hasRoomFor(hospital string, protocol ledger.Protocol) bool {
-	most := MaxHospitals
-	if protocol < ledger.Protocol7 {
-		most = MaxHospitals6
+	return len(s.hospitals) < mostHospitals(protocol) || s.hospital(hospital) != nil
+}
+
+func mostHospitals(protocol ledger.Protocol) int {
+	switch {
+	case protocol < ledger.Protocol7:
+		return MaxHospitals6
+	case protocol < ledger.Protocol9:
+		return MaxHospitals7
 	}
-	return len(s.hospitals) < most || s.hospital(hospital) != nil
+	return MaxHospitals
 }
 
 // A spot is where a writer's row is, or would go. It is good until the table next changes.
@@ -204,11 +214,22 @@ func (s *Sessions) put(h *hospital, p *spot, old, session Session) {
 	}
 }
 
-// settleInTurn settles the recent rows of the hospital, if any, whose turn comes at this height.
-func (s *Sessions) settleInTurn(height ledger.Height) {
-	if turn := int(height % settleBlocks); turn < len(s.hospitals) {
-		s.hospitals[turn].rows.settleRecent()
+// settleInTurn settles the recent rows of the hospitals, if any, whose turn comes at this height.
+func (s *Sessions) settleInTurn(height ledger.Height, protocol ledger.Protocol) {
+	for turn := int(height % settleBlocks); turn < len(s.hospitals); turn += settleBlocks {
+		rows, least := &s.hospitals[turn].rows, minLevelRows
+		if protocol >= ledger.Protocol9 && len(rows.recent) >= minCrowdedRows && s.recentRows() > maxAllRecentRows/2 {
+			least = minCrowdedRows
+		}
+		rows.settleRecent(least)
 	}
+}
+
+func (s *Sessions) recentRows() (total int) {
+	for _, h := range s.hospitals {
+		total += len(h.rows.recent)
+	}
+	return total
 }
 
 // settleFullest settles the first hospital of those with the most recent rows, if all together have too many.
@@ -222,7 +243,7 @@ func (s *Sessions) settleFullest() {
 		}
 	}
 	if total > maxAllRecentRows {
-		fullest.settleRecent()
+		fullest.settleRecent(minLevelRows)
 	}
 }
 

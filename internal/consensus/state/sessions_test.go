@@ -257,6 +257,7 @@ func TestTheStateKeepsWithinItsBound(t *testing.T) {
 			mostHeadBytes = max(mostHeadBytes, ledger.Size(table.Sessions))
 		}
 	}
+	mostChunks++                          // a crowded table gives a hospital one more level
 	mostHeadBytes += state.MaxRecentBytes // with one run to a block, few rows were recent
 	// The rest is 37 pages of keys, the links, the index's sums and 100 years of its roots, and what only the root can add to. It has room for 20,000 members
 	// that sign packs, each with the longest names and every run, and for ten million that have retired.
@@ -267,7 +268,7 @@ func TestTheStateKeepsWithinItsBound(t *testing.T) {
 }
 
 func TestOnlySoManyHospitalsCanWrite(t *testing.T) {
-	for protocol, most := range map[ledger.Protocol]int{ledger.FirstProtocol: 256, ledger.Protocol7: 1024} {
+	for protocol, most := range map[ledger.Protocol]int{ledger.FirstProtocol: 256, ledger.Protocol7: 1024, ledger.Protocol8: 1024, ledger.Protocol9: 4096} {
 		table := newTable()
 		table.Membership = table.Membership.BeginningAt(protocol)
 		for i := range most {
@@ -277,6 +278,31 @@ func TestOnlySoManyHospitalsCanWrite(t *testing.T) {
 		h := ledger.PackHeader{Signer: ledger.Enrolment{Hospital: "another", Key: ledger.Key{1}}, Number: 1, Last: table.next.Height}
 		if err := table.CanList(&h, table.next.Height); !errors.Is(err, state.ErrPackExpired) {
 			t.Errorf("one more hospital gets %v", err)
+		}
+	}
+}
+
+// Each hospital has too few writers for a level of its own.
+func TestTheIdleWritersOfManySmallHospitalsLeaveTheHead(t *testing.T) {
+	const writers = 100
+	for protocol, hospitals := range map[ledger.Protocol]int{ledger.Protocol8: 1000, ledger.Protocol9: 1500} {
+		table := newTable()
+		table.Membership = table.Membership.BeginningAt(protocol)
+		for i := range hospitals * writers {
+			table.list(writer(fmt.Sprint(i%hospitals), fmt.Sprint(i)), 1, 1)
+		}
+		for range 1024 {
+			check(t, table.write(writer("0", "0"), 1))
+		}
+		head, settled := ledger.Size(table.Sessions), len(table.Snapshot(0).Chunks) > hospitals/2
+		if t.Logf("version %d: %d bytes", protocol, head); settled != (protocol == ledger.Protocol9) || settled && head > 1500*64*50/2 {
+			t.Errorf("at version %d the head has %d bytes, and that most hospitals have settled rows is %v", protocol, head, settled)
+		}
+		restored := throughSnapshot(t, table.State)
+		for i := 1; i < hospitals*writers; i += 7 {
+			if session, err := restored.Sessions.Lookup(writer(fmt.Sprint(i%hospitals), fmt.Sprint(i))); err != nil || session.Next != 2 {
+				t.Fatalf("writer %d has %v, %v", i, session, err)
+			}
 		}
 	}
 }

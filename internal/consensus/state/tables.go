@@ -34,7 +34,7 @@ func (s *State) Follow(b *Block, after *Tables) error {
 		s.Keys = after.keys
 		s.Index = after.index
 		s.unsettled = nil
-	} else if s.bringsHospital(b) || s.beginsIndex(b) {
+	} else if s.bringsHospital(b) || s.beginsIndex(b) || b.Protocol != s.Membership.Protocol { // Settle goes by the present version
 		s.Settle()
 	}
 	return s.finish(b)
