@@ -7,6 +7,7 @@ import (
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/ranges"
+	"example.com/kestrel/ledger"
 )
 
 // searchArchive visits each batch that keepers have dropped, unless the search has seen it. It reports whether it could read all.
@@ -29,16 +30,16 @@ func (s *searcher) searchArchive(ctx context.Context) (whole bool) {
 			seen.add(id, in.first.Run, ranges.Range{Low: in.first.Number, High: in.last.Number})
 		}
 	}
+	metAll := func() bool { return !slices.ContainsFunc(all, func(in remote) bool { return !seen.covers(&in.old) }) }
 	unread, unstocked := 0, 0
 	for i, from := range foundFirst(all) {
-		if from.Archive == nil || !s.searchStore(ctx, from.Archive, seen) {
+		if from.Archive == nil || !s.searchStore(ctx, from, seen, metAll) {
 			unread++
 		} else if !from.Stocked {
 			unstocked++
 		}
 		later := len(all) - i - 1
-		metAll := !slices.ContainsFunc(all, func(in remote) bool { return !seen.covers(&in.old) })
-		whole = unread+later == 0 || metAll && unread+later+unstocked < min(s.config.Copies(), len(all))
+		whole = unread+later == 0 || metAll() && unread+later+unstocked < min(s.config.Copies(), len(all))
 		if whole {
 			break
 		}
@@ -51,11 +52,42 @@ func (s *searcher) searchArchive(ctx context.Context) (whole bool) {
 	return whole
 }
 
-// searchStore is searchArchive for one store.
-func (s *searcher) searchStore(ctx context.Context, from Archive, seen *catalog) (whole bool) {
+// searchStore is searchArchive for one store. It lists only the objects that are new since the last search,
+// unless it then lacks a batch that this node knows of, or cannot read an object.
+func (s *searcher) searchStore(ctx context.Context, from remote, seen *catalog, metAll func() bool) (whole bool) {
+	before, _ := s.digests.listed.Load(from.Name)
+	known, _ := before.([]archive.Name)
+	for {
+		names, err := listOld(ctx, from.Archive, known)
+		whole = s.searchObjects(ctx, from.Archive, names, seen) && err == nil
+		if err != nil {
+			return false
+		} else if len(known) == 0 || whole && metAll() {
+			s.digests.listed.Store(from.Name, names)
+			return whole
+		}
+		known = nil
+	}
+}
+
+// listOld returns the names of a store's objects of dropped records, given those of an earlier listing. After an error it returns some.
+func listOld(ctx context.Context, from Archive, known []archive.Name) (names []archive.Name, _ error) {
+	var since ledger.Height
+	if len(known) > 0 {
+		since = relistFrom(known[len(known)-1].High)
+	}
+	names = slices.DeleteFunc(slices.Clone(known), func(n archive.Name) bool { return n.High >= since })
+	err := eachListing(ctx, from, archive.OldRecords, since, func(listed []archive.Name) error {
+		names = append(names, listed...)
+		return nil
+	})
+	return names, err
+}
+
+func (s *searcher) searchObjects(ctx context.Context, from Archive, names []archive.Name, seen *catalog) (whole bool) {
 	whole = true
-	wanted := func(n archive.Name) bool { return !s.skipObject(n, seen) }
-	err := s.eachObject(ctx, from, archive.OldRecords, 0, wanted, func(_ archive.Name, batches []hashed, damaged bool) error {
+	names = slices.DeleteFunc(slices.Clone(names), func(n archive.Name) bool { return ctx.Err() != nil || s.skipObject(n, seen) })
+	err := s.readObjects(ctx, from, archive.OldRecords, names, func(_ archive.Name, batches []hashed, damaged bool) error {
 		whole = whole && !damaged
 		for _, b := range batches {
 			if !seen.has(b.batch) {

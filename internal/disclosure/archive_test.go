@@ -25,6 +25,7 @@ type testArchive struct {
 	objects [][][]byte
 	away    error
 	gets    int
+	listed  int // names of dropped records
 
 	leaving, unstocked atomic.Bool
 }
@@ -56,6 +57,9 @@ func (a *testArchive) PutRecords(_ context.Context, kind archive.Kind, batches [
 func (a *testArchive) ListRecords(_ context.Context, kind archive.Kind, after archive.Name, limit int) (names []archive.Name, _ error) {
 	err := a.call(func() {
 		names = slices.DeleteFunc(slices.Clone(a.names[kind]), func(n archive.Name) bool { return n.High < after.High || n.Bytes <= after.Bytes })
+		if kind == archive.OldRecords {
+			a.listed += len(names)
+		}
 	})
 	return names[:min(limit, len(names))], err
 }

@@ -140,6 +140,10 @@ func (c *catalog) since() ledger.Height {
 	for _, second := range c.latest {
 		last = max(last, second)
 	}
+	return relistFrom(last)
+}
+
+func relistFrom(last ledger.Height) ledger.Height {
 	return max(min(last, archive.Second(time.Now())), relistSeconds) - relistSeconds
 }
 
@@ -147,6 +151,13 @@ func (c *catalog) since() ledger.Height {
 func (r *Recorder) eachObject(ctx context.Context, from Archive, kind archive.Kind, since ledger.Height,
 	wanted func(archive.Name) bool, found func(_ archive.Name, _ []hashed, damaged bool) error,
 ) error {
+	return eachListing(ctx, from, kind, since, func(listed []archive.Name) error {
+		return r.readObjects(ctx, from, kind, slices.DeleteFunc(listed, func(n archive.Name) bool { return !wanted(n) }), found)
+	})
+}
+
+// eachListing passes on the names of the objects from a second on, in order, a page at a time.
+func eachListing(ctx context.Context, from Archive, kind archive.Kind, since ledger.Height, page func([]archive.Name) error) error {
 	for after := (archive.Name{Range: disk.Range{High: since}}); ; {
 		listed, err := ask.Within(ctx, callTimeout, func(ctx context.Context) ([]archive.Name, error) {
 			return from.ListRecords(ctx, kind, after, listedAtOnce)
@@ -155,31 +166,36 @@ func (r *Recorder) eachObject(ctx context.Context, from Archive, kind archive.Ki
 			return err
 		}
 		after = listed[len(listed)-1]
-		for names := range slices.Chunk(slices.DeleteFunc(listed, func(n archive.Name) bool { return !wanted(n) }), readAtOnce) {
-			var reads errgroup.Group
-			batches, damaged := make([][]hashed, len(names)), make([]bool, len(names))
-			for i, n := range names {
-				reads.Go(func() (err error) {
-					batches[i], err = r.readObject(ctx, from, kind, n)
-					damaged[i] = archive.Unusable(err)
-					if damaged[i] {
-						return nil
-					}
-					return err
-				})
-			}
-			err := reads.Wait()
-			for i := 0; i < len(names) && err == nil; i++ {
-				err = found(names[i], batches[i], damaged[i])
-			}
-			if err != nil {
-				return err
-			}
-		}
-		if len(listed) < listedAtOnce {
-			return nil
+		if err := page(listed); err != nil || len(listed) < listedAtOnce {
+			return err
 		}
 	}
+}
+
+// readObjects is eachObject for objects whose names are known.
+func (r *Recorder) readObjects(ctx context.Context, from Archive, kind archive.Kind, all []archive.Name, found func(_ archive.Name, _ []hashed, damaged bool) error) error {
+	for names := range slices.Chunk(all, readAtOnce) {
+		var reads errgroup.Group
+		batches, damaged := make([][]hashed, len(names)), make([]bool, len(names))
+		for i, n := range names {
+			reads.Go(func() (err error) {
+				batches[i], err = r.readObject(ctx, from, kind, n)
+				damaged[i] = archive.Unusable(err)
+				if damaged[i] {
+					return nil
+				}
+				return err
+			})
+		}
+		err := reads.Wait()
+		for i := 0; i < len(names) && err == nil; i++ {
+			err = found(names[i], batches[i], damaged[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *Recorder) readObject(ctx context.Context, from Archive, kind archive.Kind, n archive.Name) (sound []hashed, _ error) {

@@ -37,6 +37,7 @@ var digestFolder = filepath.Join(Folder, "digests")
 type digests struct {
 	store    *store
 	known    sync.Map     // of *digest, by name. A nil one has no file
+	listed   sync.Map     // of []archive.Name, by store: its objects of dropped records at the last search
 	bytes    atomic.Int64 // on the disk, roughly
 	writing  await.Mutex
 	searched await.Signal

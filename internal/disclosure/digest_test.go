@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
@@ -222,12 +223,25 @@ func TestASearchFetchesOnlyTheArchivedObjectsThatTellOfThePatient(t *testing.T) 
 		w.want("n1", "n6 ehr dr-a")
 		w.restartKeepers()
 		w.rest()
+		synctest.Wait() // for the round that begins at this moment
 		var objects, gets int
 		a.change(func() { objects, a.gets = len(a.names[archive.OldRecords]), 0 })
 		w.want("n1", "n6 ehr dr-a")
 		if a.change(func() { gets = a.gets }); objects < 10 || gets > 3 { // each keeper may have stored the one file
 			t.Errorf("it fetched %d of %d objects", gets, objects)
 		}
+
+		var listed int
+		synctest.Wait()
+		a.change(func() { a.listed = 0 })
+		w.want("n1", "n6 ehr dr-a")
+		if a.change(func() { listed = a.listed }); listed > objects/2 {
+			t.Errorf("the next search listed %d of %d objects", listed, objects)
+		}
+
+		w.node("n6").Note(lookup("ann", "dr-b"))
+		w.flood()
+		w.want("n1", "n6 ehr dr-a", "n6 ehr dr-b")
 	})
 }
 

@@ -21,6 +21,7 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | Late records of access | version 2 of a batch. See [the records](../bugs/scopes/bug-records-were-dropped-for-room.md) |
 | Countersigned sets of patients | `Membership.SwitchedAt`, and the signed kind 25, which no block holds. See [the design](countersigned-sets.md) |
 | [Feeds](the-pass.md) | `Scopes.ByDaysFrom`, and the day of each period; the signed root, which no block holds; the peer topics 11 and 12 |
+| [More hospitals](more-hospitals.md) | no field: a larger bound, and a rule for settling few rows |
 | The lift | a block of a log below 8 may name 8. See [the floor](the-floor.md) |
 | [Sites](drains.md#sites) | no field: a rule on each member's node info, and one more refusal |
 | Forgetting | the change `Forget`, and two numbers at the end of the state. See [the journal](../bugs/recovery/bug-lost-outline-stops-a-restore.md#going-on-past-the-hole) |

@@ -8,4 +8,4 @@
 
 **The test.** `TestAStartReadsFewFilesAndRotInTheRestIsMended`.
 
-**The cost.** A start does not find rot in an indexed file. A search does, and the next start then mends it. A search still reads every record: `TestKnownBugASearchReadsEveryRecordOfAccess`.
+**The cost.** A start does not find rot in an indexed file. A search does, and the next start then mends it. A search read every record until it had [digests](../../design/digests-of-records.md).
