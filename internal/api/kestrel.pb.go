@@ -1521,7 +1521,9 @@ type PackStreamResponse struct {
 	// If set, why no block will ever list a pack of this hospital.
 	NoRoom string `protobuf:"bytes,14,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
 	// The log has no room for more entries now. Sign none while most acceptors say so.
-	DisksFull     bool `protobuf:"varint,24,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
+	DisksFull bool `protobuf:"varint,24,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
+	// Leave this many milliseconds between small packs, if most acceptors ask for as much. It is at most 250.
+	PackGapMs     uint32 `protobuf:"varint,25,opt,name=pack_gap_ms,json=packGapMs,proto3" json:"pack_gap_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1659,6 +1661,13 @@ func (x *PackStreamResponse) GetDisksFull() bool {
 		return x.DisksFull
 	}
 	return false
+}
+
+func (x *PackStreamResponse) GetPackGapMs() uint32 {
+	if x != nil {
+		return x.PackGapMs
+	}
+	return 0
 }
 
 // Late says that some holders of an offered pack are so far behind the others that it cannot be listed yet.
@@ -7086,7 +7095,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x05probe\x18\x05 \x01(\x04R\x05probe\x12\x18\n" +
 	"\aforward\x18\x06 \x01(\bR\aforward\x12\x16\n" +
 	"\x06except\x18\a \x03(\fR\x06except\x12\x14\n" +
-	"\x05watch\x18\b \x01(\bR\x05watch\"\xba\x03\n" +
+	"\x05watch\x18\b \x01(\bR\x05watch\"\xda\x03\n" +
 	"\x12PackStreamResponse\x12*\n" +
 	"\x06listed\x18\x01 \x03(\v2\x12.kestrel.v1.ListedR\x06listed\x12\x18\n" +
 	"\aexpired\x18\x02 \x03(\x04R\aexpired\x12\x12\n" +
@@ -7104,7 +7113,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\ffailure_code\x18\r \x01(\rR\vfailureCode\x12\x17\n" +
 	"\ano_room\x18\x0e \x01(\tR\x06noRoom\x12\x1d\n" +
 	"\n" +
-	"disks_full\x18\x18 \x01(\bR\tdisksFull\"8\n" +
+	"disks_full\x18\x18 \x01(\bR\tdisksFull\x12\x1e\n" +
+	"\vpack_gap_ms\x18\x19 \x01(\rR\tpackGapMs\"8\n" +
 	"\x04Late\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aholders\x18\x02 \x01(\fR\aholders\"t\n" +

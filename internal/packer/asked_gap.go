@@ -1,0 +1,37 @@
+package packer
+
+import (
+	"slices"
+	"time"
+)
+
+// askedGap returns the longest time between small packs that most acceptors ask for.
+// A silent one counts as asking for none, so no minority can make it longer than an honest acceptor asks.
+func (m *Packer) askedGap() time.Duration {
+	gaps := make([]time.Duration, 0, 16)
+	for _, a := range m.acceptors {
+		switch s := a.session; {
+		case s == nil:
+			gaps = append(gaps, 0)
+		case !s.unseated:
+			gaps = append(gaps, s.packGap)
+		}
+	}
+	if len(gaps) == 0 {
+		return 0
+	}
+	slices.Sort(gaps)
+	return gaps[(len(gaps)-1)/2]
+}
+
+// packAt returns the earliest time for the next pack. A pack of enoughBytes waits only after expiries.
+func (m *Packer) packAt() (at time.Time) {
+	small := m.unpackedBytes < enoughBytes
+	if small && len(m.flights) > 0 || m.expiries > 1 {
+		at = m.nextPack
+	}
+	if small && m.nextAsked.After(at) {
+		at = m.nextAsked
+	}
+	return at
+}
