@@ -48,15 +48,16 @@ const (
 
 // A node is a member at one address.
 type node struct {
-	info      ledger.NodeInfo // verified; zero if only the address is known
-	address   string
-	order     uint64                     // breaks ties, differently in each client, to spread the load
-	link      func() link                // for all but appends, which must not queue behind reads
-	view      atomic.Pointer[api.Member] // what the client believes of it, or nil
-	heard     atomic.Bool                // it has answered for itself, and has not failed to since
-	member    atomic.Bool                // a charter or other nodes show that it is one (word.go)
-	disowned  atomic.Bool                // it is not shown to be one, and an acceptor has said that it is none
-	overtaken atomic.Bool                // a node that was asked later answered first, and it has not answered since
+	info        ledger.NodeInfo // verified; zero if only the address is known
+	address     string
+	order       uint64                     // breaks ties, differently in each client, to spread the load
+	link        func() link                // for all but appends, which must not queue behind reads
+	view        atomic.Pointer[api.Member] // what the client believes of it, or nil
+	heard       atomic.Bool                // it has answered for itself, and has not failed to since
+	member      atomic.Bool                // a charter or other nodes show that it is one (word.go)
+	disowned    atomic.Bool                // it is not shown to be one, and an acceptor has said that it is none
+	overtaken   atomic.Bool                // a node that was asked later answered first, and it has not answered since
+	witnessless atomic.Bool                // its last page of a lookup came without the second hospital's positions
 
 	endorsedAt   *atomic.Pointer[time.Time] // when others last said that it is a member (endorsed.go); shared by all its addresses
 	unendorsable atomic.Bool                // it is the only acceptor
@@ -138,6 +139,7 @@ func (d *directory) all() []*node {
 
 func released(m *api.Member) bool { return m.GetStanding() == api.Standing_STANDING_RELEASED }
 func hasRole(m *api.Member) bool  { return m.GetAcceptor() || m.GetMatchmaker() }
+func drained(m *api.Member) bool  { return m.GetDrainedUntilMs() > 0 }
 func relayed(m *api.Member) bool  { return m.GetReplica() || m.GetGatewayOnly() }
 
 func (d *directory) rank(n *node) rank {
@@ -145,7 +147,7 @@ func (d *directory) rank(n *node) rank {
 	switch own := m.GetHospital() == d.client.credentials.Hospital; {
 	case m == nil || released(m) || m.GetBarred() || n.disowned.Load():
 		return rankStray
-	case m.GetStanding() != api.Standing_STANDING_SERVING:
+	case m.GetStanding() != api.Standing_STANDING_SERVING, drained(m):
 		return rankLeaving
 	case own && (m.GetVoting() || relayed(m) && n.heard.Load()):
 		return rankOwn

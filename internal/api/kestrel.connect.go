@@ -58,6 +58,10 @@ const (
 	LogLookupProcedure = "/kestrel.v1.Log/Lookup"
 	// LogEntriesProcedure is the fully-qualified name of the Log's Entries RPC.
 	LogEntriesProcedure = "/kestrel.v1.Log/Entries"
+	// LogFeedProcedure is the fully-qualified name of the Log's Feed RPC.
+	LogFeedProcedure = "/kestrel.v1.Log/Feed"
+	// LogCompareFeedsProcedure is the fully-qualified name of the Log's CompareFeeds RPC.
+	LogCompareFeedsProcedure = "/kestrel.v1.Log/CompareFeeds"
 	// LogCopyIndexProcedure is the fully-qualified name of the Log's CopyIndex RPC.
 	LogCopyIndexProcedure = "/kestrel.v1.Log/CopyIndex"
 	// LogCopyChartsProcedure is the fully-qualified name of the Log's CopyCharts RPC.
@@ -84,6 +88,8 @@ const (
 	LogStatusProcedure = "/kestrel.v1.Log/Status"
 	// AdminSubmitProcedure is the fully-qualified name of the Admin's Submit RPC.
 	AdminSubmitProcedure = "/kestrel.v1.Admin/Submit"
+	// AdminSubmitOwnDrainProcedure is the fully-qualified name of the Admin's SubmitOwnDrain RPC.
+	AdminSubmitOwnDrainProcedure = "/kestrel.v1.Admin/SubmitOwnDrain"
 	// AdminVouchProcedure is the fully-qualified name of the Admin's Vouch RPC.
 	AdminVouchProcedure = "/kestrel.v1.Admin/Vouch"
 	// AdminShutOutProcedure is the fully-qualified name of the Admin's ShutOut RPC.
@@ -129,6 +135,11 @@ type LogClient interface {
 	// Entries returns entries with their paths, to a caller that has their blocks' outlines. It waits for blocks that
 	// this node is yet to get. It fails if a scoped caller asks for one that its hospital is not owed. A node.
 	Entries(context.Context, *EntriesRequest) (*ProvedEntries, error)
+	// Feed streams every header, and the entries that the caller's hospital is owed, up to each witnessed root.
+	// Whenever there has been no other for 150 ms, an empty response comes. A scoped node.
+	Feed(context.Context, *FeedRequest) (*connect.ServerStreamForClient[FeedResponse], error)
+	// CompareFeeds returns what this node has worked out for a block whose root the caller has taken from another. A scoped node.
+	CompareFeeds(context.Context, *CompareFeedsRequest) (*CompareFeedsResponse, error)
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
 	// cover the position before `until`. A node of the same hospital.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
@@ -227,6 +238,18 @@ func NewLogClient(httpClient connect.HTTPClient, baseURL string, opts ...connect
 			connect.WithSchema(logMethods.ByName("Entries")),
 			connect.WithClientOptions(opts...),
 		),
+		feed: connect.NewClient[FeedRequest, FeedResponse](
+			httpClient,
+			baseURL+LogFeedProcedure,
+			connect.WithSchema(logMethods.ByName("Feed")),
+			connect.WithClientOptions(opts...),
+		),
+		compareFeeds: connect.NewClient[CompareFeedsRequest, CompareFeedsResponse](
+			httpClient,
+			baseURL+LogCompareFeedsProcedure,
+			connect.WithSchema(logMethods.ByName("CompareFeeds")),
+			connect.WithClientOptions(opts...),
+		),
 		copyIndex: connect.NewClient[CopyIndexRequest, CopyIndexResponse](
 			httpClient,
 			baseURL+LogCopyIndexProcedure,
@@ -313,6 +336,8 @@ type logClient struct {
 	readPage     *connect.Client[ReadRequest, ReadResponse]
 	lookup       *connect.Client[LookupRequest, LookupResponse]
 	entries      *connect.Client[EntriesRequest, ProvedEntries]
+	feed         *connect.Client[FeedRequest, FeedResponse]
+	compareFeeds *connect.Client[CompareFeedsRequest, CompareFeedsResponse]
 	copyIndex    *connect.Client[CopyIndexRequest, CopyIndexResponse]
 	copyCharts   *connect.Client[CopyChartsRequest, CopyChartsResponse]
 	indexBucket  *connect.Client[IndexBucketRequest, IndexBucketResponse]
@@ -394,6 +419,20 @@ func (c *logClient) Lookup(ctx context.Context, req *LookupRequest) (*LookupResp
 // Entries calls kestrel.v1.Log.Entries.
 func (c *logClient) Entries(ctx context.Context, req *EntriesRequest) (*ProvedEntries, error) {
 	response, err := c.entries.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Feed calls kestrel.v1.Log.Feed.
+func (c *logClient) Feed(ctx context.Context, req *FeedRequest) (*connect.ServerStreamForClient[FeedResponse], error) {
+	return c.feed.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// CompareFeeds calls kestrel.v1.Log.CompareFeeds.
+func (c *logClient) CompareFeeds(ctx context.Context, req *CompareFeedsRequest) (*CompareFeedsResponse, error) {
+	response, err := c.compareFeeds.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -539,6 +578,11 @@ type LogHandler interface {
 	// Entries returns entries with their paths, to a caller that has their blocks' outlines. It waits for blocks that
 	// this node is yet to get. It fails if a scoped caller asks for one that its hospital is not owed. A node.
 	Entries(context.Context, *EntriesRequest) (*ProvedEntries, error)
+	// Feed streams every header, and the entries that the caller's hospital is owed, up to each witnessed root.
+	// Whenever there has been no other for 150 ms, an empty response comes. A scoped node.
+	Feed(context.Context, *FeedRequest, *connect.ServerStream[FeedResponse]) error
+	// CompareFeeds returns what this node has worked out for a block whose root the caller has taken from another. A scoped node.
+	CompareFeeds(context.Context, *CompareFeedsRequest) (*CompareFeedsResponse, error)
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
 	// cover the position before `until`. A node of the same hospital.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
@@ -633,6 +677,18 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 		connect.WithSchema(logMethods.ByName("Entries")),
 		connect.WithHandlerOptions(opts...),
 	)
+	logFeedHandler := connect.NewServerStreamHandlerSimple(
+		LogFeedProcedure,
+		svc.Feed,
+		connect.WithSchema(logMethods.ByName("Feed")),
+		connect.WithHandlerOptions(opts...),
+	)
+	logCompareFeedsHandler := connect.NewUnaryHandlerSimple(
+		LogCompareFeedsProcedure,
+		svc.CompareFeeds,
+		connect.WithSchema(logMethods.ByName("CompareFeeds")),
+		connect.WithHandlerOptions(opts...),
+	)
 	logCopyIndexHandler := connect.NewUnaryHandlerSimple(
 		LogCopyIndexProcedure,
 		svc.CopyIndex,
@@ -725,6 +781,10 @@ func NewLogHandler(svc LogHandler, opts ...connect.HandlerOption) (string, http.
 			logLookupHandler.ServeHTTP(w, r)
 		case LogEntriesProcedure:
 			logEntriesHandler.ServeHTTP(w, r)
+		case LogFeedProcedure:
+			logFeedHandler.ServeHTTP(w, r)
+		case LogCompareFeedsProcedure:
+			logCompareFeedsHandler.ServeHTTP(w, r)
 		case LogCopyIndexProcedure:
 			logCopyIndexHandler.ServeHTTP(w, r)
 		case LogCopyChartsProcedure:
@@ -794,6 +854,14 @@ func (UnimplementedLogHandler) Entries(context.Context, *EntriesRequest) (*Prove
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Entries is not implemented"))
 }
 
+func (UnimplementedLogHandler) Feed(context.Context, *FeedRequest, *connect.ServerStream[FeedResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.Feed is not implemented"))
+}
+
+func (UnimplementedLogHandler) CompareFeeds(context.Context, *CompareFeedsRequest) (*CompareFeedsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.CompareFeeds is not implemented"))
+}
+
 func (UnimplementedLogHandler) CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Log.CopyIndex is not implemented"))
 }
@@ -850,6 +918,8 @@ type AdminClient interface {
 	// same request to every acceptor: they then see to it that the leader acts on it, and
 	// no one node's answer need be believed. The change goes on if the stream breaks.
 	Submit(context.Context, *SubmitRequest) (*connect.ServerStreamForClient[SubmitResponse], error)
+	// Submit, for a node that has signed its own drain or undrain. It needs a node's certificate.
+	SubmitOwnDrain(context.Context, *SubmitRequest) (*connect.ServerStreamForClient[SubmitResponse], error)
 	// Vouch hands an operator's vouch for a disk to this node, which should be
 	// the candidate that Status names. It fails if the node has no use for it.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
@@ -878,6 +948,12 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			httpClient,
 			baseURL+AdminSubmitProcedure,
 			connect.WithSchema(adminMethods.ByName("Submit")),
+			connect.WithClientOptions(opts...),
+		),
+		submitOwnDrain: connect.NewClient[SubmitRequest, SubmitResponse](
+			httpClient,
+			baseURL+AdminSubmitOwnDrainProcedure,
+			connect.WithSchema(adminMethods.ByName("SubmitOwnDrain")),
 			connect.WithClientOptions(opts...),
 		),
 		vouch: connect.NewClient[VouchRequest, VouchResponse](
@@ -909,16 +985,22 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 
 // adminClient implements AdminClient.
 type adminClient struct {
-	submit  *connect.Client[SubmitRequest, SubmitResponse]
-	vouch   *connect.Client[VouchRequest, VouchResponse]
-	shutOut *connect.Client[ShutOutRequest, ShutOutResponse]
-	actions *connect.Client[ActionsRequest, ActionsResponse]
-	linkers *connect.Client[LinkersRequest, LinkersResponse]
+	submit         *connect.Client[SubmitRequest, SubmitResponse]
+	submitOwnDrain *connect.Client[SubmitRequest, SubmitResponse]
+	vouch          *connect.Client[VouchRequest, VouchResponse]
+	shutOut        *connect.Client[ShutOutRequest, ShutOutResponse]
+	actions        *connect.Client[ActionsRequest, ActionsResponse]
+	linkers        *connect.Client[LinkersRequest, LinkersResponse]
 }
 
 // Submit calls kestrel.v1.Admin.Submit.
 func (c *adminClient) Submit(ctx context.Context, req *SubmitRequest) (*connect.ServerStreamForClient[SubmitResponse], error) {
 	return c.submit.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// SubmitOwnDrain calls kestrel.v1.Admin.SubmitOwnDrain.
+func (c *adminClient) SubmitOwnDrain(ctx context.Context, req *SubmitRequest) (*connect.ServerStreamForClient[SubmitResponse], error) {
+	return c.submitOwnDrain.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // Vouch calls kestrel.v1.Admin.Vouch.
@@ -965,6 +1047,8 @@ type AdminHandler interface {
 	// same request to every acceptor: they then see to it that the leader acts on it, and
 	// no one node's answer need be believed. The change goes on if the stream breaks.
 	Submit(context.Context, *SubmitRequest, *connect.ServerStream[SubmitResponse]) error
+	// Submit, for a node that has signed its own drain or undrain. It needs a node's certificate.
+	SubmitOwnDrain(context.Context, *SubmitRequest, *connect.ServerStream[SubmitResponse]) error
 	// Vouch hands an operator's vouch for a disk to this node, which should be
 	// the candidate that Status names. It fails if the node has no use for it.
 	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
@@ -989,6 +1073,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		AdminSubmitProcedure,
 		svc.Submit,
 		connect.WithSchema(adminMethods.ByName("Submit")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminSubmitOwnDrainHandler := connect.NewServerStreamHandlerSimple(
+		AdminSubmitOwnDrainProcedure,
+		svc.SubmitOwnDrain,
+		connect.WithSchema(adminMethods.ByName("SubmitOwnDrain")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminVouchHandler := connect.NewUnaryHandlerSimple(
@@ -1019,6 +1109,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		switch r.URL.Path {
 		case AdminSubmitProcedure:
 			adminSubmitHandler.ServeHTTP(w, r)
+		case AdminSubmitOwnDrainProcedure:
+			adminSubmitOwnDrainHandler.ServeHTTP(w, r)
 		case AdminVouchProcedure:
 			adminVouchHandler.ServeHTTP(w, r)
 		case AdminShutOutProcedure:
@@ -1038,6 +1130,10 @@ type UnimplementedAdminHandler struct{}
 
 func (UnimplementedAdminHandler) Submit(context.Context, *SubmitRequest, *connect.ServerStream[SubmitResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.Submit is not implemented"))
+}
+
+func (UnimplementedAdminHandler) SubmitOwnDrain(context.Context, *SubmitRequest, *connect.ServerStream[SubmitResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.SubmitOwnDrain is not implemented"))
 }
 
 func (UnimplementedAdminHandler) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {

@@ -48,7 +48,11 @@ func assemble(config *Config) *server {
 	heads := &headServer{host: host, activity: activity, quotas: quotas, commits: commits, freshness: freshness, addAnchor: config.AddAnchor}
 	reads := &readServer{host: host, activity: activity, quotas: quotas, commits: commits, pacer: pacer, freshness: freshness}
 	lookups := &lookupServer{host: host, quotas: quotas, pacer: pacer, freshness: freshness, reads: reads}
-	statuses := &statusServer{host: host, activity: activity, freshness: freshness, archive: config.Archive, unanswered: config.Unanswered, volume: config.Volume}
+	lookups.outside.gainsPerHour = config.GainsPerHour
+	statuses := &statusServer{
+		host: host, activity: activity, freshness: freshness, archive: config.Archive, unanswered: config.Unanswered,
+		caughtUp: config.CaughtUp, volume: config.Volume,
+	}
 	statuses.endorsements = &endorsementFetcher{host: host, last: new(endorsed)}
 	appends := &appendServer{host: host, activity: activity, quotas: quotas, commits: commits, rights: rights, freshness: freshness}
 	appends.packer = appends.newPacker(config)
@@ -62,7 +66,8 @@ func assemble(config *Config) *server {
 		rights: rights, records: config.Disclosures, searches: make(chan struct{}, 1),
 	}
 	forwarder := forwarder{
-		host: host, activity: activity, quotas: quotas, commits: commits, pacer: pacer, freshness: freshness,
+		stored: &lightReader{host: host, quotas: quotas, freshness: freshness},
+		host:   host, activity: activity, quotas: quotas, commits: commits, pacer: pacer, freshness: freshness,
 		heads: heads, reads: reads, lookups: lookups, statuses: statuses, appendHandler: appends, admin: admin,
 	}
 

@@ -28,5 +28,5 @@ The archive's listing is kept between searches, and is made afresh if the search
 - A member that is silent still holds a search for 4 s, and the first search after a start lists the whole archive.
 - A search no longer meets rot in the files that it skips. Its answer is right all the same. It sets off a slow reading of every file, at most once a day, which finds the rot.
 
-**Followers record as much as before.** A steady one signs one batch a minute. Two thirds or so of that is the enrolment, hashes and signature, which only a new format would save.
+**Followers record as much as before.** A steady one signs one batch a minute. By the format, most of that is the enrolment, hashes and signature, which only a new format would save.
 A longer wait would save the same, but a node that loses its disk would then lose more of its records.

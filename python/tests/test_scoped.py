@@ -17,8 +17,10 @@ from .cluster import HANG_SECONDS, Cluster, needs_cluster, wait_until
 
 @needs_cluster
 class ScopedTest(unittest.TestCase):
+    flags: tuple[str, ...] = ()
+
     def setUp(self) -> None:
-        self.cluster = Cluster(self.addCleanup, "--scoped", "1", "--spares", "0")
+        self.cluster = Cluster(self.addCleanup, "--scoped", "1", "--spares", "0", *self.flags)
         self.scoped = json.loads(self.cluster.dev("status", "--json"))["scoped"][0]
         self.client = self.enterContext(kestrel.Client(self.scoped["profile"]))
         own = self.client.writer(timeout=HANG_SECONDS)
@@ -124,6 +126,17 @@ class ScopedTest(unittest.TestCase):
         self.assert_reads()
         for liar in ("n1", "n2", "n3"):
             self.assert_cannot_hide(liar)
+
+
+@needs_cluster
+class LightTest(unittest.TestCase):
+    def test_it_follows_looks_up_and_consumes_at_a_light_node(self) -> None:
+        story = ScopedTest()
+        story.flags = ("--light", "--acceptors", "3")
+        self.addCleanup(story.doCleanups)
+        story.setUp()
+        story.assert_reads()
+        story.assert_consumes()
 
 
 @needs_cluster
