@@ -8,11 +8,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/feed"
 	"example.com/kestrel/internal/lab/slowtest"
+	"example.com/kestrel/internal/setup"
+	"example.com/kestrel/internal/tools/bench"
 	"example.com/kestrel/internal/tools/scratch"
 )
 
@@ -43,6 +46,50 @@ func (s *story) wantRoots(names ...string) {
 	}
 }
 
+// wakeFeeds restarts a node as one that a light node has asked before.
+func (s *story) wakeFeeds(name string) {
+	s.kill(name)
+	folder := filepath.Join(s.dataDir(name), feed.Folder)
+	s.must(os.MkdirAll(folder, 0o700))
+	s.must(os.WriteFile(filepath.Join(folder, "awake"), nil, 0o600))
+	s.start(name)
+}
+
+func TestTheFeedsRootsGoOnThroughADiscardAndARestore(t *testing.T) {
+	slowtest.Mark(t)
+	s := beginWith(t, dev.Options{Acceptors: 3, Retain: 4 << 20}, 1000)
+	all := []string{"n1", "n2", "n3"}
+	s.wakeFeeds("n3")
+	s.wantRoots(all...)
+	reader := s.dial(client.Options{})
+	s.await(func() error {
+		for _, err := range reader.Read(s.ctx, client.Query{}) {
+			if errors.As(err, new(*client.GoneError)) {
+				return nil
+			}
+			break
+		}
+		return errors.New("the first entry has yet to be discarded")
+	})
+	s.erase("n2")
+	s.start("n2")
+	s.wantRoots(all...)
+	s.wantHealthy()
+
+	s.must(s.cluster.Down())
+	_, err := s.cluster.Restore(s.ctx, setup.Restoration{GiveUp: time.Minute, GiveUpPending: true})
+	s.must(err)
+	if _, err := os.Stat(filepath.Join(s.dataDir("n1"), feed.Folder, "epoch-0")); err != nil {
+		t.Errorf("the lists are left behind: %v", err)
+	}
+	s.load.Stop()
+	s.start(all...)
+	s.load, err = s.cluster.Load(s.ctx, bench.Defaults())
+	s.must(err)
+	s.wantRoots(all...)
+	s.load.Stop()
+}
+
 func TestTheFeedsRootsGoOnThroughReplacementsAndAGeneralRestart(t *testing.T) {
 	slowtest.Mark(t)
 	s := beginWith(t, dev.Options{Acceptors: 3, Spares: 2, Replicas: 1}, 100)
@@ -50,11 +97,7 @@ func TestTheFeedsRootsGoOnThroughReplacementsAndAGeneralRestart(t *testing.T) {
 	if m, err := s.metricsOf(replica); err != nil || m["kestrel_feed_awake"] != 0 {
 		t.Fatalf("the feeds run though nobody has asked (%v)", err)
 	}
-	s.kill(replica) // it starts as a node that a light node has asked before
-	folder := filepath.Join(s.dataDir(replica), feed.Folder)
-	s.must(os.MkdirAll(folder, 0o700))
-	s.must(os.WriteFile(filepath.Join(folder, "awake"), nil, 0o600))
-	s.start(replica)
+	s.wakeFeeds(replica)
 	s.wantRoots("n1", "n2", "n3", replica)
 
 	// A file in the place of its folder keeps each newcomer from making a table.
