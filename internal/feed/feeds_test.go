@@ -46,7 +46,7 @@ func (n *node) awaitProblem(words string) {
 func (w *world) awaitHealth() {
 	w.Helper()
 	w.await("no node has a problem", func() bool {
-		return !slices.ContainsFunc(w.serving(), func(n *node) bool { return len(n.feeds().Status().Problems) > 0 })
+		return !slices.ContainsFunc(w.serving(), func(n *node) bool { return len(n.feeds().Status().Problems) > 0 || n.feeds().Status().Ailing })
 	})
 }
 
@@ -87,6 +87,9 @@ func TestTheStatusSaysWhileTooFewCanSign(t *testing.T) {
 		w.nodes[2].awaitProblem("hears 1 of the 2 signers") // though the log is idle
 		b := w.write("south", "ann")
 		w.replica().awaitProblem("hears 1 of the 2 signers")
+		if !w.nodes[2].feeds().Status().Ailing {
+			t.Error("a leader would call the cluster healthy")
+		}
 		if newest, _ := w.replica().feeds().Newest(); newest.Root.Height >= b.Height {
 			t.Error("an acceptor and a replica have witnessed a root")
 		}
@@ -159,6 +162,7 @@ func TestANodeWithAFalseTableIsOutvotedAndCopiesTheTrueOne(t *testing.T) {
 				t.Errorf("a node is named: %s", problem)
 			}
 		}
+		w.await("a leader would call the cluster unhealthy", func() bool { return w.nodes[1].feeds().Status().Ailing })
 		hidden.Store(false)
 		w.wantAllFeeds(0)
 		damaged.wantTable()

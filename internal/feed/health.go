@@ -29,6 +29,7 @@ type Status struct {
 	Rows        int64  // in memory
 	Spilled     int    // hospitals that are beyond their share of rows
 	ListBytes   int64  // on the disk
+	Ailing      bool   // too few nodes sign, no new root is witnessed, or roots differ
 	Problems    []string
 }
 
@@ -108,6 +109,7 @@ func (h *health) check() {
 	if now.Awake && h.unsaved != nil {
 		say("it cannot save the feeds' lists: %v", h.unsaved)
 	}
+	now.Ailing = max(h.tooFew, h.stalled) >= patientChecks || now.Awake && time.Since(differedAt) < differFor
 	h.status = now
 }
 
@@ -125,6 +127,9 @@ func (f *Feeds) Status() Status {
 	f.health.mu.Unlock()
 	if status.Awake {
 		status.ListBytes, _ = f.shelf.use()
+	}
+	if newest, _ := f.witness.newestTick(); newest != nil {
+		status.Witnessed = newest.Root.Height
 	}
 	if table != nil {
 		status.Ready, status.Rows, status.Spilled = true, table.total.Load(), table.spilled()

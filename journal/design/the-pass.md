@@ -51,8 +51,9 @@ The times are the clock's, so they include waits for a core. They leave out read
 With a thousand hospitals the pass costs about the same for 10 million patients as for 50, so the excess goes with the hospitals in a block, and not with the table.
 Loading each key's second cache line early gained nothing: 0.062 and 0.071 cores, against 0.067 and 0.072. A start also reads up to a day of visits, which was not measured.
 
-## What the seeded test found
+## What the tests found
 
+- A node's own problems are listed in the status, but leave it healthy. That showed only when the rule on releases was taken out to try its test. The leader now gives its verdict on the feeds too.
 - An epoch that was over was one record, so a restore into it lost all its lists. With the outlines discarded, no node could make them again. Lists are now cut at the base.
 - A node that had lost its files began afresh before it had heard a signer, above a discard, and was taken for a damaged one. It now listens for two seconds first.
 

@@ -55,6 +55,22 @@ func (s *story) wakeFeeds(name string) {
 	s.start(name)
 }
 
+func TestTheClusterIsNotHealthyWhileTooFewSignTheFeedsAndAppendsGoOn(t *testing.T) {
+	slowtest.Mark(t)
+	s := beginWith(t, dev.Options{Acceptors: 3}, 20)
+	blockers := []string{filepath.Join(s.dataDir("n2"), feed.Folder), filepath.Join(s.dataDir("n3"), feed.Folder)}
+	s.must(errors.Join(os.WriteFile(blockers[0], nil, 0o600), os.WriteFile(blockers[1], nil, 0o600)))
+	s.wakeFeeds("n1")
+	s.awaitStatus(func(status *client.Status) bool {
+		return !status.Healthy && slices.Contains(status.Problems, "the feeds need attention")
+	})
+	s.wantAppends()
+	s.must(os.Remove(blockers[0]))
+	s.wantRoots("n1", "n2")
+	s.wantHealthy()
+	s.end("")
+}
+
 func TestTheFeedsRootsGoOnThroughADiscardAndARestore(t *testing.T) {
 	slowtest.Mark(t)
 	s := beginWith(t, dev.Options{Acceptors: 3, Retain: 4 << 20}, 1000)
