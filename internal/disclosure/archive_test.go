@@ -24,6 +24,8 @@ type testArchive struct {
 	names   map[archive.Kind][]archive.Name
 	objects [][][]byte
 	away    error
+	gets    int
+	listed  int // names of dropped records
 
 	leaving, unstocked atomic.Bool
 }
@@ -55,12 +57,15 @@ func (a *testArchive) PutRecords(_ context.Context, kind archive.Kind, batches [
 func (a *testArchive) ListRecords(_ context.Context, kind archive.Kind, after archive.Name, limit int) (names []archive.Name, _ error) {
 	err := a.call(func() {
 		names = slices.DeleteFunc(slices.Clone(a.names[kind]), func(n archive.Name) bool { return n.High < after.High || n.Bytes <= after.Bytes })
+		if kind == archive.OldRecords {
+			a.listed += len(names)
+		}
 	})
 	return names[:min(limit, len(names))], err
 }
 
 func (a *testArchive) GetRecords(_ context.Context, _ archive.Kind, n archive.Name) (batches [][]byte, _ error) {
-	err := a.call(func() { batches = a.objects[n.Bytes-1] })
+	err := a.call(func() { batches, a.gets = a.objects[n.Bytes-1], a.gets+1 })
 	return batches, err
 }
 
