@@ -24,7 +24,7 @@ And once [digests were no longer copied](index-roots.md), a new node's HL7 bridg
 ## The rest of a lookup
 
 - **The second hospital gives only positions**, and is asked at the same time. With the charts alone it still read the archive for every entry.
-  Positions have no proof, so if they differ from the first node's entries the client asks for entries, as before. They are not signed: the client has them from that node over its own connection.
+  Positions have no proof, so if they differ from the first node's entries the client asks for entries, as before. They [have since been signed](lookups-at-the-peak.md#signed-positions).
 - **A node says "working"** with HTTP's interim status 102, so the call stays unary and older callers see nothing. It says so only while some read of the archive has lately ended, so a node whose store hangs is silent, and is passed over.
 - **A node says "busy"** once its line for the archive is a second long. Lookups that need no archive never enter that line.
 - **A reader remembers the names of sound segments**, and runs 32 searches for small objects at once, where it ran four.
@@ -76,7 +76,6 @@ A file of its own for the coverage was not built: a cut and its new tip must be 
 
 - Beyond the index's retention, finding positions still reads the stores, at both nodes: two ranged reads for each stretch with a visit.
 - A stranger's archived entry takes three requests, and a listing if the reader has not met its segment since it started. One ranged read needs a stored table of each block's object and offset.
-- A client still connects to the second hospital itself. For its own node to fetch the positions, they must be signed.
 - Entries that were archived before a node began its charts stay there, unless it serves an HL7 bridge.
 - That a copy leaves nothing out is the other node's word. An entry that it hides is read from the log.
 - Headers cost 2 GB a day at 100 blocks a second, however few entries the hospital has.
