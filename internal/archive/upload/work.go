@@ -59,7 +59,7 @@ func (u *Uploader) assign(ctx context.Context, from ledger.Height, covered disk.
 	slices.SortFunc(claims, func(a, b *claim) int { return a.seenAt.Compare(b.seenAt) })
 
 	for _, p := range u.cut.segments {
-		p.upload.follow(u.archivers, func() []ledger.Key { return u.archivers.Order(p.number) }, now)
+		p.upload.follow(u.archivers, func() []ledger.Key { return u.archivers.ForSegment(p.earlier).Order(p.number) }, now)
 		if !p.closed {
 			p.upload.give(0, now) // its first turn is yet to begin
 			continue
@@ -70,7 +70,8 @@ func (u *Uploader) assign(ctx context.Context, from ledger.Height, covered disk.
 	}
 	for _, c := range claims {
 		c.check.follow(u.archivers, func() []ledger.Key {
-			return u.archivers.Checkers(u.cut.at(c.Attestation.Tip.Height).number, c.heights(), c.signers()...)
+			p := u.cut.at(c.Attestation.Tip.Height)
+			return u.archivers.ForSegment(p.earlier).Checkers(p.number, c.heights(), c.signers()...)
 		}, now)
 		if !c.check.done && !c.pairedAt.IsZero() {
 			u.finish(&c.check, c.Signatures[len(c.Signatures)-1].By, c.pairedAt)
@@ -127,23 +128,23 @@ func (p *segment) reject(next int, now time.Time) {
 	p.upload.give(next, now)
 }
 
-// neighbours returns one duty of each segment after the one with a height. For the last segment it returns those before, the nearest first.
-func (u *Uploader) neighbours(height ledger.Height, of func(*segment) *duty) []*duty {
-	var earlier, later []*duty
-	for _, p := range u.cut.segments {
-		switch d := of(p); {
-		case d == nil:
-		case p.Low > height:
-			later = append(later, d)
-		case p.High < height:
-			earlier = append(earlier, d)
+// neighbours returns one duty of each of the nearest segments after the one with a height. For the last segment it returns those before, the nearest first.
+// Each tick asks this of every duty that is late, so it must not grow with the backlog.
+func (u *Uploader) neighbours(height ledger.Height, of func(*segment) *duty) (duties []*duty) {
+	segments := u.cut.segments
+	collect := func(from, step int) {
+		for i := from; 0 <= i && i < len(segments) && len(duties) < maxNeighbours; i += step {
+			if d := of(segments[i]); d != nil && !segments[i].Has(height) {
+				duties = append(duties, d)
+			}
 		}
 	}
-	if len(later) > 0 {
-		return later
+	at := u.cut.search(height)
+	collect(at, 1)
+	if len(duties) == 0 {
+		collect(at-1, -1)
 	}
-	slices.Reverse(earlier)
-	return earlier
+	return duties
 }
 
 // uploadOf returns nil for a segment that says nothing of how long an upload takes: it has no entry yet, or was uploaded out of turn.
