@@ -1,7 +1,6 @@
 package scope
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -213,7 +212,11 @@ func (f *stocker) holes() disk.Ranges {
 	c := f.store.Coverage()
 	low := max(c.Floor, 1)
 	if !f.Roomy(f.Use().Bytes) {
-		low = max(low, cmp.Or(f.store.First(), &c.Tip).Height)
+		first := f.store.First()
+		if first == nil {
+			return nil
+		}
+		low = max(low, first.Height)
 	}
 	gaps, _ := f.Chain.GivenUp()
 	return c.Whole.Union(gaps).Holes(disk.Range{Low: low, High: min(max(ledger.Height(f.next.Load()), 1)-1, c.Tip.Height)})

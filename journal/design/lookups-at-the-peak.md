@@ -31,7 +31,19 @@ The own node now chooses the second hospital. Two liars could always cut a histo
 
 ## Measured
 
-One machine of 32 cores ran `swap --usual --checks 300 --archive-delay 20ms --duration 32s`, before (`f2b90837`) and after in turn. **It shows no gain in the checks' p99.** The appends' own p99 was 320 ms or more, so it could hardly have.
+The run on 32 machines was made again with all the changes, once: sixteen scoped hospitals, the peak for 150 s with replacements, and `--checks 300 --expire 175s`. The build, `1206535e`, has other changes too, and the machines were another set.
+
+| | Before | After |
+|---|--:|--:|
+| checks: median; p99 | 152 ms; 7.8 s | 164; **803 ms** |
+| never answered, of 45,000 | 100 | 0 |
+| lookups' p99: new patients; returning ones; strangers | 3.6; 4.2; 28 s | 483; 498; 1,794 ms |
+| each slot's p99 | 1.5, 1.6, 0.5, 1.4, 3.4, 28 s | 1,802, 524, 655, 401, 434, 442 ms |
+| the stores sent, MB/s | 396 | 344, which is 2.3 times the log |
+
+No answer was wrong, and no key was held back. The waits now fall as the run goes on, but **the target of 500 ms is missed**. The longest check took 14 s, and the first slot was not traced.
+
+Before that, one machine of 32 cores ran `swap --usual --checks 300 --archive-delay 20ms --duration 32s`, before (`f2b90837`) and after in turn. **It shows no gain in the checks' p99.** The appends' own p99 was 320 ms or more, so it could hardly have.
 
 | In ms | Checks' p99: before; after | Strangers' lookups: before; after | Appends' p99: before; after |
 |---|---|---|---|
