@@ -84,3 +84,85 @@ The runs with sixteen hospitals left two changes to try, which need real TCP and
 - Does the archive keep up with 1.5 times the peak if the acceptors share its work, and what does that cost at the peak?
 
 After those changes the table is to be made again with sixty hospitals, and once more with [light nodes](light-nodes.md), whose sources have never fed sixty.
+
+[The real queue](the-real-queue.md) and [the archive beyond the peak](archive-beyond-the-peak.md) have those answers.
+
+## The leader's site is cut off
+
+It was cut off for 12 s, with sixteen hospitals, two of which were in it. So was one store, and a replica or a spare. Nothing was unacknowledged or wrong.
+
+| Build | The other hospitals' longest gaps, ms | The busiest hospital's p99 in the seconds of the cut, ms | … after the healing | The archive's lag |
+|---|---|---|---|--:|
+| `55a9a26e` | 200 to 365 | two bad seconds, the second with 344 | 122, 180, 233, 188, on a starved host | 19 s |
+| `8efa1b88` | 268 to 403 | 344, 327, and then 88 | 425, and then 135 | 17 s |
+
+So both targets were met before any change here. The 26 s of `55d34d04` did not come back, and their cause was never traced. The hospitals that were cut off took 2 to 4 s to work off their backlog.
+
+## The table again
+
+The build is `cfa305d9`, which also has the feeds' pass, a sealed archive and cheaper charts. The plan is as before, on other hosts, which took 13% of the hospitals' processors and not 8%.
+All 27.6 million appends were acknowledged, and none was wrong. **It is the worse run.** The median was 68.6 ms, which is 3.8 times its limit of 17.9, and the p99 313.
+
+| An append, ms | Typical | Slowest 1% |
+|---|--:|--:|
+| waiting to be packed | 10.3 | 84.8 |
+| sent to holders | 11.7 | 94.0 |
+| holders' sync | 4.5 | 4.2 |
+| word to the leader | 10.0 | 17.3 |
+| listing | 5.1 | 18.4 |
+| sent to voters | 9.2 | 15.0 |
+| votes' sync | 1.9 | 1.9 |
+| certificate | 3.9 | 5.0 |
+| proof | 7.4 | 42.7 |
+| client's check | 4.7 | 119.8 |
+| **all** | 68.5 | 403.1 |
+
+| The slowest 1% lost most in | At | Which was | Share |
+|---|---|---|--:|
+| sent to holders | busiest hospital | slower machine | 21% |
+| client's check | busiest hospital | slower machine | 20% |
+| client's check | other hospital | slower machine | 17% |
+| waiting to be packed | busiest hospital | slower machine | 16% |
+| waiting to be packed | other hospital | slower machine | 8% |
+| listing | acceptor or spare | slower machine | 7% |
+| sent to holders | other hospital | slower machine | 6% |
+| sent to holders | acceptor or spare | waiting for others | 2% |
+| listing | acceptor or spare | waiting for others | 1% |
+
+| A replacement, ms from the request | Machines | Half | 90% | Last | Last, at worst | The last was most often |
+|---|--:|--:|--:|--:|--:|---|
+| nodes know of the request | 74 | 110 | 172 | 5231 | 16231 | other hospital, slower machine (4) |
+| seats are in the new round | 9 | 1528 | 1543 | 1543 | 2191 | acceptor or spare, slower machine (5) |
+| hospitals have a receipt from it | 60 | 1555 | 1590 | 1753 | 2502 | other hospital, slower machine (5) |
+| nodes have followed into it | 74 | 1564 | 1610 | 6547 | 16982 | other hospital, slower machine (5) |
+| nodes know of both releases | 72 | 4551 | 4607 | 13650 | 17991 | other hospital, slower machine (5) |
+
+| Machines, % | | Node | Load or bucket | Network | Stolen | Idle | Waits for a processor | For the disk | In; out, MB/s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| acceptor or spare | 9 | 22 | 0 | 14 | 11 | 53 | 20 | 7 | 104; 50 |
+| archive | 2 | 0 | 10 | 16 | 16 | 59 | 8 | 0 | 152; 166 |
+| busiest hospital | 1 | 22 | 12 | 8 | 13 | 46 | 21 | 8 | 10; 150 |
+| median hospital | 1 | 22 | 8 | 6 | 11 | 52 | 23 | 7 | 9; 20 |
+| other hospital | 58 | 23 | 8 | 6 | 13 | 49 | 27 | 8 | 9; 16 |
+| replica | 5 | 38 | 0 | 31 | 6 | 24 | 57 | 9 | 180; 159 |
+
+The worst seconds of the real slots were 705, 434, 418, 410 and 541 ms, and those of the shams 360, 426, 401, 238 and 590.
+A hospital's wait follows what its own host takes, so the two runs are best compared at equal theft. This is the median of the seconds' p99, in ms, with the number of seconds:
+
+| Stolen from its machine in that second | under 10% | 20 to 30% | 40 to 50% |
+|---|--:|--:|--:|
+| the busiest hospital, before | 73 (131) | 172 (13) | 532 (2) |
+| … after | 83 (129) | 126 (6) | 331 (18) |
+| the fifty smallest, before | 77 | 94 | 135 |
+| … after | 92 | 108 | 163 |
+
+The busiest hospital bears theft better, by those few seconds, and its copies are 21% of the slowest appends where they were 56%. **Every hospital is 10 to 15 ms slower with nothing stolen from it.**
+The acceptors lost 11% in place of 9%, and their nodes took 22% in place of 19%. How much of that is the hosts, the feeds, the sealing or the acceptors' share of the uploads was not measured.
+
+## What stands in the way
+
+- **The tail is stolen time.** In both runs, 95% or more of the slowest 1% lost their time at a machine whose host was taking over a tenth of it. No slot was clean, so the target for a replacement cannot be judged on these hosts.
+  The largest part is now the client's check, which has a sync in it, and the wait to be packed. Both are on the hospital's own machine, and no other can do that work.
+- **A starved hospital's node falls behind the log,** by up to 17 s, since it applies every outline. That is the long tail of a replacement's phases, and of delivery.
+- **The median is nearly four times the limit.** The five steps on the network take 35 to 42 ms, where distance explains 15 to 17. The rest is in tunnels, wake-ups and checks at each step, which the marks do not divide.
+  [Shorter timers gave nothing](peak-on-machines.md#ten-settings-drawn-afresh-each-second) on such machines. The limit for any protocol is little over half of this one's, and would take fewer steps.
