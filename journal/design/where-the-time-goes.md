@@ -93,7 +93,7 @@ It was cut off for 12 s, with sixteen hospitals, two of which were in it. So was
 
 | Build | The other hospitals' longest gaps, ms | The busiest hospital's p99 in the seconds of the cut, ms | … after the healing | The archive's lag |
 |---|---|---|---|--:|
-| `55a9a26e` | 200 to 365 | two bad seconds, the second with 344 | 122, 180, 233, 188, on a starved host | 19 s |
+| `55a9a26e` | 200 to 365 | 385, 344, and then 122 | 122, 180, 233, 188, on a starved host | 19 s |
 | `8efa1b88` | 268 to 403 | 344, 327, and then 88 | 425, and then 135 | 17 s |
 
 So both targets were met before any change here. The 26 s of `55d34d04` did not come back, and their cause was never traced. The hospitals that were cut off took 2 to 4 s to work off their backlog.
@@ -166,3 +166,16 @@ The acceptors lost 11% in place of 9%, and their nodes took 22% in place of 19%.
 - **A starved hospital's node falls behind the log,** by up to 17 s, since it applies every outline. That is the long tail of a replacement's phases, and of delivery.
 - **The median is nearly four times the limit.** The five steps on the network take 35 to 42 ms, where distance explains 15 to 17. The rest is in tunnels, wake-ups and checks at each step, which the marks do not divide.
   [Shorter timers gave nothing](peak-on-machines.md#ten-settings-drawn-afresh-each-second) on such machines. The limit for any protocol is little over half of this one's, and would take fewer steps.
+
+## Sixty light nodes
+
+The same machines and build then ran 110 s with `--light`. **That run failed.** Every append was acknowledged, but the feeds did not keep up.
+
+- The nodes said 200 times that their feeds lagged, and passed their reads on to the acceptors. They changed sources 462 times, and 40 times began their stores again. Delivery's p99 was 41 s.
+- 48 readers ended behind, some because they reached entries that the stores had expired after 40 s. So 6.8 million appends went unchecked.
+- The judge counted 13,281 cases as wrong. In every one a hospital was given more than the judge thought it was owed, and never fewer. It learns what is owed from each writer's own reader, so readers that ended early would explain that.
+  That was not shown case by case. No reader found a fault by itself.
+- The five full replicas, which are the sources, were 15% idle, and one gave 18% of its time to feeds. An acceptor gave 9% to the reads that were passed on, and the median append rose to 83 ms.
+
+A hospital's node took 0.3 cores in place of 0.9, and 1 MB/s in place of 9. Its appends then bore theft far better: with over half of its machine stolen, one of the larger had a p99 of 176 ms, in five seconds, and not 311.
+So light nodes are the way to shorten the tail, once their sources can carry sixty.
