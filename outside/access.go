@@ -107,7 +107,7 @@ func (j *judgement) judgeRecordOf(l *lookup, outOfScope bool, lines []disclosure
 		promise = 76
 	}
 	j.tried[promise]++
-	unknownNode := len(l.Sources) == 0 || l.Hospital < j.Scenario.Gateways
+	unknownNode := len(l.Sources) == 0 || l.Hospital < j.Scenario.Gateways || j.Scenario.throughLight(l)
 	if !outOfScope && !j.Scenario.NothingMissing && slices.ContainsFunc(lines, func(line disclosure) bool {
 		return line.Kind == "missing" && (unknownNode || slices.Contains(l.Sources, line.Node)) && line.During.From <= l.Ended && l.Began <= line.During.To
 	}) {

@@ -14,11 +14,7 @@ import (
 	"time"
 )
 
-// The consumer's hospital has no node, so its instances depend on other hospitals'.
-const (
-	consumerName     = "pharmacy"
-	consumerHospital = hospitals - 1
-)
+const consumerName = "pharmacy"
 
 // A consumption is what a consumer's webhook was given, in order of arrival, and what a reader found in the log.
 type consumption struct {
@@ -40,13 +36,13 @@ func deliveryOf(e *entry) delivery {
 }
 
 // isConsumerRecord goes by docs/use/consumers.md. Such entries and the notes of keys are the only ones that the harness has not sent.
-func (e *entry) isConsumerRecord() bool {
+func (e *entry) isConsumerRecord(hospital int) bool {
 	return bytes.HasPrefix(e.Payload, []byte("kestrel-consumer/1 {")) &&
-		e.Origin == hospitalName(consumerHospital) && e.Key == "kestrel-consumer "+e.Origin+" "+consumerName
+		e.Origin == hospitalName(hospital) && e.Key == "kestrel-consumer "+e.Origin+" "+consumerName
 }
 
 func (d *driver) startConsumer() {
-	if d.Scenario.Consumers == 0 || siteOf(consumerHospital) != d.Site {
+	if d.Scenario.Consumers == 0 || siteOf(d.Scenario.ConsumerAt) != d.Site {
 		return
 	}
 	d.reading.Add(1)
@@ -91,11 +87,12 @@ func (d *driver) consume() {
 	}
 }
 
-// readDue reads the whole log but the consumer's records.
+// readDue reads the whole log but the consumer's records. For a scoped consumer it keeps what the rule of docs/use/scoped.md owes it.
 func (d *driver) readDue() (due []delivery) {
-	end := d.end.Load()
-	w := d.visitWhole(consumerHospital, "", end, func(e *entry) {
-		if !e.isConsumerRecord() && !d.Scenario.isKeyNote(e) {
+	end, hospital, own := d.end.Load(), d.Scenario.ConsumerAt, map[string]bool{}
+	w := d.visitWhole(hospitals-1, "", end, func(e *entry) {
+		own[e.Key] = own[e.Key] || e.Origin == hospitalName(hospital)
+		if !e.isConsumerRecord(hospital) && !d.Scenario.isKeyNote(e) && (own[e.Key] || !d.Scenario.scoped(hospital)) {
 			due = append(due, deliveryOf(e))
 		}
 	})
@@ -110,7 +107,7 @@ func (d *driver) readDue() (due []delivery) {
 func (d *driver) keepInstance(n int, webhook string) {
 	random, log := d.Scenario.stream(fmt.Sprint("consumer ", n)), appendTo(filepath.Join(d.Dir, "logs", fmt.Sprintf("consumer-%d.log", n+1)))
 	for sleepUntil(d.ctx, now()+100e6) && (n > 0 || d.loading()) {
-		cmd := exec.Command(d.Binary, "consume", consumerName, "--webhook", webhook, "--profile", d.profilePath(consumerHospital))
+		cmd := exec.Command(d.Binary, "consume", consumerName, "--webhook", webhook, "--profile", d.profilePath(d.Scenario.ConsumerAt))
 		cmd.Stdout, cmd.Stderr = log, log
 		exited := spawn(cmd, nil, nil)
 		lasts := func(seconds float64) bool {

@@ -122,6 +122,7 @@ func (h *history) judge() *judgement {
 	j.judgeConsumer()
 	j.judgeFHIR()
 	j.judgeScopes()
+	j.judgeLight()
 	j.judgeAccess()
 	j.judgeProgress()
 	j.judgeReaders()

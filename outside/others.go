@@ -79,12 +79,17 @@ func (d *driver) post(promise, hospital int, compose func(*item) *entry, send fu
 	return last
 }
 
-// useJSON appends as curl would, and makes a fresh read after every other answer.
-func (d *driver) useJSON(hospital int) {
-	dir, roots, turn := filepath.Dir(d.profilePath(hospital)), x509.NewCertPool(), 0
+// webClient calls nodes with the key in a profile's folder.
+func webClient(dir string) *http.Client {
+	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(get(os.ReadFile(filepath.Join(dir, "root.pem"))))
 	own := get(tls.LoadX509KeyPair(filepath.Join(dir, "certificate.pem"), filepath.Join(dir, "key.pem")))
-	web := &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{own}}}}
+	return &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{own}}}}
+}
+
+// useJSON appends as curl would, and makes a fresh read after every other answer.
+func (d *driver) useJSON(hospital int) {
+	web, turn := webClient(filepath.Dir(d.profilePath(hospital))), 0
 	call := func(name string, request map[string]any, response any) error {
 		nodes := d.known().Own[hospital]
 		if len(nodes) == 0 {

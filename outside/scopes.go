@@ -128,7 +128,7 @@ func (j *judgement) owed(hospital int) []bool {
 			own[it.Patient] = own[it.Patient] || int(it.Hospital) == hospital
 			owed[p] = own[it.Patient]
 		} else {
-			owed[p] = j.KeyNotes[int64(p)] == hospitalName(hospital)
+			owed[p] = j.KeyNotes[int64(p)] == hospitalName(hospital) || j.Records[int64(p)] && hospital == j.Scenario.ConsumerAt
 		}
 	}
 	return owed
@@ -145,6 +145,11 @@ func (j *judgement) judgeScopes() {
 		for _, l := range j.Lookups {
 			if l.Hospital == hospital && !l.Filtered {
 				j.judgeScopedLookup(&l, owed)
+			}
+		}
+		for _, a := range j.Consumed.Arrived {
+			if hospital == j.Scenario.ConsumerAt && beyond(owed, []int64{a.Position}) {
+				j.breach(74, "the consumer of %s delivered position %d, which it is not owed", hospitalName(hospital), a.Position)
 			}
 		}
 		for _, h := range j.Holdings {

@@ -73,7 +73,12 @@ var hospitalsSpoilers = []spoiler{
 		l.OK, l.OutOfScope, l.AsOf, l.Positions = true, false, 1, []int64{0}
 	}},
 	{74, "a lookup with no user gives its own patient's earlier entries", func(h *history) { h.Lookups[1].User = "" }},
+	{74, "a scoped consumer delivers what is not owed", func(h *history) {
+		h.Scenario.ConsumerAt, h.Consumed.Arrived = 1, []delivery{{Position: 0}}
+	}},
 	{74, "a scoped node holds what is not owed", func(h *history) { h.Holdings[0].Items[0].Writer = 0 }},
+	{355, "a light node's reader lacks an entry", func(h *history) { h.Scenario.Light, h.ScopedReads[0].Positions = []int{1}, []int64{1, 3} }},
+	{355, "a light node holds nothing", func(h *history) { h.Scenario.Light, h.Holdings[0].Items = []int{1}, nil }},
 	{75, "a lookup within the scope is refused", func(h *history) { h.Lookups[0].Asked = 1 }},
 	{75, "a lookup of the hospital's own patient, from its gain on, is refused", func(h *history) {
 		h.Lookups[0].Began, h.Lookups[0].Ended, h.Lookups[0].Asked = 3e9, 4e9, 1

@@ -145,6 +145,8 @@ var promises = [...][2]string{
 	77: {"the records of access are true", "commands and routine lookups"},
 	78: {"FHIR searches are whole and fresh", "searches"},
 
+	355: {"73 and 74 hold at a light node", "entries read by its hospital"},
+
 	365: {"a drain leaves room", "drains"},
 	366: {"every node has its turn, and its lease", "nodes patched"},
 	369: {"a night of patching leaves no gap", "hospitals under load"},
