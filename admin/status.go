@@ -61,6 +61,9 @@ type Status struct {
 	ScopeAskedBy   string `json:"scope_asked_by,omitempty"`
 	ScopeAskedDays uint64 `json:"scope_asked_days,omitempty"`
 
+	// Limits has those that the log has set, and then those that one hospital has asked for.
+	Limits []Limit `json:"limits,omitempty"`
+
 	NextPosition ledger.Position `json:"next_position"`
 	Height       ledger.Height   `json:"height"`
 	Round        string          `json:"round"`

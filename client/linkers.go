@@ -28,18 +28,9 @@ func (c *Client) AllowLinks(ctx context.Context, system string, perDay uint64) (
 	if order := state.Parse(command); order.Verb != ledger.VerbLinker || order.Linker.Name != system {
 		return false, fmt.Errorf("%w: name the system as HOSPITAL/SYSTEM, with at most %d links a day", ErrInvalid, state.MaxLinks)
 	}
-	s := &submission{client: c.operator, guard: c.operator.takesLinks}
+	s := &submission{client: c.operator, guard: c.operator.takesFrom9("links")}
 	err := s.run(ctx, command)
 	return s.seconded, err
-}
-
-// takesLinks names the step, where the log would call the command malformed.
-func (c *operator) takesLinks(ctx context.Context, _ ledger.Height) error {
-	status, err := c.statuses.status(ctx)
-	if err == nil && status.Fresh && status.Protocol >= ledger.FirstProtocol && status.Protocol < ledger.Protocol9 {
-		return fmt.Errorf("%w: the log takes links only from protocol version 9: run kestrel upgrade 9 first", ErrInvalid)
-	}
-	return nil
 }
 
 // Linkers says which systems may link, and which have lately looked patients up without following links. A hospital's own node may be
@@ -82,7 +73,7 @@ func (c *Client) Linkers(ctx context.Context) (*admin.Linkers, error) {
 	}
 	_ = asking.Wait()
 	if newest == nil { // the nodes may be too old to have the call
-		return nil, cmp.Or(c.operator.takesLinks(ctx, 0), fmt.Errorf("%w: no acceptor answered: %w", ErrUnavailable, why))
+		return nil, cmp.Or(c.operator.takesFrom9("links")(ctx, 0), fmt.Errorf("%w: no acceptor answered: %w", ErrUnavailable, why))
 	}
 	for _, l := range slices.Concat(newest.GetAllowed(), newest.GetAsked()) {
 		result.Systems = append(result.Systems, admin.Linker{System: l.GetName(), PerDay: l.GetPerDay(), AskedBy: l.GetAskedBy()})

@@ -44,12 +44,13 @@ const (
 	VerbRotate        Verb = "draw the log key"            // NUMBER
 	VerbDrain         Verb = "drain"                       // NAME SECONDS
 	VerbUndrain       Verb = "undrain"                     // NAME
+	VerbLimit         Verb = "set the shared limit"        // NAME NUMBER, or NAME unset
 )
 
 var verbs = []Verb{
 	VerbReplace, VerbCancel, VerbAdd, VerbRemove, VerbRevoke, VerbWaive, VerbUpgrade, VerbScope,
 	VerbAddStore, VerbDropStore, VerbWriteOffStore, VerbWaiveStore, VerbCopies, VerbLinker,
-	VerbSeal, VerbRotate, VerbDrain, VerbUndrain,
+	VerbSeal, VerbRotate, VerbDrain, VerbUndrain, VerbLimit,
 }
 
 func (v Verb) command(args ...string) Command {
@@ -107,6 +108,9 @@ func Draining(name string, seconds uint64) Command {
 
 // Undraining is the command of giving that right back.
 func Undraining(name string) Command { return VerbUndrain.command(name) }
+
+// Limiting is the command of setting a limit that the whole log shares.
+func Limiting(name, value string) Command { return VerbLimit.command(name, value) }
 
 // Split returns the verb and at least one argument, or nothing if the command has no known verb.
 func (c Command) Split() (Verb, []string) {

@@ -5747,7 +5747,9 @@ type StatusResponse struct {
 	AppendStreams uint32 `protobuf:"varint,112,opt,name=append_streams,json=appendStreams,proto3" json:"append_streams,omitempty"`
 	// Only in answer to `own`: whether the node's log and key were on encrypted volumes when it started.
 	// "encrypted", "declared" by its operator, "plain" or "unknown".
-	Volume        string `protobuf:"bytes,100,opt,name=volume,proto3" json:"volume,omitempty"`
+	Volume string `protobuf:"bytes,100,opt,name=volume,proto3" json:"volume,omitempty"`
+	// The limits that the log has set, and then those that one hospital has asked for.
+	Limits        []*SharedLimit `protobuf:"bytes,120,rep,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6034,6 +6036,75 @@ func (x *StatusResponse) GetVolume() string {
 	return ""
 }
 
+func (x *StatusResponse) GetLimits() []*SharedLimit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+type SharedLimit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A count, or a time in seconds. It is absent in an ask to unset the limit.
+	Value *uint64 `protobuf:"varint,2,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	// The hospital whose ask awaits another's. Empty if the value is in force.
+	AskedBy       string `protobuf:"bytes,3,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedLimit) Reset() {
+	*x = SharedLimit{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedLimit) ProtoMessage() {}
+
+func (x *SharedLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedLimit.ProtoReflect.Descriptor instead.
+func (*SharedLimit) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *SharedLimit) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SharedLimit) GetValue() uint64 {
+	if x != nil && x.Value != nil {
+		return *x.Value
+	}
+	return 0
+}
+
+func (x *SharedLimit) GetAskedBy() string {
+	if x != nil {
+		return x.AskedBy
+	}
+	return ""
+}
+
 type MemberTrouble struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -6047,7 +6118,7 @@ type MemberTrouble struct {
 
 func (x *MemberTrouble) Reset() {
 	*x = MemberTrouble{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6059,7 +6130,7 @@ func (x *MemberTrouble) String() string {
 func (*MemberTrouble) ProtoMessage() {}
 
 func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6072,7 +6143,7 @@ func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTrouble.ProtoReflect.Descriptor instead.
 func (*MemberTrouble) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *MemberTrouble) GetName() string {
@@ -6130,7 +6201,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6142,7 +6213,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6155,7 +6226,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -6291,7 +6362,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6303,7 +6374,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6316,7 +6387,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *StoreStatus) GetName() string {
@@ -6407,7 +6478,7 @@ type StoreAsk struct {
 
 func (x *StoreAsk) Reset() {
 	*x = StoreAsk{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6419,7 +6490,7 @@ func (x *StoreAsk) String() string {
 func (*StoreAsk) ProtoMessage() {}
 
 func (x *StoreAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6432,7 +6503,7 @@ func (x *StoreAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
 func (*StoreAsk) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *StoreAsk) GetHospital() string {
@@ -6471,7 +6542,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6483,7 +6554,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6496,7 +6567,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Peer) GetName() string {
@@ -6575,7 +6646,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6587,7 +6658,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6600,7 +6671,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -6628,7 +6699,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6640,7 +6711,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6653,7 +6724,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Seat) GetName() string {
@@ -6682,7 +6753,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6694,7 +6765,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6707,7 +6778,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -6733,7 +6804,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6745,7 +6816,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6758,7 +6829,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -6792,7 +6863,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6804,7 +6875,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6817,7 +6888,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -6835,7 +6906,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6847,7 +6918,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6860,7 +6931,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
 }
 
 type ShutOutRequest struct {
@@ -6875,7 +6946,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6887,7 +6958,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6900,7 +6971,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -6927,7 +6998,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6939,7 +7010,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6952,7 +7023,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -6970,7 +7041,7 @@ type LinkersRequest struct {
 
 func (x *LinkersRequest) Reset() {
 	*x = LinkersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6982,7 +7053,7 @@ func (x *LinkersRequest) String() string {
 func (*LinkersRequest) ProtoMessage() {}
 
 func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6995,7 +7066,7 @@ func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersRequest.ProtoReflect.Descriptor instead.
 func (*LinkersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
 }
 
 type LinkersResponse struct {
@@ -7014,7 +7085,7 @@ type LinkersResponse struct {
 
 func (x *LinkersResponse) Reset() {
 	*x = LinkersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7026,7 +7097,7 @@ func (x *LinkersResponse) String() string {
 func (*LinkersResponse) ProtoMessage() {}
 
 func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7039,7 +7110,7 @@ func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersResponse.ProtoReflect.Descriptor instead.
 func (*LinkersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *LinkersResponse) GetAllowed() []*Linker {
@@ -7084,7 +7155,7 @@ type Linker struct {
 
 func (x *Linker) Reset() {
 	*x = Linker{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7096,7 +7167,7 @@ func (x *Linker) String() string {
 func (*Linker) ProtoMessage() {}
 
 func (x *Linker) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7109,7 +7180,7 @@ func (x *Linker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Linker.ProtoReflect.Descriptor instead.
 func (*Linker) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Linker) GetName() string {
@@ -7145,7 +7216,7 @@ type PlainLookup struct {
 
 func (x *PlainLookup) Reset() {
 	*x = PlainLookup{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7157,7 +7228,7 @@ func (x *PlainLookup) String() string {
 func (*PlainLookup) ProtoMessage() {}
 
 func (x *PlainLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7170,7 +7241,7 @@ func (x *PlainLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlainLookup.ProtoReflect.Descriptor instead.
 func (*PlainLookup) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{84}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *PlainLookup) GetName() string {
@@ -7198,7 +7269,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7210,7 +7281,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7223,7 +7294,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{85}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -7251,7 +7322,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7263,7 +7334,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7276,7 +7347,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{86}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -7325,7 +7396,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7337,7 +7408,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7350,7 +7421,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{87}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -7818,7 +7889,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x10drained_until_ms\x18\x1e \x01(\x04R\x0edrainedUntilMs\x12!\n" +
 	"\fawaits_drain\x18\x1f \x01(\bR\vawaitsDrain\"!\n" +
 	"\rStatusRequest\x12\x10\n" +
-	"\x03own\x18\x01 \x01(\bR\x03own\"\xa1\t\n" +
+	"\x03own\x18\x01 \x01(\bR\x03own\"\xd2\t\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -7860,9 +7931,15 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\adrained\x18n \x01(\bR\adrained\x12\x18\n" +
 	"\aunready\x18o \x01(\tR\aunready\x12%\n" +
 	"\x0eappend_streams\x18p \x01(\rR\rappendStreams\x12\x16\n" +
-	"\x06volume\x18d \x01(\tR\x06volumeB\f\n" +
+	"\x06volume\x18d \x01(\tR\x06volume\x12/\n" +
+	"\x06limits\x18x \x03(\v2\x17.kestrel.v1.SharedLimitR\x06limitsB\f\n" +
 	"\n" +
-	"_tolerates\"N\n" +
+	"_tolerates\"a\n" +
+	"\vSharedLimit\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\x05value\x18\x02 \x01(\x04H\x00R\x05value\x88\x01\x01\x12\x19\n" +
+	"\basked_by\x18\x03 \x01(\tR\aaskedByB\b\n" +
+	"\x06_value\"N\n" +
 	"\rMemberTrouble\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x15\n" +
@@ -8052,7 +8129,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -8127,27 +8204,28 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*Member)(nil),               // 70: kestrel.v1.Member
 	(*StatusRequest)(nil),        // 71: kestrel.v1.StatusRequest
 	(*StatusResponse)(nil),       // 72: kestrel.v1.StatusResponse
-	(*MemberTrouble)(nil),        // 73: kestrel.v1.MemberTrouble
-	(*ArchiveStatus)(nil),        // 74: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),          // 75: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),             // 76: kestrel.v1.StoreAsk
-	(*Peer)(nil),                 // 77: kestrel.v1.Peer
-	(*Campaign)(nil),             // 78: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 79: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 80: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 81: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 82: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 83: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 84: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 85: kestrel.v1.ShutOutResponse
-	(*LinkersRequest)(nil),       // 86: kestrel.v1.LinkersRequest
-	(*LinkersResponse)(nil),      // 87: kestrel.v1.LinkersResponse
-	(*Linker)(nil),               // 88: kestrel.v1.Linker
-	(*PlainLookup)(nil),          // 89: kestrel.v1.PlainLookup
-	(*ActionsRequest)(nil),       // 90: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 91: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 92: kestrel.v1.Action
-	nil,                          // 93: kestrel.v1.TraceResponse.OthersEntry
+	(*SharedLimit)(nil),          // 73: kestrel.v1.SharedLimit
+	(*MemberTrouble)(nil),        // 74: kestrel.v1.MemberTrouble
+	(*ArchiveStatus)(nil),        // 75: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),          // 76: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),             // 77: kestrel.v1.StoreAsk
+	(*Peer)(nil),                 // 78: kestrel.v1.Peer
+	(*Campaign)(nil),             // 79: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 80: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 81: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 82: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 83: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 84: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 85: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 86: kestrel.v1.ShutOutResponse
+	(*LinkersRequest)(nil),       // 87: kestrel.v1.LinkersRequest
+	(*LinkersResponse)(nil),      // 88: kestrel.v1.LinkersResponse
+	(*Linker)(nil),               // 89: kestrel.v1.Linker
+	(*PlainLookup)(nil),          // 90: kestrel.v1.PlainLookup
+	(*ActionsRequest)(nil),       // 91: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 92: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 93: kestrel.v1.Action
+	nil,                          // 94: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -8167,7 +8245,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 14: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 15: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 16: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	93, // 17: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	94, // 17: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 18: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	38, // 19: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 20: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -8193,81 +8271,82 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	70, // 40: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
 	3,  // 41: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
 	70, // 42: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	77, // 43: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	78, // 44: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	74, // 45: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	73, // 46: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
-	75, // 47: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	76, // 48: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	79, // 49: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 50: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	88, // 51: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
-	88, // 52: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
-	89, // 53: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
-	92, // 54: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 55: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 56: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 57: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 58: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 59: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 60: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 61: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	39, // 62: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	34, // 63: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	30, // 64: kestrel.v1.Log.Feed:input_type -> kestrel.v1.FeedRequest
-	32, // 65: kestrel.v1.Log.CompareFeeds:input_type -> kestrel.v1.CompareFeedsRequest
-	44, // 66: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	46, // 67: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
-	48, // 68: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
-	50, // 69: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	52, // 70: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	59, // 71: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
-	55, // 72: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	57, // 73: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	62, // 74: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	64, // 75: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	68, // 76: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	71, // 77: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	80, // 78: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	80, // 79: kestrel.v1.Admin.SubmitOwnDrain:input_type -> kestrel.v1.SubmitRequest
-	82, // 80: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	84, // 81: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	90, // 82: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	86, // 83: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	8,  // 84: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 85: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 86: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 87: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 88: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 89: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 90: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	43, // 91: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	36, // 92: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	31, // 93: kestrel.v1.Log.Feed:output_type -> kestrel.v1.FeedResponse
-	33, // 94: kestrel.v1.Log.CompareFeeds:output_type -> kestrel.v1.CompareFeedsResponse
-	45, // 95: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	47, // 96: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
-	49, // 97: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	51, // 98: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	53, // 99: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	60, // 100: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	56, // 101: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	58, // 102: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	63, // 103: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	67, // 104: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	69, // 105: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	72, // 106: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	81, // 107: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	81, // 108: kestrel.v1.Admin.SubmitOwnDrain:output_type -> kestrel.v1.SubmitResponse
-	83, // 109: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	85, // 110: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	91, // 111: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	87, // 112: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	84, // [84:113] is the sub-list for method output_type
-	55, // [55:84] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	78, // 43: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	79, // 44: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	75, // 45: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	74, // 46: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
+	73, // 47: kestrel.v1.StatusResponse.limits:type_name -> kestrel.v1.SharedLimit
+	76, // 48: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	77, // 49: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	80, // 50: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 51: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	89, // 52: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	89, // 53: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	90, // 54: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	93, // 55: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 56: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 57: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 58: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 59: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 60: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 61: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 62: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	39, // 63: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	34, // 64: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	30, // 65: kestrel.v1.Log.Feed:input_type -> kestrel.v1.FeedRequest
+	32, // 66: kestrel.v1.Log.CompareFeeds:input_type -> kestrel.v1.CompareFeedsRequest
+	44, // 67: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	46, // 68: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
+	48, // 69: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
+	50, // 70: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	52, // 71: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	59, // 72: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	55, // 73: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	57, // 74: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	62, // 75: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	64, // 76: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	68, // 77: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	71, // 78: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	81, // 79: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	81, // 80: kestrel.v1.Admin.SubmitOwnDrain:input_type -> kestrel.v1.SubmitRequest
+	83, // 81: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	85, // 82: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	91, // 83: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	87, // 84: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	8,  // 85: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 86: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 87: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 88: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 89: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 90: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 91: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	43, // 92: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	36, // 93: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	31, // 94: kestrel.v1.Log.Feed:output_type -> kestrel.v1.FeedResponse
+	33, // 95: kestrel.v1.Log.CompareFeeds:output_type -> kestrel.v1.CompareFeedsResponse
+	45, // 96: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	47, // 97: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
+	49, // 98: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	51, // 99: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	53, // 100: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	60, // 101: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	56, // 102: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	58, // 103: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	63, // 104: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	67, // 105: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	69, // 106: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	72, // 107: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	82, // 108: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	82, // 109: kestrel.v1.Admin.SubmitOwnDrain:output_type -> kestrel.v1.SubmitResponse
+	84, // 110: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	86, // 111: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	92, // 112: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	88, // 113: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	85, // [85:114] is the sub-list for method output_type
+	56, // [56:85] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -8281,14 +8360,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[25].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[67].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[69].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[68].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[70].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   89,
+			NumMessages:   90,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

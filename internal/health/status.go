@@ -31,6 +31,9 @@ func (v *Verdict) Describe() *admin.Status {
 		Protocol:       ledger.Protocol(s.GetProtocol()), UpgradeAskedBy: s.GetUpgradeAskedBy(),
 		ScopeDays: uint64(s.GetScopeDays()), ScopeAskedBy: s.GetScopeAskedBy(), ScopeAskedDays: uint64(s.GetScopeAskedDays()),
 	}
+	for _, l := range s.GetLimits() {
+		status.Limits = append(status.Limits, admin.Limit{Name: l.GetName(), Value: l.Value, AskedBy: l.GetAskedBy()})
+	}
 	// Heartbeats are gathered now and then, so lags count from the highest of them.
 	heartbeats := map[string]*admin.Heartbeat{s.GetNode(): {Alive: true, Current: true}}
 	top := uint64(0)

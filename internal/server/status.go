@@ -156,6 +156,7 @@ func (s *statusServer) describe(status *paxos.Status) *api.StatusResponse {
 		Matchmakers: names(membership, charter.Matchmakers().Nodes()),
 		Spares:      names(membership, membership.Keys(usable)),
 		Members:     s.members(status),
+		Limits:      sharedLimits(membership),
 		Protocol:    uint32(membership.Protocol), UpgradeAskedBy: membership.UpgradeAskedBy,
 		Notes: append(anchorNotes(s.lineage.SinceAnchor(status.Committed.Charter)), witnessNotes(membership)...),
 	}

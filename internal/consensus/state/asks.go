@@ -7,18 +7,18 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A scope's period, a waiver, a switch of protocol, a linker and a change of the stores each take operators of two hospitals. From protocol version 8 the log
+// A scope's period, a waiver, a switch of protocol, a linker, a limit and a change of the stores each take operators of two hospitals. From protocol version 8 the log
 // keeps each operator's ask by itself. So no ask displaces another hospital's, and an ask ends when its operator is deposed.
 
 // A matter is what an ask is for.
 type matter struct {
 	verb   ledger.Verb
 	leaver ledger.Key // or the node whose revocation is pending: see enforce.go
-	store  string     // or the linker, or an archive key in hex
-	number uint64     // the days, the version, the copies, the links in a day, a place in storeVerbs, or the block in which the leaver lost its roles or the revocation was asked for
+	store  string     // or the linker, the limit, or an archive key in hex
+	number uint64     // the days, the version, the copies, the links in a day, a limit, a place in storeVerbs, or the block in which the leaver lost its roles or the revocation was asked for
 }
 
-// An ask awaits another hospital's. An operator has at most one for each verb and leaver.
+// An ask awaits another hospital's. An operator has at most one for each verb and leaver, or for each limit.
 type ask struct {
 	matter
 	hospital string
@@ -32,6 +32,9 @@ func (r *Membership) askOf(order Order, operator *ledger.Enrolment) ask {
 	}
 	if order.Verb == ledger.VerbLinker {
 		a.store, a.number = order.Linker.Name, order.Linker.PerDay
+	}
+	if order.Verb == ledger.VerbLimit {
+		a.store, a.number = order.Limit.Name, order.Limit.Value
 	}
 	if order.Verb == ledger.VerbSeal {
 		a.store = hex.EncodeToString(order.ArchiveKey.Public[:])
@@ -50,7 +53,7 @@ func waiverOf(m *Member) matter {
 }
 
 func cameWith9(verb ledger.Verb) bool {
-	return isOfStores(verb) || isOfSealing(verb) || verb == ledger.VerbLinker
+	return isOfStores(verb) || isOfSealing(verb) || verb == ledger.VerbLinker || verb == ledger.VerbLimit
 }
 
 // keepsAsks reports whether the order is decided by the rules of this file.
@@ -75,6 +78,8 @@ func (r *Membership) holds(order Order) bool {
 		return r.Sealing.IsAs(order)
 	case ledger.VerbLinker:
 		return r.LinkerIsAs(order.Linker)
+	case ledger.VerbLimit:
+		return r.Limits.Value(order.Limit.Name) == order.Limit.Value
 	default:
 		return r.StoresAreAs(order)
 	}
@@ -82,6 +87,9 @@ func (r *Membership) holds(order Order) bool {
 
 // supersedes reports whether an ask takes an earlier one back: a hospital has one word on a matter, which is its last.
 func (a ask) supersedes(earlier ask) bool {
+	if a.verb == ledger.VerbLimit && a.store != earlier.store {
+		return false
+	}
 	return a.hospital == earlier.hospital && a.verb == earlier.verb && a.leaver == earlier.leaver && a.matter != earlier.matter
 }
 
@@ -118,6 +126,8 @@ func (r *Membership) ask(order Order, request *ledger.AdminRequest, at ledger.He
 		r.Sealing.obey(order, at)
 	case order.Verb == ledger.VerbLinker:
 		r.setLinker(order.Linker)
+	case order.Verb == ledger.VerbLimit:
+		r.Limits = r.Limits.with(order.Limit)
 	default:
 		r.Named(order.Leaver).WaivedBy = [2]string{first, a.hospital}
 	}
@@ -131,7 +141,7 @@ func (r *Membership) checkAsk(order Order, request *ledger.AdminRequest) Refusal
 		return r.checkWaiver(order.Leaver, request.Seen)
 	case r.Actions.contradict(request): // so a late copy does not undo the hospital's last word
 		return refuse(askedSince, request.Operator.Hospital)
-	case r.holds(order):
+	case r.holds(order), order.Verb == ledger.VerbLimit:
 		return Refusal{}
 	case order.Verb == ledger.VerbUpgrade:
 		return r.checkUpgrade(order.Protocol)
@@ -208,7 +218,7 @@ func (a *ask) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &a.number)
 	c.String(&a.hospital)
 	a.operator.Code(c)
-	if a.verb == storeVerbs[0] || a.verb == ledger.VerbSeal || a.verb == ledger.VerbLinker {
+	if a.verb == storeVerbs[0] || a.verb == ledger.VerbSeal || a.verb == ledger.VerbLinker || a.verb == ledger.VerbLimit {
 		c.String(&a.store)
 	}
 }

@@ -45,6 +45,8 @@ type Membership struct {
 
 	Drains []Drain // from protocol version 9; those that wait are in the order of their turns
 
+	Limits Limits // from protocol version 9
+
 	asks []ask // oldest first
 	dip  dip
 
@@ -226,6 +228,7 @@ func (r *Membership) Code(c *ledger.Codec) {
 		r.Scopes.codeDays(c)
 		r.Sealing.Code(c)
 		ledger.List(c, &r.Drains)
+		r.Limits.Code(c)
 		if len(r.Stores) > MaxStores || len(r.Stores) > 0 && r.Copies == 0 {
 			c.Reject("its stores are too many, or need no copies")
 		}

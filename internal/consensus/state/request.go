@@ -75,6 +75,7 @@ type Order struct {
 	Store    string
 	Copies   uint8
 	Linker   Linker
+	Limit    Limit
 
 	ArchiveKey ledger.ArchiveKey
 	LogKey     uint16 // the number of the one to draw
@@ -89,6 +90,8 @@ func Parse(command ledger.Command) Order {
 		return parseStoreOrder(verb, args)
 	} else if verb == ledger.VerbLinker {
 		return parseLinkerOrder(args)
+	} else if verb == ledger.VerbLimit {
+		return parseLimitOrder(args)
 	} else if isOfSealing(verb) {
 		return parseSealingOrder(verb, args)
 	} else if isOfDrains(verb) {
