@@ -98,6 +98,7 @@ func (f *follower) follow(ctx context.Context) {
 
 func (f *follower) noteMove(from Source, why error) {
 	f.counts.moves.Add(1)
+	f.leftFor.Store(new(fmt.Sprintf("%s: %.300s", from.Name, why.Error())))
 	if _, lied := errors.AsType[falseError](why); lied {
 		f.counts.refused.Add(1)
 		f.Logger.Warn("a source of the feed sent something false, and was left", "source", from.Name, "err", why)

@@ -80,6 +80,7 @@ type Node struct {
 	view    atomic.Pointer[View]
 	behind  atomic.Bool
 	dispute atomic.Pointer[string]
+	leftFor atomic.Pointer[string] // why the last source was left
 	counts  counts
 }
 
@@ -276,6 +277,7 @@ type counts struct{ bytes, received, moves, refused atomic.Int64 }
 type Figures struct {
 	Height         ledger.Height // of the latest witnessed block that it has
 	Behind         bool
+	LeftFor        string // why the last source was left
 	Dispute        string // empty unless a signed root is known to be in doubt
 	Bytes          int64  // on the disk
 	Received       int64  // bytes of the feed
@@ -288,6 +290,9 @@ func (n *Node) Figures() Figures {
 	f := Figures{Behind: n.behind.Load(), Bytes: c.bytes.Load(), Received: c.received.Load(), Moves: c.moves.Load(), Refused: c.refused.Load()}
 	if v := n.View(); v.Witness != nil {
 		f.Height = v.Root.Height
+	}
+	if why := n.leftFor.Load(); why != nil {
+		f.LeftFor = *why
 	}
 	if dispute := n.dispute.Load(); dispute != nil {
 		f.Dispute = *dispute

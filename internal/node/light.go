@@ -31,7 +31,11 @@ func (n *node) lightProblems() (problems []string) {
 	}
 	f := n.light.Figures()
 	if f.Behind {
-		problems = append(problems, "its feed lags the log, so it passes reads on to the acceptors")
+		lag := "its feed lags the log, so it passes reads on to the acceptors"
+		if f.LeftFor != "" {
+			lag += "; it last left " + f.LeftFor
+		}
+		problems = append(problems, lag)
 	}
 	if f.Dispute != "" {
 		problems = append(problems, f.Dispute)

@@ -34,8 +34,6 @@ type Gain struct {
 }
 
 type gains struct {
-	perHour int
-
 	mu       sync.Mutex
 	accounts map[string]*account
 }
@@ -44,6 +42,7 @@ type account struct {
 	Gain
 	served map[pack.KeyHash]struct{}
 	taken  map[int64]int64 // for each slot that is taken, a later one that may be free
+	width  int64           // of those slots, in nanoseconds
 }
 
 // serves reports whether a patient has had a slot.
@@ -56,13 +55,13 @@ func (g *gains) serves(hospital string, key pack.KeyHash) (ok bool) {
 	return ok
 }
 
-// admit returns nil if the hospital may now be given other hospitals' entries on a visit's key.
-func (g *gains) admit(hospital string, key pack.KeyHash, v visit, now time.Time) error {
+// admit returns nil if the hospital may now be given other hospitals' entries on a key, whose visit began at the given time.
+func (g *gains) admit(hospital string, key pack.KeyHash, began, now time.Time, perHour int) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	a := g.accounts[hospital]
 	if a == nil {
-		a = &account{Gain{Hospital: hospital}, map[pack.KeyHash]struct{}{}, map[int64]int64{}}
+		a = &account{Gain: Gain{Hospital: hospital}, served: map[pack.KeyHash]struct{}{}, taken: map[int64]int64{}}
 		g.accounts[hospital] = a
 	}
 	if _, ok := a.served[key]; ok {
@@ -71,12 +70,15 @@ func (g *gains) admit(hospital string, key pack.KeyHash, v visit, now time.Time)
 		clear(a.served)
 		clear(a.taken)
 	}
-	width := max(1, int64(time.Hour)/int64(g.perHour))
-	began := time.UnixMilli(int64(v.began)) //nolint:gosec // a time
+	width := max(1, int64(time.Hour)/int64(perHour))
+	if width != a.width { // the limit has changed, and the slots' numbers with it
+		a.width = width
+		clear(a.taken)
+	}
 	slot := a.free(began.Add(-time.Hour).UnixNano()/width + 1)
 	if due := time.Unix(0, slot*width); due.After(now) && due.After(began) {
 		a.Delayed++
-		return fmt.Errorf("%w: this node lets %s gain %d an hour (limits.patients_gained_per_hour), so try again later", ErrTooFast, hospital, g.perHour)
+		return fmt.Errorf("%w: this node lets %s gain %d an hour, so try again later, or raise kestrel limits patients_gained_per_hour", ErrTooFast, hospital, perHour)
 	}
 	a.taken[slot] = slot + 1
 	a.served[key] = struct{}{}

@@ -53,7 +53,7 @@ type Config struct {
 	// Origins lists the hospitals that have written to the log, up to some committed block. The list may have [state.AnyHospital].
 	Origins      func(context.Context) (ledger.Tip, []string, error)
 	Source       func(*state.Member) Source // is cheap
-	GainsPerHour int                        // 0 stands for the default
+	GainsPerHour int                        // unless the log sets that limit; 0 stands for the default
 	Logger       *slog.Logger
 }
 
@@ -103,7 +103,7 @@ type verdict struct {
 // NewPatients does no I/O.
 func NewPatients(config Config) *Patients {
 	p := &Patients{config: config, hurry: await.NewSignal()}
-	p.gains = gains{perHour: cmp.Or(config.GainsPerHour, DefaultGainsPerHour), accounts: map[string]*account{}}
+	p.gains = gains{accounts: map[string]*account{}}
 	p.view.Store(&view{moved: make(chan struct{})})
 	return p
 }
@@ -167,7 +167,7 @@ func (p *Patients) owedByKeys(ctx context.Context, hospital string, b *ledger.Bl
 }
 
 // Admit returns how many of the owed entries of a block, from the first, this node may give the hospital now.
-// If that is not all, the error is usually [ErrTooFast].
+// The caller must know that they are owed. If that is not all, the error is usually [ErrTooFast].
 func (p *Patients) Admit(ctx context.Context, hospital string, b *ledger.Block, owed []ledger.Position) (int, error) {
 	keys, own, err := p.keys.at(b, owed, hospital)
 	if err != nil {
@@ -191,10 +191,13 @@ func (p *Patients) admitByKeys(ctx context.Context, hospital string, b *ledger.B
 		err = p.ask(ctx, b.Height, func(v *view) error {
 			j := p.judge(v, hospital, &b.Header)
 			by, found, err := j.findInChart(&keys[i], linked[owed[i]], owed[i])
-			if err != nil || !found {
-				return cmp.Or(err, j.doubt, fmt.Errorf("%s is not owed the entry at position %d", hospital, owed[i]))
+			if err != nil {
+				return err
+			} else if !found { // a signed list shows more than these sets do, so the patient counts as gained at this entry
+				by.began = b.Time
 			}
-			return p.gains.admit(hospital, keys[i].hash, by, time.Now())
+			perHour := p.config.Membership().Limits.Count(state.LimitGains, cmp.Or(p.config.GainsPerHour, DefaultGainsPerHour))
+			return p.gains.admit(hospital, keys[i].hash, time.UnixMilli(int64(by.began)), time.Now(), perHour) //nolint:gosec // a time
 		})
 		if err != nil {
 			return i, err

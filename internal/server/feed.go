@@ -22,8 +22,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// This file is a full node's side of a light node's feed. The limit on gains does not apply to it, since one hospital's
-// first load would then hold up every cancellation behind it.
+// This file is a full node's side of a light node's feed. The limit on gains holds for a feed as for a read.
 
 // maxSourcesListed bounds the replicas that a light node is told of.
 const maxSourcesListed = 16
@@ -169,6 +168,9 @@ func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 		return nil, err
 	}
 	own, positions := f.partOwn(caller(ctx).Key, span.Blocks[:count], positions)
+	if positions, count, err = f.admitted(ctx, span.Blocks[:count], positions); err != nil {
+		return nil, err
+	}
 	entries, count, err := f.reads.readGranted(ctx, span, count, positions, choice{stop: math.MaxUint64})
 	if err != nil {
 		return nil, err

@@ -105,7 +105,7 @@ func TestNodesThatShareASlowStoreWasteNoneOfIt(t *testing.T) {
 func TestAKeyMayLookUpAsManyStrangersAsItsHospitalMayGain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for gainsPerHour, want := range map[int]int{0: outsidePerSecond, 5000: outsidePerSecond, 36_000: 10} {
-			o, c, patient := outsideLookups{gainsPerHour: gainsPerHour}, new(call), 0
+			o, c, patient := outsideLookups{gainsPerHour: func() int { return gainsPerHour }}, new(call), 0
 			spend := func() (n int) {
 				for ; o.hasRoom(c, pack.HashKey(strconv.Itoa(patient))); n, patient = n+1, patient+1 {
 					o.charge(c, pack.HashKey(strconv.Itoa(patient)))

@@ -27,7 +27,7 @@ const (
 
 var (
 	errNotHeld     = errors.New("this node does not hold all of the key's entries")
-	errManyOutside = fmt.Errorf("%w: a key may look up %d patients outside its hospital's scope at once, and then %d a second, or limits.patients_gained_per_hour if that is more",
+	errManyOutside = fmt.Errorf("%w: a key may look up %d patients outside its hospital's scope at once, and then %d a second, or patients_gained_per_hour if that is more",
 		errBusy, outsideBurst, outsidePerSecond)
 )
 
@@ -144,7 +144,7 @@ func (s *lookupServer) grantLookup(ctx context.Context, req *api.LookupRequest, 
 // outsideLookups limits the lookups that go outside a scope. The zero value is ready.
 type outsideLookups struct {
 	// A stranger is looked up before the order that makes the patient the hospital's. So the rate is at least that of such gains.
-	gainsPerHour int
+	gainsPerHour func() int
 
 	mu sync.Mutex
 	// By the keys of the caller and the sender. Otherwise any node could use up a caller's share in its name.
@@ -180,10 +180,16 @@ func (o *outsideLookups) account(c *call) *outsideAccount {
 		o.accounts = map[[2]ledger.Key]*outsideAccount{}
 	}
 	keys := [2]ledger.Key{c.caller.Key, c.sender.Key}
+	limit := rate.Limit(outsidePerSecond)
+	if o.gainsPerHour != nil {
+		limit = max(limit, rate.Limit(float64(o.gainsPerHour())/time.Hour.Seconds()))
+	}
 	a := o.accounts[keys]
 	if a == nil {
-		a = &outsideAccount{limiter: rate.NewLimiter(rate.Limit(max(outsidePerSecond, float64(o.gainsPerHour)/time.Hour.Seconds())), outsideBurst)}
+		a = &outsideAccount{limiter: rate.NewLimiter(limit, outsideBurst)}
 		o.accounts[keys] = a
+	} else if a.limiter.Limit() != limit {
+		a.limiter.SetLimit(limit)
 	}
 	if time.Since(a.since) > outsideFreeFor {
 		a.paid, a.since = map[pack.KeyHash]bool{}, time.Now()

@@ -5,6 +5,7 @@ import (
 	"net"
 
 	"example.com/kestrel/internal/await"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/container"
 	"example.com/kestrel/internal/kept"
 	"example.com/kestrel/internal/peer/budget"
@@ -48,7 +49,7 @@ func assemble(config *Config) *server {
 	heads := &headServer{host: host, activity: activity, quotas: quotas, commits: commits, freshness: freshness, addAnchor: config.AddAnchor}
 	reads := &readServer{host: host, activity: activity, quotas: quotas, commits: commits, pacer: pacer, freshness: freshness}
 	lookups := &lookupServer{host: host, quotas: quotas, pacer: pacer, freshness: freshness, reads: reads}
-	lookups.outside.gainsPerHour = config.GainsPerHour
+	lookups.outside.gainsPerHour = func() int { return host.node.Status().Membership.Limits.Count(state.LimitGains, config.GainsPerHour) }
 	statuses := &statusServer{
 		host: host, activity: activity, freshness: freshness, archive: config.Archive, unanswered: config.Unanswered,
 		caughtUp: config.CaughtUp, volume: config.Volume,

@@ -70,16 +70,8 @@ func (s *readServer) readListed(ctx context.Context, list *owed.List, from ledge
 	if err != nil {
 		return found{}, 0, err
 	}
-	for rest := positions; len(rest) > 0; {
-		at := blockWith(span.Blocks, rest[0])
-		n := countBefore(rest, span.Blocks[at].End())
-		if _, err := s.scopes.Admit(ctx, caller(ctx).Hospital, span.Blocks[at], rest[:n]); err != nil && at == 0 {
-			return found{}, 0, err
-		} else if err != nil {
-			positions, count = positions[:len(positions)-len(rest)], at
-			break
-		}
-		rest = rest[n:]
+	if positions, count, err = s.admitted(ctx, span.Blocks[:count], positions); err != nil {
+		return found{}, 0, err
 	}
 	for count < len(span.Blocks) && span.Blocks[count].Count == 0 { // a reader takes those for a part of the page
 		count++

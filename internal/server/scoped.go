@@ -94,3 +94,19 @@ func (s *host) owed(ctx context.Context, b *ledger.Block, want choice) ([]ledger
 	}
 	return positions, err
 }
+
+// admitted cuts a page of owed positions before the first block that the limit on gains holds up. It returns the positions and the
+// number of blocks that are left, and fails if no block is.
+func (s *host) admitted(ctx context.Context, blocks []*ledger.Block, positions []ledger.Position) (_ []ledger.Position, count int, _ error) {
+	for rest := positions; len(rest) > 0; {
+		at := blockWith(blocks, rest[0])
+		n := countBefore(rest, blocks[at].End())
+		if _, err := s.scopes.Admit(ctx, caller(ctx).Hospital, blocks[at], rest[:n]); err != nil && at == 0 {
+			return nil, 0, err
+		} else if err != nil {
+			return positions[:len(positions)-len(rest)], at, nil
+		}
+		rest = rest[n:]
+	}
+	return positions, len(blocks), nil
+}

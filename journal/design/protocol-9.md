@@ -26,6 +26,7 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | The lift | a block of a log below 8 may name 8. See [the floor](the-floor.md) |
 | [Sites](drains.md#sites) | no field: a rule on each member's node info, and one more refusal |
 | [Drains](drains.md#drains) | `Membership.Drains`, the deeds `Grant` and `Expire`, two commands that a node may sign for itself, three refusals, and two tagged fields of a heartbeat |
+| [Shared limits](shared-limits.md) | `Membership.Limits`, and a command of two hospitals |
 | Forgetting | the change `Forget`, and two numbers at the end of the state. See [the journal](../bugs/recovery/bug-lost-outline-stops-a-restore.md#going-on-past-the-hole) |
 
 A disowned era and a revocation's note needed no field: the first is a later era, and the second an admin request that no block can hold.
@@ -57,5 +58,5 @@ No field is added before its rule, since an unused field would have to be kept f
 
 | For | Where |
 |---|---|
-| Shared limits, `outlines off`, the removal of a hospital | the membership, by asks of two hospitals |
+| `outlines off`, the removal of a hospital | the membership, by asks of two hospitals |
 | The archive's public key, and log keys | the membership, and a deed |

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/archive"
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/pace"
 	"example.com/kestrel/internal/ranges"
 	"example.com/kestrel/internal/store/blockstore"
@@ -231,7 +232,7 @@ func (c *readingChore) endRound(w *watch) time.Duration {
 	c.roundBegan = time.Time{}
 	c.noteFailure(nil)
 	rest := min(restFactor*pass, disk.LongestScrubPause)
-	if period := c.store.config.ScrubPeriod; period > 0 {
+	if period := c.store.scrubPeriod(); period > 0 {
 		rest = min(rest, period/restFactor)
 	}
 	return max(rest, disk.LeastScrubPause)
@@ -286,12 +287,17 @@ func (s *sample) blockSeconds() float64 {
 	return s.took.Seconds() / float64(max(s.blocks, 1))
 }
 
+// scrubPeriod is the log's limit, or else this node's setting.
+func (s *Store) scrubPeriod() time.Duration {
+	return s.config.Status().Membership.Limits.Duration(state.LimitScrubPeriod, s.config.ScrubPeriod)
+}
+
 // scrubRate returns the bytes a second that the acceptors together read from a store of so many blocks.
 func (s *Store) scrubRate(blocks uint64) float64 {
 	s.sample.mu.Lock()
 	rate := max(s.sample.rate, s.config.ScrubRate/busyShare)
 	s.sample.mu.Unlock()
-	if period := s.config.ScrubPeriod; period > 0 {
+	if period := s.scrubPeriod(); period > 0 {
 		rate = max(rate, float64(blocks)*s.sample.blockBytes()/period.Seconds())
 	}
 	return rate

@@ -90,7 +90,7 @@ type watch struct {
 
 // watch starts or prolongs the watch on a member that has a role.
 func (w *witness) watch(node ledger.Key) {
-	if m := w.membership().Member(node); m != nil && m.HasRole() && w.ReplaceAfter > 0 {
+	if m := w.membership().Member(node); m != nil && m.HasRole() && w.replaceAfter() > 0 {
 		watched := cmp.Or(w.watches[node], &watch{soundAt: w.ran})
 		w.watches[node] = watched
 		watched.until = w.now + watchFor
@@ -120,5 +120,11 @@ func (w *witness) keepWatch() {
 // findsFailed reports whether this node has watched the member stay dead or behind for ReplaceAfter.
 func (w *witness) findsFailed(node ledger.Key) bool {
 	watched := w.watches[node]
-	return watched != nil && w.ran > watched.soundAt+w.ReplaceAfter
+	after := w.replaceAfter() // which may have been turned off since the watch began
+	return watched != nil && after > 0 && w.ran > watched.soundAt+after
+}
+
+// replaceAfter is the log's limit, or else this node's setting.
+func (w *witness) replaceAfter() time.Duration {
+	return w.membership().Limits.Duration(state.LimitReplaceAfter, w.ReplaceAfter)
 }
