@@ -11,7 +11,6 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/api"
-	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/tools/cli"
 )
@@ -64,7 +63,7 @@ func TestTheLogsLimitOnGainsHoldsForAFeedAndIsRaisedWithNoRestart(t *testing.T) 
 		t.Fatalf("the feed went on to position %d, and ended with %v", next, err)
 	}
 	for ctx, log := deadline(t), []byte(nil); !bytes.Contains(log, []byte("too fast")); check(t, ctx.Err()) {
-		await.Sleep(ctx, 50*time.Millisecond)
+		time.Sleep(50 * time.Millisecond)
 		log, _ = os.ReadFile(own.LogFile)
 	}
 
