@@ -75,8 +75,16 @@ type FeedRoot struct {
 	Leaves uint64
 	Tree   Hash
 
+	// Places sums up where each block with entries begins, from After on. Tallies have only positions, and this ties those to heights.
+	Places Hash
+
 	Table   Hash   // the hash of the table of patients, as it was last saved
 	Horizon uint64 // the first UTC day that the table has rows of; it never falls
+}
+
+// FeedPlaces returns a root's Places after one more block that has entries. It is the zero hash before the first.
+func FeedPlaces(before Hash, height Height, first Position) Hash {
+	return FeedTally{Positions: before}.Add([]Position{Position(height), first}).Positions
 }
 
 // Hash names the root.
@@ -107,6 +115,7 @@ func (r *FeedRoot) Code(c *Codec) {
 	Uint64(c, &r.After)
 	Uint64(c, &r.Leaves)
 	r.Tree.Code(c)
+	r.Places.Code(c)
 	r.Table.Code(c)
 	Uint64(c, &r.Horizon)
 }

@@ -146,6 +146,7 @@ type draft struct {
 	numbers map[string]int
 	sums    []ledger.FeedTally // by number
 	byName  []int              // the numbers, in order of name
+	places  ledger.Hash
 	scratch [2][]byte
 }
 
@@ -156,7 +157,8 @@ func newDraft(last *ledger.Header) *draft {
 
 var errLists = errors.New("the lists are not those of the tallies")
 
-// draftOf goes on from an epoch, whose tallies it works out again. If the epoch has a tick, they must be the same as its.
+// draftOf goes on from an epoch, whose tallies it works out again. If the epoch has a tick, they must be the same as its,
+// and each position must be in the list of its own block.
 func draftOf(e *epoch) (*draft, error) {
 	d := &draft{epoch: epoch{after: e.after, lists: slices.Clip(e.lists), last: e.last}, numbers: map[string]int{}}
 	for i, name := range e.names {
@@ -174,17 +176,27 @@ func draftOf(e *epoch) (*draft, error) {
 	var positions []ledger.Position
 	var counted uint64
 	seenIn := make([]int, len(e.names)) // the last list that has each hospital, from 1
+	var reached ledger.Position         // the lists so far have only lower ones
 	for i, l := range e.lists {
+		if len(l) == 0 {
+			continue
+		}
+		first, _ := uvarint(l)
+		if ledger.Position(first) < reached {
+			return nil, errLists
+		}
+		d.places = ledger.FeedPlaces(d.places, e.after+ledger.Height(i+1), ledger.Position(first))
 		for number, runs := range l.shares() {
 			positions = runs.positions(positions[:0], maxRun)
 			counted += uint64(len(positions))
-			if number >= uint64(len(d.sums)) || len(positions) == 0 || seenIn[number] > i || counted > claimed {
+			if number >= uint64(len(d.sums)) || len(positions) == 0 || positions[0] < runs.first || seenIn[number] > i || counted > claimed {
 				return nil, errLists
 			}
 			d.sums[number], seenIn[number] = d.sums[number].Add(positions), i+1
+			reached = max(reached, positions[len(positions)-1]+1)
 		}
 	}
-	if e.tick != nil && !slices.Equal(d.tally(), e.tick.tallies) {
+	if e.tick != nil && (!slices.Equal(d.tally(), e.tick.tallies) || d.places != e.tick.Root.Places) {
 		return nil, errLists
 	}
 	return d, nil
@@ -206,6 +218,7 @@ func (d *draft) add(b *ledger.Header, shares []share) {
 	encoded := d.scratch[0][:0]
 	if len(shares) > 0 {
 		encoded = binary.AppendUvarint(encoded, uint64(b.First))
+		d.places = ledger.FeedPlaces(d.places, b.Height, b.First)
 	}
 	for _, s := range shares {
 		number := d.numberOf(s.hospital)

@@ -377,7 +377,7 @@ func (f *follower) tick(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	root := ledger.FeedRoot{After: d.after, Table: saved.hash, Horizon: f.Membership().Scopes.Horizon(&d.last)}
+	root := ledger.FeedRoot{After: d.after, Places: d.places, Table: saved.hash, Horizon: f.Membership().Scopes.Horizon(&d.last)}
 	if f.era() != f.runEra {
 		return errBeginAgain
 	}

@@ -1,0 +1,58 @@
+package feed
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/kestrel/ledger"
+)
+
+func TestANewcomerTakesNoTruePositionsUnderFalseHeights(t *testing.T) {
+	hasEntries := func(l list) bool { return len(l) > 0 }
+	for name, lie := range map[string]func(lists []list){
+		"the lists come late": func(lists []list) {
+			owing := slices.DeleteFunc(slices.Clone(lists), func(l list) bool { return !hasEntries(l) })
+			clear(lists)
+			copy(lists[len(lists)-len(owing):], owing)
+		},
+		"a hospital's positions come a block early": func(lists []list) {
+			var both []share
+			for i, l := range lists[len(lists)-2:] {
+				for _, runs := range l.shares() {
+					both = append(both, share{hospitals[i], runs.positions(nil, maxRun)})
+				}
+			}
+			// The last block keeps its place, and owes nothing.
+			last := &lists[len(lists)-1]
+			_, rest := uvarint(*last)
+			number, _ := uvarint(rest)
+			moved := appendRuns(nil, both[0].positions[0], both[1].positions)
+			lists[len(lists)-2] = append(append(lists[len(lists)-2], byte(number), byte(len(moved))), moved...)
+			*last = (*last)[:len(*last)-len(rest)]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(w *world) {
+				w.idle(ledger.FeedEpoch - 2)
+				w.write(hospitals[0], "")
+				w.write(hospitals[1], "")
+				w.grow(10)
+				time.Sleep(time.Minute)
+				w.publishFrom(w.log.Head().Height) // so the lists can only be copied
+				var lies atomic.Int64
+				w.bend.Store(new(func(_ *node, l *letter) {
+					if e := new(epoch); l.answer && ledger.Unmarshal(l.body, e) == nil && e.over() && lies.Add(1) == 1 {
+						lie(e.lists)
+						l.body = ledger.Marshal(e)
+					}
+				}))
+				w.replace(w.nodes[0], w.nodes[3])
+				w.await("it has been lied to", func() bool { return lies.Load() > 0 })
+				w.grow(5)
+				w.wantAllFeeds(0)
+			})
+		})
+	}
+}
