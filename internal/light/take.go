@@ -67,7 +67,12 @@ func (t *taker) takeOffer(ctx context.Context, encoded []byte) error {
 	list, err := t.checkList(ctx, encoded, nil)
 	if err = cmp.Or(t.heedEra(), err); err != nil {
 		return err
-	} else if list.Root.Height <= t.store.Coverage().Tip.Height {
+	}
+	return t.noteOffer(list)
+}
+
+func (t *taker) noteOffer(list *owed.List) error {
+	if list.Root.Height <= t.store.Coverage().Tip.Height {
 		return falsely("it offered to skip to a block that this node has")
 	}
 	t.offers[t.from.Key] = list
@@ -99,6 +104,7 @@ func (t *taker) checkList(ctx context.Context, encoded []byte, page *chartstore.
 }
 
 // takeList requires a list that goes on from the node's own tally. So each root that the node takes vouches for the epoch's earlier ones.
+// A stream must reach one list's root before it sends another, or it could keep up with the log and give readers nothing.
 func (t *taker) takeList(ctx context.Context, encoded []byte, page *chartstore.Page) error {
 	list, err := t.checkList(ctx, encoded, page)
 	if err != nil {
@@ -109,14 +115,25 @@ func (t *taker) takeList(ctx context.Context, encoded []byte, page *chartstore.P
 	switch {
 	case err != nil:
 		return err
-	case ledger.FeedEpochOf(first) == ledger.FeedEpochOf(list.Root.Height) && list.Start.Tally() == chain.From(first).Tally():
+	case t.list != nil && t.list.Root != list.Root:
+		return falsely("it stopped short of its root at block %d", t.list.Root.Height)
+	case ledger.FeedEpochOf(first) != ledger.FeedEpochOf(list.Root.Height):
+	case list.Start.Tally() == chain.From(first).Tally():
 		t.list = list
 		return nil
-	}
-	if w := t.View().Witness; w != nil && w.Root.Era < list.Root.Era && w.Root.After < list.Root.After { // the new era's tallies begin at a later block
-		return cmp.Or(t.cutTo(t.witnessBefore(w)), errNewEra)
+	case list.Root.After != t.tallyAfter(first): // the signers have begun their tallies again
+		return t.noteOffer(list)
 	}
 	return falsely("its list does not go on from this node's tally at block %d", first-1)
+}
+
+// tallyAfter returns the block above which the node's own tally counts, in the epoch of the block that follows its tip.
+func (t *taker) tallyAfter(next ledger.Height) ledger.Height {
+	start := ledger.Height(ledger.FeedEpochOf(next)) * ledger.FeedEpoch
+	if w := t.View().Witness; w != nil {
+		return max(start, w.Root.After)
+	}
+	return start
 }
 
 // join requires that a judged page follows the tip. If it is of another branch, the store gives way to a later era, and otherwise the log has forked.

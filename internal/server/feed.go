@@ -251,6 +251,7 @@ func (f *feeder) shortened(ctx context.Context, span *ledger.Span, count int) (*
 }
 
 // offer names a root, at or above a height, from which this node could give the feed. It is the first of those that the node keeps.
+// An epoch's lists may begin at any of its blocks, and its end may lack signatures, or have been discarded.
 func (f *feeder) offer(ctx context.Context, least ledger.Height) (*api.FeedResponse, error) {
 	newest, moved := f.feeds.Newest()
 	for ; newest == nil || newest.Root.Height < least; newest, moved = f.feeds.Newest() {
@@ -264,15 +265,20 @@ func (f *feeder) offer(ctx context.Context, least ledger.Height) (*api.FeedRespo
 		_, err := f.feeds.Owed(f.hospital, least+ledger.Height(i)-1, least+ledger.Height(i))
 		return err == nil
 	})
-	tick, err := f.feeds.Next(ctx, least+ledger.Height(unheld)-1)
-	if err != nil {
-		return nil, err
+	for end := feed.EpochEnd(least + ledger.Height(unheld)); ; end += ledger.FeedEpoch {
+		tick, list, err := newest, new(owed.List), error(nil)
+		if end < newest.Root.Height {
+			tick, err = f.feeds.Next(ctx, end-1)
+		}
+		if err == nil {
+			list, err = f.listAfter(ctx, tick.Root.Height, tick)
+		}
+		if err == nil {
+			return &api.FeedResponse{Skips: true, Owed: ledger.Marshal(list)}, nil
+		} else if lacked := errors.Is(err, feed.ErrNotHeld) || errors.As(err, new(*history.GoneError)); !lacked || end >= newest.Root.Height {
+			return nil, fmt.Errorf("block %d: %v", min(end, newest.Root.Height), err) //nolint:errorlint // it is no refusal of the stream
+		}
 	}
-	list, err := f.listAfter(ctx, tick.Root.Height, tick)
-	if err != nil {
-		return nil, fmt.Errorf("block %d: %v", tick.Root.Height, err) //nolint:errorlint // it is no refusal of the stream
-	}
-	return &api.FeedResponse{Skips: true, Owed: ledger.Marshal(list)}, nil
 }
 
 // CompareFeeds tells nothing of any hospital: a root is only hashes.

@@ -14,6 +14,8 @@ import (
 
 // Memory is a [feed.Source] that is told what each block owes, keeps all of it, and signs with the keys that it is given.
 type Memory struct {
+	After ledger.Height // the block before the first that it is given
+
 	log  ledger.Hash
 	keys []ed25519.PrivateKey
 
@@ -48,7 +50,7 @@ func (m *Memory) Add(header *ledger.Header, owed map[string][]ledger.Position) *
 	for _, hospital := range slices.Sorted(maps.Keys(m.tallies)) {
 		tallies = append(tallies, feed.Tally{Hospital: hospital, FeedTally: m.tallies[hospital]})
 	}
-	tick := feed.NewTick(header, ledger.FeedRoot{After: feed.EpochEnd(header.Height) - ledger.FeedEpoch}, tallies)
+	tick := feed.NewTick(header, ledger.FeedRoot{After: max(m.After, feed.EpochEnd(header.Height)-ledger.FeedEpoch)}, tallies)
 	for _, key := range m.keys {
 		node := ledger.Key(key[ed25519.SeedSize:])
 		tick.Signatures = append(tick.Signatures, ledger.FeedSignature{Node: node, Signature: tick.Root.Sign(m.log, key)})
