@@ -45,12 +45,19 @@ const (
 	VerbDrain         Verb = "drain"                       // NAME SECONDS
 	VerbUndrain       Verb = "undrain"                     // NAME
 	VerbLimit         Verb = "set the shared limit"        // NAME NUMBER, or NAME unset
+	VerbHospital      Verb = "mark the hospital"           // NAME removed, or NAME kept
+)
+
+// The marks of a hospital. To keep one takes back an ask to remove it.
+const (
+	MarkRemoved = "removed"
+	MarkKept    = "kept"
 )
 
 var verbs = []Verb{
 	VerbReplace, VerbCancel, VerbAdd, VerbRemove, VerbRevoke, VerbWaive, VerbUpgrade, VerbScope,
 	VerbAddStore, VerbDropStore, VerbWriteOffStore, VerbWaiveStore, VerbCopies, VerbLinker,
-	VerbSeal, VerbRotate, VerbDrain, VerbUndrain, VerbLimit,
+	VerbSeal, VerbRotate, VerbDrain, VerbUndrain, VerbLimit, VerbHospital,
 }
 
 func (v Verb) command(args ...string) Command {
@@ -111,6 +118,9 @@ func Undraining(name string) Command { return VerbUndrain.command(name) }
 
 // Limiting is the command of setting a limit that the whole log shares.
 func Limiting(name, value string) Command { return VerbLimit.command(name, value) }
+
+// MarkingHospital is the command of removing a hospital, or of keeping it.
+func MarkingHospital(name, mark string) Command { return VerbHospital.command(name, mark) }
 
 // Split returns the verb and at least one argument, or nothing if the command has no known verb.
 func (c Command) Split() (Verb, []string) {

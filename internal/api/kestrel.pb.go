@@ -5749,7 +5749,9 @@ type StatusResponse struct {
 	// "encrypted", "declared" by its operator, "plain" or "unknown".
 	Volume string `protobuf:"bytes,100,opt,name=volume,proto3" json:"volume,omitempty"`
 	// The limits that the log has set, and then those that one hospital has asked for.
-	Limits        []*SharedLimit `protobuf:"bytes,120,rep,name=limits,proto3" json:"limits,omitempty"`
+	Limits []*SharedLimit `protobuf:"bytes,120,rep,name=limits,proto3" json:"limits,omitempty"`
+	// The hospitals that the log has removed, and then those that one hospital has asked to remove.
+	Removals      []*HospitalRemoval `protobuf:"bytes,121,rep,name=removals,proto3" json:"removals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6043,6 +6045,66 @@ func (x *StatusResponse) GetLimits() []*SharedLimit {
 	return nil
 }
 
+func (x *StatusResponse) GetRemovals() []*HospitalRemoval {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
+type HospitalRemoval struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Hospital string                 `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	// The hospital whose ask awaits another's. Empty once the removal is in force.
+	AskedBy       string `protobuf:"bytes,2,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HospitalRemoval) Reset() {
+	*x = HospitalRemoval{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HospitalRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HospitalRemoval) ProtoMessage() {}
+
+func (x *HospitalRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HospitalRemoval.ProtoReflect.Descriptor instead.
+func (*HospitalRemoval) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *HospitalRemoval) GetHospital() string {
+	if x != nil {
+		return x.Hospital
+	}
+	return ""
+}
+
+func (x *HospitalRemoval) GetAskedBy() string {
+	if x != nil {
+		return x.AskedBy
+	}
+	return ""
+}
+
 type SharedLimit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -6056,7 +6118,7 @@ type SharedLimit struct {
 
 func (x *SharedLimit) Reset() {
 	*x = SharedLimit{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6068,7 +6130,7 @@ func (x *SharedLimit) String() string {
 func (*SharedLimit) ProtoMessage() {}
 
 func (x *SharedLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6081,7 +6143,7 @@ func (x *SharedLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedLimit.ProtoReflect.Descriptor instead.
 func (*SharedLimit) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *SharedLimit) GetName() string {
@@ -6118,7 +6180,7 @@ type MemberTrouble struct {
 
 func (x *MemberTrouble) Reset() {
 	*x = MemberTrouble{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6130,7 +6192,7 @@ func (x *MemberTrouble) String() string {
 func (*MemberTrouble) ProtoMessage() {}
 
 func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6143,7 +6205,7 @@ func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTrouble.ProtoReflect.Descriptor instead.
 func (*MemberTrouble) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *MemberTrouble) GetName() string {
@@ -6201,7 +6263,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6213,7 +6275,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6226,7 +6288,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -6362,7 +6424,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6374,7 +6436,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6387,7 +6449,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *StoreStatus) GetName() string {
@@ -6478,7 +6540,7 @@ type StoreAsk struct {
 
 func (x *StoreAsk) Reset() {
 	*x = StoreAsk{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6490,7 +6552,7 @@ func (x *StoreAsk) String() string {
 func (*StoreAsk) ProtoMessage() {}
 
 func (x *StoreAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6503,7 +6565,7 @@ func (x *StoreAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
 func (*StoreAsk) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *StoreAsk) GetHospital() string {
@@ -6542,7 +6604,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6554,7 +6616,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6567,7 +6629,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Peer) GetName() string {
@@ -6646,7 +6708,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6658,7 +6720,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6671,7 +6733,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -6699,7 +6761,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6711,7 +6773,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6724,7 +6786,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Seat) GetName() string {
@@ -6753,7 +6815,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6765,7 +6827,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6778,7 +6840,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -6804,7 +6866,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6816,7 +6878,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6829,7 +6891,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -6863,7 +6925,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6875,7 +6937,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6888,7 +6950,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -6906,7 +6968,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6918,7 +6980,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6931,7 +6993,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
 }
 
 type ShutOutRequest struct {
@@ -6946,7 +7008,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6958,7 +7020,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6971,7 +7033,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -6998,7 +7060,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7010,7 +7072,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7023,7 +7085,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -7041,7 +7103,7 @@ type LinkersRequest struct {
 
 func (x *LinkersRequest) Reset() {
 	*x = LinkersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7053,7 +7115,7 @@ func (x *LinkersRequest) String() string {
 func (*LinkersRequest) ProtoMessage() {}
 
 func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7066,7 +7128,7 @@ func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersRequest.ProtoReflect.Descriptor instead.
 func (*LinkersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
 }
 
 type LinkersResponse struct {
@@ -7085,7 +7147,7 @@ type LinkersResponse struct {
 
 func (x *LinkersResponse) Reset() {
 	*x = LinkersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7097,7 +7159,7 @@ func (x *LinkersResponse) String() string {
 func (*LinkersResponse) ProtoMessage() {}
 
 func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7110,7 +7172,7 @@ func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersResponse.ProtoReflect.Descriptor instead.
 func (*LinkersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *LinkersResponse) GetAllowed() []*Linker {
@@ -7155,7 +7217,7 @@ type Linker struct {
 
 func (x *Linker) Reset() {
 	*x = Linker{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7167,7 +7229,7 @@ func (x *Linker) String() string {
 func (*Linker) ProtoMessage() {}
 
 func (x *Linker) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7180,7 +7242,7 @@ func (x *Linker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Linker.ProtoReflect.Descriptor instead.
 func (*Linker) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{84}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Linker) GetName() string {
@@ -7216,7 +7278,7 @@ type PlainLookup struct {
 
 func (x *PlainLookup) Reset() {
 	*x = PlainLookup{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7228,7 +7290,7 @@ func (x *PlainLookup) String() string {
 func (*PlainLookup) ProtoMessage() {}
 
 func (x *PlainLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7241,7 +7303,7 @@ func (x *PlainLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlainLookup.ProtoReflect.Descriptor instead.
 func (*PlainLookup) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{85}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *PlainLookup) GetName() string {
@@ -7269,7 +7331,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7281,7 +7343,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7294,7 +7356,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{86}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -7322,7 +7384,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7334,7 +7396,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7347,7 +7409,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{87}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -7396,7 +7458,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7408,7 +7470,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7421,7 +7483,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{88}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -7889,7 +7951,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x10drained_until_ms\x18\x1e \x01(\x04R\x0edrainedUntilMs\x12!\n" +
 	"\fawaits_drain\x18\x1f \x01(\bR\vawaitsDrain\"!\n" +
 	"\rStatusRequest\x12\x10\n" +
-	"\x03own\x18\x01 \x01(\bR\x03own\"\xd2\t\n" +
+	"\x03own\x18\x01 \x01(\bR\x03own\"\x8b\n" +
+	"\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -7932,9 +7995,13 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aunready\x18o \x01(\tR\aunready\x12%\n" +
 	"\x0eappend_streams\x18p \x01(\rR\rappendStreams\x12\x16\n" +
 	"\x06volume\x18d \x01(\tR\x06volume\x12/\n" +
-	"\x06limits\x18x \x03(\v2\x17.kestrel.v1.SharedLimitR\x06limitsB\f\n" +
+	"\x06limits\x18x \x03(\v2\x17.kestrel.v1.SharedLimitR\x06limits\x127\n" +
+	"\bremovals\x18y \x03(\v2\x1b.kestrel.v1.HospitalRemovalR\bremovalsB\f\n" +
 	"\n" +
-	"_tolerates\"a\n" +
+	"_tolerates\"H\n" +
+	"\x0fHospitalRemoval\x12\x1a\n" +
+	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x19\n" +
+	"\basked_by\x18\x02 \x01(\tR\aaskedBy\"a\n" +
 	"\vSharedLimit\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\x05value\x18\x02 \x01(\x04H\x00R\x05value\x88\x01\x01\x12\x19\n" +
@@ -8129,7 +8196,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -8204,28 +8271,29 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*Member)(nil),               // 70: kestrel.v1.Member
 	(*StatusRequest)(nil),        // 71: kestrel.v1.StatusRequest
 	(*StatusResponse)(nil),       // 72: kestrel.v1.StatusResponse
-	(*SharedLimit)(nil),          // 73: kestrel.v1.SharedLimit
-	(*MemberTrouble)(nil),        // 74: kestrel.v1.MemberTrouble
-	(*ArchiveStatus)(nil),        // 75: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),          // 76: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),             // 77: kestrel.v1.StoreAsk
-	(*Peer)(nil),                 // 78: kestrel.v1.Peer
-	(*Campaign)(nil),             // 79: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 80: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 81: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 82: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 83: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 84: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 85: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 86: kestrel.v1.ShutOutResponse
-	(*LinkersRequest)(nil),       // 87: kestrel.v1.LinkersRequest
-	(*LinkersResponse)(nil),      // 88: kestrel.v1.LinkersResponse
-	(*Linker)(nil),               // 89: kestrel.v1.Linker
-	(*PlainLookup)(nil),          // 90: kestrel.v1.PlainLookup
-	(*ActionsRequest)(nil),       // 91: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 92: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 93: kestrel.v1.Action
-	nil,                          // 94: kestrel.v1.TraceResponse.OthersEntry
+	(*HospitalRemoval)(nil),      // 73: kestrel.v1.HospitalRemoval
+	(*SharedLimit)(nil),          // 74: kestrel.v1.SharedLimit
+	(*MemberTrouble)(nil),        // 75: kestrel.v1.MemberTrouble
+	(*ArchiveStatus)(nil),        // 76: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),          // 77: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),             // 78: kestrel.v1.StoreAsk
+	(*Peer)(nil),                 // 79: kestrel.v1.Peer
+	(*Campaign)(nil),             // 80: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 81: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 82: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 83: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 84: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 85: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 86: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 87: kestrel.v1.ShutOutResponse
+	(*LinkersRequest)(nil),       // 88: kestrel.v1.LinkersRequest
+	(*LinkersResponse)(nil),      // 89: kestrel.v1.LinkersResponse
+	(*Linker)(nil),               // 90: kestrel.v1.Linker
+	(*PlainLookup)(nil),          // 91: kestrel.v1.PlainLookup
+	(*ActionsRequest)(nil),       // 92: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 93: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 94: kestrel.v1.Action
+	nil,                          // 95: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -8245,7 +8313,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 14: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 15: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 16: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	94, // 17: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	95, // 17: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 18: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	38, // 19: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 20: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -8271,82 +8339,83 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	70, // 40: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
 	3,  // 41: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
 	70, // 42: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	78, // 43: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	79, // 44: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	75, // 45: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	74, // 46: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
-	73, // 47: kestrel.v1.StatusResponse.limits:type_name -> kestrel.v1.SharedLimit
-	76, // 48: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	77, // 49: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	80, // 50: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 51: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	89, // 52: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
-	89, // 53: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
-	90, // 54: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
-	93, // 55: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 56: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 57: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 58: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 59: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 60: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 61: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 62: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	39, // 63: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	34, // 64: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	30, // 65: kestrel.v1.Log.Feed:input_type -> kestrel.v1.FeedRequest
-	32, // 66: kestrel.v1.Log.CompareFeeds:input_type -> kestrel.v1.CompareFeedsRequest
-	44, // 67: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	46, // 68: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
-	48, // 69: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
-	50, // 70: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	52, // 71: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	59, // 72: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
-	55, // 73: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	57, // 74: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	62, // 75: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	64, // 76: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	68, // 77: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	71, // 78: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	81, // 79: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	81, // 80: kestrel.v1.Admin.SubmitOwnDrain:input_type -> kestrel.v1.SubmitRequest
-	83, // 81: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	85, // 82: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	91, // 83: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	87, // 84: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	8,  // 85: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 86: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 87: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 88: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 89: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 90: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 91: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	43, // 92: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	36, // 93: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	31, // 94: kestrel.v1.Log.Feed:output_type -> kestrel.v1.FeedResponse
-	33, // 95: kestrel.v1.Log.CompareFeeds:output_type -> kestrel.v1.CompareFeedsResponse
-	45, // 96: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	47, // 97: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
-	49, // 98: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	51, // 99: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	53, // 100: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	60, // 101: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	56, // 102: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	58, // 103: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	63, // 104: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	67, // 105: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	69, // 106: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	72, // 107: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	82, // 108: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	82, // 109: kestrel.v1.Admin.SubmitOwnDrain:output_type -> kestrel.v1.SubmitResponse
-	84, // 110: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	86, // 111: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	92, // 112: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	88, // 113: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	85, // [85:114] is the sub-list for method output_type
-	56, // [56:85] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	79, // 43: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	80, // 44: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	76, // 45: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	75, // 46: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
+	74, // 47: kestrel.v1.StatusResponse.limits:type_name -> kestrel.v1.SharedLimit
+	73, // 48: kestrel.v1.StatusResponse.removals:type_name -> kestrel.v1.HospitalRemoval
+	77, // 49: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	78, // 50: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	81, // 51: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 52: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	90, // 53: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	90, // 54: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	91, // 55: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	94, // 56: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 57: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 58: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 59: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 60: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 61: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 62: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 63: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	39, // 64: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	34, // 65: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	30, // 66: kestrel.v1.Log.Feed:input_type -> kestrel.v1.FeedRequest
+	32, // 67: kestrel.v1.Log.CompareFeeds:input_type -> kestrel.v1.CompareFeedsRequest
+	44, // 68: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	46, // 69: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
+	48, // 70: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
+	50, // 71: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	52, // 72: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	59, // 73: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	55, // 74: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	57, // 75: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	62, // 76: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	64, // 77: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	68, // 78: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	71, // 79: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	82, // 80: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	82, // 81: kestrel.v1.Admin.SubmitOwnDrain:input_type -> kestrel.v1.SubmitRequest
+	84, // 82: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	86, // 83: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	92, // 84: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	88, // 85: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	8,  // 86: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 87: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 88: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 89: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 90: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 91: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 92: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	43, // 93: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	36, // 94: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	31, // 95: kestrel.v1.Log.Feed:output_type -> kestrel.v1.FeedResponse
+	33, // 96: kestrel.v1.Log.CompareFeeds:output_type -> kestrel.v1.CompareFeedsResponse
+	45, // 97: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	47, // 98: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
+	49, // 99: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	51, // 100: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	53, // 101: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	60, // 102: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	56, // 103: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	58, // 104: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	63, // 105: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	67, // 106: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	69, // 107: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	72, // 108: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	83, // 109: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	83, // 110: kestrel.v1.Admin.SubmitOwnDrain:output_type -> kestrel.v1.SubmitResponse
+	85, // 111: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	87, // 112: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	93, // 113: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	89, // 114: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	86, // [86:115] is the sub-list for method output_type
+	57, // [57:86] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -8360,15 +8429,15 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[25].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[67].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[68].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[70].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[69].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[71].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   90,
+			NumMessages:   91,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

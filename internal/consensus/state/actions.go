@@ -190,6 +190,9 @@ const (
 	othersNode
 	neverSpared
 	drained
+	removedForGood
+	ownHospital
+	tooManyRemoved
 )
 
 var sentences = map[reason]string{
@@ -240,6 +243,10 @@ var sentences = map[reason]string{
 	othersNode:  "only the hospital @ may drain or undrain that node",
 	neverSpared: "@ is in a group of one or two, which needs every member: first run kestrel member add",
 	drained:     "@ is drained, and may be switched off: name another spare, or have its hospital run kestrel node undrain",
+
+	removedForGood: "@ has been removed, for good: it can join again only under another name",
+	ownHospital:    "@ is your own hospital: have operators of two others remove it",
+	tooManyRemoved: "a log can remove at most @ hospitals",
 }
 
 func refuse(why reason, subject string) Refusal { return Refusal{why, clip(subject)} }

@@ -7,14 +7,14 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A scope's period, a waiver, a switch of protocol, a linker, a limit and a change of the stores each take operators of two hospitals. From protocol version 8 the log
+// A scope's period, a waiver, a switch of protocol, a linker, a limit, a removal and a change of the stores each take operators of two hospitals. From protocol version 8 the log
 // keeps each operator's ask by itself. So no ask displaces another hospital's, and an ask ends when its operator is deposed.
 
 // A matter is what an ask is for.
 type matter struct {
 	verb   ledger.Verb
 	leaver ledger.Key // or the node whose revocation is pending: see enforce.go
-	store  string     // or the linker, the limit, or an archive key in hex
+	store  string     // or the linker, the limit, the hospital, or an archive key in hex
 	number uint64     // the days, the version, the copies, the links in a day, a limit, a place in storeVerbs, or the block in which the leaver lost its roles or the revocation was asked for
 }
 
@@ -36,6 +36,9 @@ func (r *Membership) askOf(order Order, operator *ledger.Enrolment) ask {
 	if order.Verb == ledger.VerbLimit {
 		a.store, a.number = order.Limit.Name, order.Limit.Value
 	}
+	if order.Removes { // an ask to keep a hospital is never recorded
+		a.store = order.Hospital
+	}
 	if order.Verb == ledger.VerbSeal {
 		a.store = hex.EncodeToString(order.ArchiveKey.Public[:])
 	}
@@ -53,7 +56,7 @@ func waiverOf(m *Member) matter {
 }
 
 func cameWith9(verb ledger.Verb) bool {
-	return isOfStores(verb) || isOfSealing(verb) || verb == ledger.VerbLinker || verb == ledger.VerbLimit
+	return isOfStores(verb) || isOfSealing(verb) || verb == ledger.VerbLinker || verb == ledger.VerbLimit || verb == ledger.VerbHospital
 }
 
 // keepsAsks reports whether the order is decided by the rules of this file.
@@ -78,6 +81,8 @@ func (r *Membership) holds(order Order) bool {
 		return r.Sealing.IsAs(order)
 	case ledger.VerbLinker:
 		return r.LinkerIsAs(order.Linker)
+	case ledger.VerbHospital:
+		return r.IsRemoved(order.Hospital) == order.Removes
 	case ledger.VerbLimit:
 		return r.Limits.Value(order.Limit.Name) == order.Limit.Value
 	default:
@@ -126,6 +131,8 @@ func (r *Membership) ask(order Order, request *ledger.AdminRequest, at ledger.He
 		r.Sealing.obey(order, at)
 	case order.Verb == ledger.VerbLinker:
 		r.setLinker(order.Linker)
+	case order.Verb == ledger.VerbHospital:
+		r.removeHospital(order.Hospital, at)
 	case order.Verb == ledger.VerbLimit:
 		r.Limits = r.Limits.with(order.Limit)
 	default:
@@ -151,6 +158,8 @@ func (r *Membership) checkAsk(order Order, request *ledger.AdminRequest) Refusal
 		return r.Sealing.check(order)
 	case order.Verb == ledger.VerbLinker:
 		return r.checkLinker(order.Linker)
+	case order.Verb == ledger.VerbHospital:
+		return r.checkRemoval(order, request.Operator.Hospital)
 	default:
 		return r.Scopes.checkRoom()
 	}
@@ -218,7 +227,7 @@ func (a *ask) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &a.number)
 	c.String(&a.hospital)
 	a.operator.Code(c)
-	if a.verb == storeVerbs[0] || a.verb == ledger.VerbSeal || a.verb == ledger.VerbLinker || a.verb == ledger.VerbLimit {
+	if a.verb == storeVerbs[0] || a.verb == ledger.VerbSeal || a.verb == ledger.VerbLinker || a.verb == ledger.VerbLimit || a.verb == ledger.VerbHospital {
 		c.String(&a.store)
 	}
 }

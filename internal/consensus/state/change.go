@@ -102,6 +102,7 @@ func (r *Membership) withAll(changes []Change, at Place) (*Membership, error) {
 		}
 		if kind := changes[i].Kind; kind != Trim && kind != Attest && kind != Admit {
 			next.enforceUnseated(at.Height)
+			next.revokeRemoved(at.Height)
 			next.showAsks()
 			next.tidyDrains()
 		}

@@ -45,7 +45,8 @@ type Membership struct {
 
 	Drains []Drain // from protocol version 9; those that wait are in the order of their turns
 
-	Limits Limits // from protocol version 9
+	Limits  Limits    // from protocol version 9
+	Removed []Removal // likewise, in order of name
 
 	asks []ask // oldest first
 	dip  dip
@@ -229,6 +230,7 @@ func (r *Membership) Code(c *ledger.Codec) {
 		r.Sealing.Code(c)
 		ledger.List(c, &r.Drains)
 		r.Limits.Code(c)
+		ledger.List(c, &r.Removed)
 		if len(r.Stores) > MaxStores || len(r.Stores) > 0 && r.Copies == 0 {
 			c.Reject("its stores are too many, or need no copies")
 		}

@@ -21,7 +21,7 @@ func (r *Membership) CheckRequest(request *ledger.AdminRequest, at Place) error 
 		return err
 	}
 	switch operator := &request.Operator; {
-	case r.Deposed(operator.Key):
+	case r.Disowns(operator.Key, operator.Hospital):
 		return fmt.Errorf("%w: operator %s is revoked", ErrSpent, operator.Name)
 	case at.Height <= request.Seen, at.Height > request.Last(), request.Seen < r.Actions.floor(operator.Hospital):
 		return fmt.Errorf("%w: it is of another time, so make it again", ErrSpent)
@@ -76,6 +76,8 @@ type Order struct {
 	Copies   uint8
 	Linker   Linker
 	Limit    Limit
+	Hospital string
+	Removes  bool // that hospital; otherwise it is kept
 
 	ArchiveKey ledger.ArchiveKey
 	LogKey     uint16 // the number of the one to draw
@@ -92,6 +94,8 @@ func Parse(command ledger.Command) Order {
 		return parseLinkerOrder(args)
 	} else if verb == ledger.VerbLimit {
 		return parseLimitOrder(args)
+	} else if verb == ledger.VerbHospital {
+		return parseHospitalOrder(args)
 	} else if isOfSealing(verb) {
 		return parseSealingOrder(verb, args)
 	} else if isOfDrains(verb) {

@@ -15,7 +15,7 @@ const maxRevoked = 1 << 12
 // if the key is that hospital's own, and not an operator's. The log does not know whose a client's key is, so whoever asks says.
 type Revocation struct {
 	Key ledger.Key
-	By  string // the hospital of the admin request's operator, or empty in a recovery
+	By  string // the hospital of the admin request's operator, or empty in a recovery or a removal
 
 	// From protocol version 8 each operator has its own, until the key is deposed. Before that a key has two at most.
 	operator  ledger.Key
@@ -33,8 +33,11 @@ func (r *Membership) revocations(key ledger.Key) (of []Revocation, end int) {
 	return r.Revoked[i:end], end
 }
 
-// Revokes reports whether the log has revoked a key that the given hospital holds. For an operator's, ask Deposed.
-func (r *Membership) Revokes(key ledger.Key, hospital string) bool { return r.revokedBy(key, hospital) }
+// Revokes reports whether the log has revoked a key that the given hospital holds. For an operator's, ask Disowns.
+// A removed hospital's members are revoked one by one: see removed.go.
+func (r *Membership) Revokes(key ledger.Key, hospital string) bool {
+	return r.revokedBy(key, hospital) || r.IsRemoved(hospital) && r.Member(key) == nil
+}
 
 // IsRevoked is Revokes for a member. Of any other key it knows only whether it is Deposed.
 func (r *Membership) IsRevoked(node ledger.Key) bool {
