@@ -63,6 +63,8 @@ type Status struct {
 
 	// Limits has those that the log has set, and then those that one hospital has asked for.
 	Limits []Limit `json:"limits,omitempty"`
+	// Removals has the hospitals that are removed, and then the asks.
+	Removals []Removal `json:"removals,omitempty"`
 
 	NextPosition ledger.Position `json:"next_position"`
 	Height       ledger.Height   `json:"height"`

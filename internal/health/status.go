@@ -34,6 +34,9 @@ func (v *Verdict) Describe() *admin.Status {
 	for _, l := range s.GetLimits() {
 		status.Limits = append(status.Limits, admin.Limit{Name: l.GetName(), Value: l.Value, AskedBy: l.GetAskedBy()})
 	}
+	for _, r := range s.GetRemovals() {
+		status.Removals = append(status.Removals, admin.Removal{Hospital: r.GetHospital(), AskedBy: r.GetAskedBy()})
+	}
 	// Heartbeats are gathered now and then, so lags count from the highest of them.
 	heartbeats := map[string]*admin.Heartbeat{s.GetNode(): {Alive: true, Current: true}}
 	top := uint64(0)

@@ -53,7 +53,7 @@ func (s *host) halted() bool { return s.forkDetector.Alarm().Fork != nil }
 func (s *rights) barred(id enrol.Identity) bool {
 	membership := s.node.Status().Membership
 	if id.Operator {
-		return membership.Deposed(id.Key)
+		return membership.Disowns(id.Key, id.Hospital)
 	}
 	return s.forkDetector.Barred(id.Key) || s.roster.Barred(id.Key) || membership.Revokes(id.Key, id.Hospital)
 }

@@ -157,6 +157,7 @@ func (s *statusServer) describe(status *paxos.Status) *api.StatusResponse {
 		Spares:      names(membership, membership.Keys(usable)),
 		Members:     s.members(status),
 		Limits:      sharedLimits(membership),
+		Removals:    removals(membership),
 		Protocol:    uint32(membership.Protocol), UpgradeAskedBy: membership.UpgradeAskedBy,
 		Notes: append(anchorNotes(s.lineage.SinceAnchor(status.Committed.Charter)), witnessNotes(membership)...),
 	}

@@ -19,3 +19,14 @@ func sharedLimits(membership *state.Membership) (limits []*api.SharedLimit) {
 	}
 	return limits
 }
+
+// removals lists the hospitals that are removed, and then the asks.
+func removals(membership *state.Membership) (all []*api.HospitalRemoval) {
+	for _, r := range membership.Removed {
+		all = append(all, &api.HospitalRemoval{Hospital: r.Hospital})
+	}
+	for _, ask := range membership.RemovalAsks() {
+		all = append(all, &api.HospitalRemoval{Hospital: ask.Hospital, AskedBy: ask.By})
+	}
+	return all
+}

@@ -323,7 +323,7 @@ func (c *Consortium) signEra(key ed25519.PrivateKey, root newRoot, genesis *ledg
 	}
 	return plan, c.replaceRoot(root, &plan.Recovery.Signed, func(h holder) bool {
 		revoked := slices.ContainsFunc(plan.Recovery.Changes, func(change state.Change) bool { return change.Kind == state.Revoke && change.Node == h.Key })
-		return !revoked && (!draft.Membership.Revokes(h.Key, h.Hospital) || h.Operator && !draft.Membership.Deposed(h.Key))
+		return !revoked && (!draft.Membership.Revokes(h.Key, h.Hospital) || h.Operator && !draft.Membership.Disowns(h.Key, h.Hospital))
 	})
 }
 

@@ -61,6 +61,11 @@ func (c *Consortium) findRevoked(lineage *ledger.Lineage, r *Restoration, base *
 		for _, v := range m.Revoked {
 			keys = append(keys, v.Key)
 		}
+		for _, h := range holders { // a recovery has no change that removes a hospital, so it revokes the keys
+			if m.IsRemoved(h.Hospital) && !base.IsRemoved(h.Hospital) {
+				keys = append(keys, h.Key)
+			}
+		}
 	}
 	slices.SortFunc(keys, ledger.Key.Compare)
 	var revoked []Revoked
@@ -86,7 +91,7 @@ func (c *Consortium) revocationNotes(r *Restoration) ([]*kept.Revocation, error)
 // addNote counts a note whose operator is enrolled in some era, and was not deposed at the base.
 func (s *revocationSearch) addNote(lineage *ledger.Lineage, note *kept.Revocation) error {
 	inBase := slices.ContainsFunc(s.base.Revoked, func(v state.Revocation) bool { return v.Key == note.Key && v.By == note.Operator.Hospital })
-	if inBase || s.base.Deposed(note.Key) || s.base.Deposed(note.Operator.Key) { // whatever the log took from a deposed operator, it took before the base
+	if inBase || s.base.Deposed(note.Key) || s.base.Disowns(note.Operator.Key, note.Operator.Hospital) { // whatever the log took from a deposed operator, it took before the base
 		return nil
 	}
 	err := lineage.CheckAdminRequest(&note.AdminRequest, 0)

@@ -56,3 +56,17 @@ func TestOnlySoundNotesOfOperatorsInGoodStandingRevokeAKey(t *testing.T) {
 	_, err := sign(t, l, Restoration{Revocations: []*kept.Revocation{note(l.Operator), forged}})
 	wantRefusal(t, err, "is damaged")
 }
+
+func TestARemovalInABlockThatIsGivenUpRevokesTheHospitalsKeys(t *testing.T) {
+	w, l := newWorld(t), ledgertest.New(1, 3, 0)
+	for name, hospital := range map[string]string{"ada": "mercy", "bea": "st-luke"} {
+		w.must(InitClient(w.path(name), name))
+		w.must(w.Enrol(w.request(name), hospital, []string{"operator"}))
+	}
+	base, remove := l.State.Membership, ledger.MarkingHospital("mercy", ledger.MarkRemoved)
+	l.Change(l.Request(l.Operator, remove), l.Request(l.Enrol(ledger.RoleOperator, "seconder"), remove))
+	revoked, err := w.findRevoked(l.Lineage, new(Restoration), base, []*state.Membership{l.State.Membership})
+	if w.must(err); len(revoked) != 1 || revoked[0].Name != "ada" || !revoked[0].Again {
+		t.Errorf("it finds %+v", revoked)
+	}
+}

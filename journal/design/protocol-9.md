@@ -27,6 +27,7 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | [Sites](drains.md#sites) | no field: a rule on each member's node info, and one more refusal |
 | [Drains](drains.md#drains) | `Membership.Drains`, the deeds `Grant` and `Expire`, two commands that a node may sign for itself, three refusals, and two tagged fields of a heartbeat |
 | [Shared limits](shared-limits.md) | `Membership.Limits`, and a command of two hospitals |
+| [A removed hospital](removing-a-hospital.md) | `Membership.Removed`, a command of two hospitals, and three refusals |
 | Forgetting | the change `Forget`, and two numbers at the end of the state. See [the journal](../bugs/recovery/bug-lost-outline-stops-a-restore.md#going-on-past-the-hole) |
 
 A disowned era and a revocation's note needed no field: the first is a later era, and the second an admin request that no block can hold.
@@ -58,5 +59,5 @@ No field is added before its rule, since an unused field would have to be kept f
 
 | For | Where |
 |---|---|
-| `outlines off`, the removal of a hospital | the membership, by asks of two hospitals |
+| `outlines off` | the membership, by asks of two hospitals |
 | The archive's public key, and log keys | the membership, and a deed |

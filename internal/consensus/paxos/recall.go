@@ -65,7 +65,7 @@ func (v *view) withholds(seat ledger.Seat, round ledger.Round, candidate ledger.
 func (e *env) onVouched(m *Vouched) error {
 	vouch, membership := &m.Vouch, e.membership()
 	ours := vouch.Seat.Node == e.seat.Node && vouch.Recaller == e.seat.Incarnation
-	if e.recall.vouched || !ours || vouch.Round.Generation != membership.Generation || membership.Deposed(vouch.Operator.Key) {
+	if e.recall.vouched || !ours || vouch.Round.Generation != membership.Generation || membership.Disowns(vouch.Operator.Key, vouch.Operator.Hospital) {
 		return nil
 	}
 	if err := e.Lineage.CheckVouch(vouch, vouch.Round); err != nil {
