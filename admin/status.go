@@ -38,6 +38,9 @@ type Status struct {
 	Members     []Member `json:"members"`
 	// SilentReplicas are the replicas and gateway-only nodes that have not lately been heard of. Only a fresh status has them.
 	SilentReplicas []string `json:"silent_replicas"`
+	// Unserved are the hospitals with such a node that have none up: the acceptors hear none, and none answers this client. The cluster is then not healthy.
+	// It is empty if the client names a node.
+	Unserved []string `json:"unserved"`
 
 	Room Room `json:"room"`
 
@@ -121,6 +124,7 @@ type Member struct {
 	Replica     bool       `json:"replica"`
 	Scoped      bool       `json:"scoped"` // a replica that holds only its hospital's patients' entries
 	GatewayOnly bool       `json:"gateway_only"`
+	Light       bool       `json:"light"`               // a gateway-only node that an acceptor has seen following its hospital's feed
 	Barred      bool       `json:"barred"`              // its key is revoked or convicted
 	Standing    string     `json:"standing"`            // "serving", "leaving", "withdrawing" or "released"
 	Successor   string     `json:"successor,omitempty"` // who took over its roles

@@ -74,8 +74,11 @@ func (c *statusReader) gatherStatus(ctx context.Context, answered func(), thorou
 		return nil, ended(ctx, errors.New("a node says that it has a quorum, and there was no time to confirm that: allow longer"))
 	}
 	if thorough && status.Healthy {
-		rs.askRelayed(ctx, status)
+		rs.askRelayed(ctx, status, rs.relayedMembers())
+	} else if doubted := status.InDoubt(); len(doubted) > 0 {
+		rs.askRelayed(ctx, status, slices.DeleteFunc(rs.relayedMembers(), func(m memberAt) bool { return !doubted[m.name] }))
 	}
+	status.JudgeHospitals()
 	return status, nil
 }
 

@@ -33,16 +33,16 @@ func (rs *reports) relayedMembers() (members []memberAt) {
 	return members
 }
 
-// askRelayed asks each member with no seat about itself, all at once. So any number of silent ones cost one timeout.
-// A node answers from memory. One that does not answer counts for nothing: the log does not need it, and it may be behind its hospital's firewall.
-func (rs *reports) askRelayed(ctx context.Context, verdict *health.Verdict) {
+// askRelayed asks members with no seat about themselves, all at once. So any number of silent ones cost one timeout.
+// A node answers from memory. One that does not answer is not held against the log: it may be behind its hospital's firewall.
+func (rs *reports) askRelayed(ctx context.Context, verdict *health.Verdict, members []memberAt) {
 	timeout := asideTimeout
 	for _, r := range rs.all {
 		if r.value.GetFresh() {
 			timeout = max(timeout, min(2*r.took, attemptTimeout))
 		}
 	}
-	rs.client.askOwn(ctx, rs.relayedMembers(), timeout, func(name string, own *api.StatusResponse) {
+	rs.client.askOwn(ctx, members, timeout, func(name string, own *api.StatusResponse) {
 		verdict.TakeAnswer(name, own, time.Now())
 		rs.answered()
 	})

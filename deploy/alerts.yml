@@ -60,6 +60,27 @@ groups:
         annotations:
           summary: "One append in a hundred at {{ $labels.instance }} waits over 250 ms."
           action: Look at kestrel_disk_backlog_bytes and kestrel_acceptor_lag_blocks for a slow disk or link.
+      - alert: KestrelHospitalUnserved
+        expr: min by (member_hospital, probe) (kestrel_probe_failing{probe!="feed"} and kestrel_probes_total > 0) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The {{ $labels.probe }} probe fails at every node of {{ $labels.member_hospital }} that answers."
+          action: Run kestrel status. If the log is healthy, those nodes' logs say why the probe failed.
+      - alert: KestrelHospitalHasNoNode
+        expr: max by (member_hospital) (up{job="kestrel", member_hospital!=""}) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "No node of {{ $labels.member_hospital }} answers."
+          action: Start one. Until then that hospital's JSON callers cannot append.
+      - alert: KestrelProbeFailing
+        expr: kestrel_probe_failing == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.probe }} probe of {{ $labels.instance }} fails. For the feed, that is a lag of over 10 s."
+          action: That node's log says why. Run kestrel status --node with its name.
       - alert: KestrelLagging
         expr: kestrel_lag_blocks > 2000
         for: 5m

@@ -84,6 +84,7 @@ func TestEachQueryOfTheDashboardHasAnAnswer(t *testing.T) {
   - job_name: kestrel
     scheme: https
     scrape_interval: 1s
+    params: {probe: [now]}
     tls_config: {ca_file: root.pem, cert_file: certificate.pem, key_file: key.pem}
     static_configs: [{targets: [%s]}]
 `, strings.Join(targets, ", ")), 0o600))

@@ -170,7 +170,8 @@ func describeHealth(s *admin.Status) string {
 		text += "Note: " + note + ".\n"
 	}
 	text += describeRelayed(s, "replicas are following", func(m admin.Member) bool { return m.Replica })
-	text += describeRelayed(s, "gateways are up", func(m admin.Member) bool { return m.GatewayOnly })
+	text += describeRelayed(s, "gateways are up", func(m admin.Member) bool { return m.GatewayOnly && !m.Light })
+	text += describeRelayed(s, "light nodes are up", func(m admin.Member) bool { return m.Light })
 	return text + describeDrains(s) + describeSites(s) + describeProtocol(s) + describeScope(s) + describeArchive(s.Archive) + describeProfile(s.ProfileCharter) + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
 		cmp.Or(s.Leader, "unknown"), s.Round, s.NextPosition, s.Node)
 }
@@ -270,7 +271,8 @@ func describeRoles(s *admin.Status, m admin.Member) string {
 	add("drained", !m.DrainedUntil.IsZero())
 	add("replica", m.Replica && !m.Scoped)
 	add("scoped", m.Scoped)
-	add("gateway only", m.GatewayOnly)
+	add("light", m.Light)
+	add("gateway only", m.GatewayOnly && !m.Light)
 	add("spare", slices.Contains(s.Spares, m.Name))
 	add(strings.TrimSuffix(m.Standing+" for "+m.Successor, " for "), m.Standing != "serving")
 	add("joining", len(roles) == 0 && (m.Acceptor || m.Matchmaker))

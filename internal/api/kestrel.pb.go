@@ -5465,7 +5465,9 @@ type Member struct {
 	// If it is drained: when its lease ends, in milliseconds since 1970. It may be stopped at any moment, so use another node.
 	DrainedUntilMs uint64 `protobuf:"varint,30,opt,name=drained_until_ms,json=drainedUntilMs,proto3" json:"drained_until_ms,omitempty"`
 	// It is in line for a drain.
-	AwaitsDrain   bool `protobuf:"varint,31,opt,name=awaits_drain,json=awaitsDrain,proto3" json:"awaits_drain,omitempty"`
+	AwaitsDrain bool `protobuf:"varint,31,opt,name=awaits_drain,json=awaitsDrain,proto3" json:"awaits_drain,omitempty"`
+	// It is gateway_only, and has asked the node that answered about its feed since that node started: it is a light node.
+	Light         bool `protobuf:"varint,40,opt,name=light,proto3" json:"light,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5629,6 +5631,13 @@ func (x *Member) GetDrainedUntilMs() uint64 {
 func (x *Member) GetAwaitsDrain() bool {
 	if x != nil {
 		return x.AwaitsDrain
+	}
+	return false
+}
+
+func (x *Member) GetLight() bool {
+	if x != nil {
+		return x.Light
 	}
 	return false
 }
@@ -7794,7 +7803,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04time\x18\a \x01(\x04R\x04time\x12 \n" +
 	"\vendorsement\x18\b \x01(\fR\vendorsement\x12\"\n" +
 	"\fendorsements\x18\t \x03(\fR\fendorsements\x12\x18\n" +
-	"\arevoked\x18\x1e \x03(\fR\arevoked\"\xb6\x04\n" +
+	"\arevoked\x18\x1e \x03(\fR\arevoked\"\xcc\x04\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +
@@ -7816,7 +7825,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\bprotocol\x18\x12 \x01(\rR\bprotocol\x12\x16\n" +
 	"\x06scoped\x18\x13 \x01(\bR\x06scoped\x12(\n" +
 	"\x10drained_until_ms\x18\x1e \x01(\x04R\x0edrainedUntilMs\x12!\n" +
-	"\fawaits_drain\x18\x1f \x01(\bR\vawaitsDrain\"!\n" +
+	"\fawaits_drain\x18\x1f \x01(\bR\vawaitsDrain\x12\x14\n" +
+	"\x05light\x18( \x01(\bR\x05light\"!\n" +
 	"\rStatusRequest\x12\x10\n" +
 	"\x03own\x18\x01 \x01(\bR\x03own\"\xa1\t\n" +
 	"\x0eStatusResponse\x12\x12\n" +

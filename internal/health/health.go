@@ -152,6 +152,7 @@ func (rs *Reports) Judge() (_ *Verdict, settled bool) {
 	open := rs.judgeClaims(verdict)
 	rs.takeOwnWords(verdict)
 	rs.addTroubles(verdict)
+	rs.markLight(verdict)
 	return verdict, settled && !open
 }
 

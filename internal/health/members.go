@@ -20,6 +20,7 @@ type Verdict struct {
 	*api.StatusResponse
 	answeredAt map[string]time.Time // by the name of each member that has answered for itself
 	faulty     map[string]bool      // the members against which the leader's claim is borne out
+	unserved   []string             // the hospitals that have no node
 
 	// AwaitsWitness says that a member is said to be down, has not answered, and is not yet missed by a second hospital.
 	AwaitsWitness bool

@@ -28,6 +28,7 @@ func (v *Verdict) Describe() *admin.Status {
 		AwaitsVouch:    list(recalledNames(s.GetCampaign())),
 		Notes:          list(s.GetNotes()),
 		SilentReplicas: list(s.GetSilentReplicas()),
+		Unserved:       list(v.unserved),
 		Protocol:       ledger.Protocol(s.GetProtocol()), UpgradeAskedBy: s.GetUpgradeAskedBy(),
 		ScopeDays: uint64(s.GetScopeDays()), ScopeAskedBy: s.GetScopeAskedBy(), ScopeAskedDays: uint64(s.GetScopeAskedDays()),
 	}
@@ -49,7 +50,7 @@ func (v *Verdict) Describe() *admin.Status {
 			Site: m.GetSite(), Acceptor: m.GetAcceptor(), Matchmaker: m.GetMatchmaker(), GatewayOnly: m.GetGatewayOnly(),
 			Standing:  strings.ToLower(strings.TrimPrefix(m.GetStanding().String(), "STANDING_")),
 			Successor: m.GetSuccessor(), Heartbeat: heartbeats[m.GetName()],
-			Scoped: m.GetScoped(), Version: m.GetVersion(), Protocol: ledger.Protocol(m.GetProtocol()),
+			Scoped: m.GetScoped(), Light: m.GetLight(), Version: m.GetVersion(), Protocol: ledger.Protocol(m.GetProtocol()),
 			Heard: v.heard(m.GetName()), AwaitsDrain: m.GetAwaitsDrain(), DrainedUntil: drainedUntil(m),
 		})
 	}

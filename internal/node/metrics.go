@@ -20,6 +20,7 @@ func (n *node) metrics() *prometheus.Registry {
 		status := n.Status()
 		n.collectOwn(to, status)
 		n.collectStages(to)
+		n.collectProbes(to)
 		n.collectDisk(to)
 		collectWork(to)
 		n.collectGains(to)

@@ -97,6 +97,7 @@ func (f forwarder) Feed(ctx context.Context, req *api.FeedRequest, client *conne
 	if f.feeds == nil {
 		return wire(errNoFeeds)
 	}
+	f.noteLight(ctx)
 	return f.activity.useChain(ctx, func(ctx context.Context) error {
 		ctx, cancel := context.WithCancel(ctx)
 		fd := &feeder{lister: lister{host: f.host, hospital: caller(ctx).Hospital}, reads: f.reads, FeedRequest: req, sent: ledger.Height(req.After)}
@@ -283,6 +284,7 @@ func (f forwarder) CompareFeeds(ctx context.Context, req *api.CompareFeedsReques
 	} else if len(req.Root) > 0 && ledger.Unmarshal(req.Root, &shown) != nil {
 		return nil, wire(invalid("root is no ledger.FeedRoot"))
 	}
+	f.noteLight(ctx)
 	res := new(api.CompareFeedsResponse)
 	if own, known := f.feeds.Own(shown.Height); known {
 		res.Root = ledger.Marshal(&own)

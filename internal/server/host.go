@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 // The host's methods only ask the node: state that a call changes belongs to a part.
 type host struct {
 	openStreams atomic.Uint32 // of entries; a drain waits for their clients to move
+	lightNodes  sync.Map      // the keys of the nodes that have asked about a feed, which only a light node does
 
 	credentials  *enrol.Credentials
 	lineage      *ledger.Lineage

@@ -42,3 +42,10 @@ func (c lightCluster) Judge(ctx context.Context, from api.LogClient, commit *led
 func (c lightCluster) Forked(commits ...*ledger.Commit) { c.raiseAlarm(commits...) }
 
 func (c lightCluster) Barred(node ledger.Key) bool { return c.upstream.barred(node) }
+
+// noteLight remembers a caller that is a node, for the status. A node's info does not say that it is light.
+func (s *host) noteLight(ctx context.Context) {
+	if id := caller(ctx); id.Node {
+		s.lightNodes.LoadOrStore(id.Key, true)
+	}
+}

@@ -254,7 +254,11 @@ var standings = map[state.Standing]api.Standing{
 func (s *statusServer) members(status *paxos.Status) []*api.Member {
 	list := make([]*api.Member, len(status.Membership.Members))
 	for i := range list {
-		list[i] = s.member(status, &status.Membership.Members[i])
+		m := &status.Membership.Members[i]
+		list[i] = s.member(status, m)
+		if m.GatewayOnly {
+			_, list[i].Light = s.lightNodes.Load(m.Key())
+		}
 	}
 	return list
 }

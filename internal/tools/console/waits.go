@@ -3,12 +3,12 @@ package console
 import (
 	"bufio"
 	"context"
-	"fmt"
 	"io"
 	"maps"
 	"math"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -21,42 +21,75 @@ const (
 	maxScrapeBytes = 1 << 20
 	scrapeTimeout  = pollEvery / 2
 	waitBucket     = `kestrel_append_wait_seconds_bucket{le="`
+	startTime      = "process_start_time_seconds"
 )
+
+// wanted are the beginnings of the series that the console keeps.
+var wanted = []string{waitBucket, startTime, "kestrel_stage_seconds_bucket", "kestrel_probe"}
 
 // A histogram counts the waits that took no more than each of some numbers of seconds.
 type histogram map[float64]float64
 
-// gatherWaits returns the waits since the last call. Each node knows only its own clients'.
-func (w *watcher) gatherWaits(ctx context.Context, status *client.Status) histogram {
+// readings are some of a node's metrics, by each series' name and labels as the node writes them.
+type readings map[string]float64
+
+// histogram returns the buckets whose series begin with a prefix that ends where the bound begins.
+func (r readings) histogram(prefix string) histogram {
+	h := histogram{}
+	for series, count := range r {
+		if rest, ok := strings.CutPrefix(series, prefix); ok {
+			if bound, err := strconv.ParseFloat(strings.TrimSuffix(rest, `"}`), 64); err == nil && bound > 0 {
+				h[bound] = count
+			}
+		}
+	}
+	return h
+}
+
+// addSince adds the waits between two of one node's totals, unless the node has restarted.
+func (h histogram) addSince(before, now histogram) {
+	if all := math.Inf(1); len(before) > 0 && before[all] <= now[all] {
+		for bound, count := range now {
+			h[bound] += count - before[bound]
+		}
+	}
+}
+
+// gatherWaits returns the waits since the last call, and each hospital's service. Each node knows only its own clients'.
+// The nodes of the console's own hospital are always among those asked, and come first.
+func (w *watcher) gatherWaits(ctx context.Context, status *client.Status) (histogram, []*hospital) {
 	ctx, cancel := context.WithDeadline(ctx, time.Now().Add(scrapeTimeout))
 	defer cancel()
 	members := slices.DeleteFunc(slices.Clone(status.Members), func(m client.Member) bool { return m.Standing == "released" })
-	members = members[:min(len(members), maxScraped)]
-	totals := make([]histogram, len(members))
+	other := map[bool]int{true: 1}
+	own := w.client.Hospital()
+	slices.SortStableFunc(members, func(a, b client.Member) int { return other[a.Hospital != own] - other[b.Hospital != own] })
+	totals := make([]readings, min(len(members), maxScraped))
 	var scrapes sync.WaitGroup
-	for i, m := range members {
-		scrapes.Go(func() { totals[i] = w.scrape(ctx, m.Address) })
+	for i := range totals {
+		scrapes.Go(func() { totals[i] = w.scrape(ctx, members[i].Address) })
 	}
 	scrapes.Wait()
 
 	recent := histogram{}
-	last := w.waits
-	w.waits = map[string]histogram{}
-	for i, m := range members {
-		w.waits[m.Name] = totals[i]
-		all := math.Inf(1)
-		if before := last[m.Name]; len(before) > 0 && before[all] <= totals[i][all] { // or else it has restarted
-			for bound, count := range totals[i] {
-				recent[bound] += count - before[bound]
-			}
+	last, first := w.last, w.first
+	w.last, w.first = map[string]readings{}, map[string]readings{}
+	for i, now := range totals {
+		name := members[i].Name
+		recent.addSince(last[name].histogram(waitBucket), now.histogram(waitBucket))
+		w.last[name], w.first[name] = now, first[name]
+		if now != nil && (first[name] == nil || now.restartedSince(first[name])) {
+			w.first[name] = now
 		}
 	}
-	return recent
+	return recent, describeHospitals(members, w.last, w.first)
 }
 
+func (r readings) restartedSince(before readings) bool { return r[startTime] != before[startTime] }
+
 // scrape returns nil if the node does not answer, which the status shows anyway.
-func (w *watcher) scrape(ctx context.Context, address string) histogram {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/metrics", nil)
+func (w *watcher) scrape(ctx context.Context, address string) readings {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/metrics?probe", nil)
 	if err != nil {
 		return nil
 	}
@@ -65,16 +98,20 @@ func (w *watcher) scrape(ctx context.Context, address string) histogram {
 		return nil
 	}
 	defer res.Body.Close()
-	h := histogram{}
-	for lines := bufio.NewScanner(io.LimitReader(res.Body, maxScrapeBytes)); lines.Scan(); {
-		var bound, count float64
-		if rest, ok := strings.CutPrefix(lines.Text(), waitBucket); ok {
-			if _, err := fmt.Sscanf(rest, `%g"} %g`, &bound, &count); err == nil && bound > 0 && count >= 0 && count < 1e18 {
-				h[bound] = count
-			}
+	r := readings{}
+	lines := bufio.NewScanner(io.LimitReader(res.Body, maxScrapeBytes))
+	for lines.Scan() {
+		series, text, _ := strings.Cut(lines.Text(), " ")
+		if !slices.ContainsFunc(wanted, func(prefix string) bool { return strings.HasPrefix(series, prefix) }) {
+			continue
+		} else if value, err := strconv.ParseFloat(text, 64); err == nil && value >= 0 && value < 1e18 {
+			r[series] = value
 		}
 	}
-	return h
+	if res.StatusCode != http.StatusOK || lines.Err() != nil {
+		return nil
+	}
+	return r
 }
 
 // quantile takes waits to be spread evenly within a bucket. It returns 0 if there are none.

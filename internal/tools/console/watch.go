@@ -22,13 +22,14 @@ const (
 
 // A view is all that the page shows. It is never changed once it is shared.
 type view struct {
-	Log     string         `json:"log"`
-	Status  *client.Status `json:"status"`  // the last that could be had
-	Trouble string         `json:"trouble"` // why there is no later one
-	Samples []sample       `json:"samples"`
-	Marks   []mark         `json:"marks"`
-	Fork    *fork          `json:"fork"`
-	MayRead bool           `json:"may_read"`
+	Log       string         `json:"log"`
+	Status    *client.Status `json:"status"`  // the last that could be had
+	Trouble   string         `json:"trouble"` // why there is no later one
+	Samples   []sample       `json:"samples"`
+	Hospitals []*hospital    `json:"hospitals"`
+	Marks     []mark         `json:"marks"`
+	Fork      *fork          `json:"fork"`
+	MayRead   bool           `json:"may_read"`
 }
 
 // A sample covers the time since the one before it. Its waits are 0 if there were none.
@@ -52,8 +53,8 @@ type watcher struct {
 	view    atomic.Pointer[view]
 
 	// These belong to run.
-	polledAt time.Time
-	waits    map[string]histogram // each node's totals at the last poll
+	polledAt    time.Time
+	last, first map[string]readings // each node's totals at the last poll, and at the first since it started
 }
 
 func newWatcher(ctx context.Context, p *client.Profile, options client.Options) (*watcher, error) {
@@ -100,7 +101,8 @@ func (w *watcher) poll(ctx context.Context, v view) *view {
 	}
 	now := time.Now()
 	before := v.Status
-	waits := w.gatherWaits(ctx, status)
+	waits, hospitals := w.gatherWaits(ctx, status)
+	v.Hospitals = hospitals
 	if before != nil {
 		appended := status.NextPosition - min(status.NextPosition, before.NextPosition)
 		s := sample{now.UnixMilli(), float64(appended) / now.Sub(w.polledAt).Seconds(), 1000 * waits.quantile(.5), 1000 * waits.quantile(.99)}

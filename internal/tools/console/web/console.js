@@ -6,6 +6,7 @@ const inStepBlocks = 50; // a heartbeat can be this old
 const $ = (id) => document.getElementById(id);
 const count = (n) => Math.round(n).toLocaleString("en");
 const some = (n, thing) => `${count(n)} ${thing}${n === 1 ? "" : "s"}`;
+const ms = (wait) => (wait ? `${wait.toFixed(1)} ms` : "–");
 
 function h(tag, className, ...children) {
   const element = Object.assign(document.createElement(tag), { className });
@@ -33,7 +34,6 @@ function showHealth(tone, word, sentence, problems = [], advice = []) {
 
 function showFigures({ status: s, samples }) {
   const last = samples.at(-1);
-  const ms = (wait) => (wait ? `${wait.toFixed(1)} ms` : "–");
   $("figures").replaceChildren(...[
     ["Entries", count(s.next_position)], ["Appends a second", last ? count(last.rate) : "–"],
     ["Median wait", ms(last?.p50)], ["99th percentile", ms(last?.p99)], ["Leader", s.leader || "none"], ["Round", s.round],
@@ -44,7 +44,7 @@ function showFigures({ status: s, samples }) {
 function rolesOf(s, m) {
   return Object.entries({
     leader: m.name === s.leader, acceptor: s.acceptors.includes(m.name), matchmaker: s.matchmakers.includes(m.name),
-    replica: m.replica, gateway: m.gateway_only, spare: s.spares.includes(m.name), barred: m.barred, [m.standing]: m.standing !== "serving",
+    replica: m.replica, light: m.light, gateway: m.gateway_only && !m.light, spare: s.spares.includes(m.name), barred: m.barred, [m.standing]: m.standing !== "serving",
   }).filter(([, has]) => has).map(([role]) => h("span", `role ${role}`, role));
 }
 
@@ -72,6 +72,22 @@ function showMembers(s) {
       h("td", "faint version", m.version), h("td", tone === "good" ? "" : tone, lag));
   }));
   $("members").replaceChildren(table(["Site", "Node", "Roles", "Version", "Lag"], rows));
+}
+
+function probeCell(p, lastOnly) {
+  if (!p) return h("td", "faint", "–");
+  const share = !lastOnly && p.made > 0 && `${Math.floor((1000 * (p.made - p.failed)) / p.made) / 10}% of ${count(p.made)}, `;
+  return h("td", p.failing ? "failure" : "", share, p.failing ? `failing at ${some(p.failing, "node")}` : ms(p.last));
+}
+
+function showHospitals({ status: s, hospitals }) {
+  const rows = (hospitals ?? []).map((row) => {
+    const [tone, word] = s.unserved?.includes(row.name) ? ["bad", "no node"] : row.asked === 0 ? ["", "not asked"]
+      : [row.answering === 0 ? "bad" : row.answering < row.asked || Object.values(row.probes).some((p) => p.failing) ? "warn" : "good", `${row.answering} of ${row.nodes} answer`];
+    return h("tr", "", h("td", `name ${tone}`, row.name), probeCell(row.probes.append), probeCell(row.probes.lookup),
+      h("td", "", ms(row.p99.pack)), h("td", "", ms(row.p99.flight)), probeCell(row.probes.feed, true), h("td", tone, word));
+  });
+  $("hospitals").replaceChildren(table(["Hospital", "Appends that worked, and the last", "Fresh lookups", "Packing, p99", "In flight, p99", "Feed's lag", "Nodes"], rows));
 }
 
 function bar(s, className, from, through) {
@@ -155,6 +171,7 @@ function show(view) {
   $("untimed").hidden = recent.some((sample) => sample.p50) || !recent.at(-2)?.rate;
   showMembers(s);
   showCopies(s);
+  showHospitals(view);
   $("lookup").hidden = !view.may_read;
 }
 
