@@ -1,7 +1,9 @@
 package node
 
 import (
+	"context"
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -17,13 +19,25 @@ func (n *node) newProbes() *server.Probes {
 	}
 	switch {
 	case n.light != nil:
-		probes.Fed = func() ledger.Height { return n.light.Figures().Height }
+		probes.Fed = func(_ context.Context, h ledger.Height) bool { return n.light.Figures().Height >= h }
 	case n.scoped():
-		probes.Fed = n.entries.Walked
+		probes.Fed = func(_ context.Context, h ledger.Height) bool { return n.entries.Walked() >= h }
 	case n.config.Replica:
-		probes.Fed = func() ledger.Height { return n.holding().Through }
+		probes.Fed = n.hasBodies
 	}
 	return probes
+}
+
+// hasBodies reports whether a replica has a block and all its packs. The node's holding says so only about a second later.
+func (n *node) hasBodies(ctx context.Context, h ledger.Height) bool {
+	if n.holding().Through >= h {
+		return true
+	} else if head, _ := n.head(); head.Height < h {
+		return false
+	}
+	span, err := n.replicator.History.Outlines(ctx, h, 1)
+	lacks := func(l ledger.Listing) bool { return !n.packs.Has(&l.PackHeader) }
+	return err == nil && len(span.Blocks) > 0 && !slices.ContainsFunc(span.Blocks[0].Packs, lacks)
 }
 
 // probingEagerly lets a reader of the metrics have the first probes begin at once.

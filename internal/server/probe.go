@@ -31,7 +31,7 @@ type Probe uint8
 // A round of probes tries these in order.
 const (
 	ProbeAppend Probe = iota // until a block is proved to list a pack of this node
-	ProbeFeed                // from then until the node has its hospital's entries up to that block
+	ProbeFeed                // from then until the node has its hospital's entries of that block
 	ProbeLookup              // until a fresh block is proved, and the node's index, if it keeps one, has answered as of that block
 	probeKinds
 )
@@ -47,8 +47,8 @@ type ProbeResults struct {
 
 // Probes is a node's schedule of probes, and their results. It is safe for concurrent use.
 type Probes struct {
-	Fed   func() ledger.Height                     // up to where the node has its hospital's entries; nil if it follows none
-	Index func(context.Context, ledger.Mark) error // as index.Index.Probe; may be nil
+	Fed   func(context.Context, ledger.Height) bool // whether the node has its hospital's entries of a block; nil if it follows none
+	Index func(context.Context, ledger.Mark) error  // as index.Index.Probe; may be nil
 
 	due await.Signal
 
@@ -172,9 +172,9 @@ func (p *prober) try(ctx context.Context, kind Probe, probe func(context.Context
 }
 
 func (p *prober) awaitFed(ctx context.Context, height ledger.Height) error {
-	for p.probes.Fed() < height {
+	for !p.probes.Fed(ctx, height) {
 		if !await.Sleep(ctx, feedPoll) {
-			return fmt.Errorf("this node has its hospital's entries up to block %d, and the log has reached block %d", p.probes.Fed(), height)
+			return fmt.Errorf("this node still lacks block %d, or its hospital's entries of that block", height)
 		}
 	}
 	return nil

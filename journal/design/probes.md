@@ -1,7 +1,7 @@
 # Each hospital sees its own service
 
 **The problem.** A hospital with no traffic could not tell a working log from a dead one. An independent check also stopped a hospital's nodes, and the status said "Healthy".
-The figures below are worked out, not measured. Only the chosen designs were built.
+The figures below are worked out, unless they are said to be measured. Only the chosen designs were built.
 
 ## What an append probe sends
 
@@ -22,8 +22,9 @@ A lookup is a barrier and a search of the index. The probe does both inside the 
 A node with no index does only the barrier: an acceptor would have to record a lookup that was passed on. So a fault of the acceptors' indexes shows only in their own probes.
 The first plan called `Find`, which has a node keep an index for good. `Index.Probe` does not. No body is read, so a slow archive does not show.
 
-The feed's lag is the time from the append's proof until the node has its hospital's entries up to that block. It needs no second clock, and means the same at a replica, a scoped node and a light node.
+The feed's lag is the time from the append's proof until the node has its hospital's entries of that block. It needs no second clock, and means the same at a replica, a scoped node and a light node.
 The age of the last block would grow on an idle log, and a count of blocks says nothing of time. The feed is timed before the lookup, which hurries the node.
+At a replica the first version went by the height that the node reports as held. That measured 959 ms on an idle log, since blocks are marked whole a second late. It now looks for the block's own packs.
 
 ## How often
 
@@ -33,6 +34,9 @@ A round costs at most one pack and two blocks. Once a minute, 1,000 members woul
 - **The gap grows with the members, and shrinks with the log's rate.** Together they make a round for ten entries, or one in 5 s. An idle log gains at most 12.6 million blocks a year, and half of those have a pack to archive.
   A log of 1,000 members is probed each minute from 167 entries a second on. Idle, each node probes every 83 minutes, and an outage can go unprobed for that long. The status and the other alerts do not wait for a probe.
 - After a failure the gap is a minute, and doubles back up.
+
+Measured on an idle log of three acceptors and a replica, with two stores: eight rounds in 70 s, no position, no byte of records of access, 8 more files in the main store, and 21 blocks.
+That is five more than the rounds account for, and their cause was not looked into. A client of 55d34d04 then appended, read and looked up as before.
 
 ## A hospital with no node
 
