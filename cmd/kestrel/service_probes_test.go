@@ -87,7 +87,7 @@ func TestTheStatusAndTheConsoleShowAHospitalWithNoNode(t *testing.T) {
 	page, err := console.Start(deadline(t), anyLoopbackPort, profile, client.Options{})
 	check(t, err)
 	defer page.Close()
-	t.Run("console", func(t *testing.T) { browse(t, page.URL, problem, ">no node<", "1 of 1 answer", "% of ") })
+	t.Run("console", func(t *testing.T) { browse(t, page.URL, problem, ">no node<", "1 of 1 answer", " ms</td>") })
 
 	check(t, c.Start(deadline(t), "n4"))
 	check(t, c.WaitHealthy(deadline(t)))
