@@ -15,17 +15,23 @@ import (
 // moveWithin bounds the wait for a drained node's clients to move. Those of earlier releases stay until it stops.
 const moveWithin = 5 * time.Second
 
+// leastLease is the time that a node needs for its clients to move, and to stop. If its lease ended sooner, the next turn would count on it.
+const leastLease = 30 * time.Second
+
 // Drain waits until the log can spare one of the hospital's nodes, and returns once that node may be stopped.
 // It needs the credentials of an operator of that hospital, or the node's own. It calls report, unless that is nil, with what it waits for.
 //
 // Time in line counts as progress, so only the context bounds it. If the call ends early, the node keeps its place until [Client.Undrain].
-// To repeat the call does not lengthen a lease.
+// To repeat the call does not lengthen a lease. One that is about to end is given back, and the node waits for a new turn.
 func (c *Client) Drain(ctx context.Context, name string, length time.Duration, report func(Progress)) (admin.Lease, error) {
-	s := &submission{client: c.operator, report: report, ofDrain: true}
-	if err := s.run(ctx, ledger.Draining(name, uint64(max(0, length+time.Second-1)/time.Second))); err != nil {
-		return admin.Lease{}, err
+	lease, err := c.operator.awaitTurn(ctx, name, length, admin.Lease{}, report)
+	// Once only, since this machine's clock may be what is wrong.
+	if err == nil && !lease.Until.IsZero() && length >= 2*leastLease && time.Until(lease.Until) < leastLease {
+		if err := c.Undrain(ctx, name); err != nil {
+			return admin.Lease{}, err
+		}
+		lease, err = c.operator.awaitTurn(ctx, name, length, lease, report)
 	}
-	lease, err := c.operator.lease(ctx, name)
 	if err != nil || lease.Until.IsZero() {
 		return lease, err
 	}
@@ -36,13 +42,22 @@ func (c *Client) Drain(ctx context.Context, name string, length time.Duration, r
 	return lease, nil
 }
 
-// lease reads a granted lease from the list of a seated node that has it.
-func (c *operator) lease(ctx context.Context, name string) (lease admin.Lease, _ error) {
+func (c *operator) awaitTurn(ctx context.Context, name string, length time.Duration, former admin.Lease, report func(Progress)) (admin.Lease, error) {
+	s := &submission{client: c, report: report, ofDrain: true}
+	if err := s.run(ctx, ledger.Draining(name, uint64(max(0, length+time.Second-1)/time.Second))); err != nil {
+		return admin.Lease{}, err
+	}
+	return c.lease(ctx, name, former)
+}
+
+// lease reads a granted lease from the list of a seated node that has it. One that is behind may still list the former lease.
+func (c *operator) lease(ctx context.Context, name string, former admin.Lease) (lease admin.Lease, _ error) {
 	ctx, _, cancel := c.watch(ctx, c.options.Timeout)
 	defer cancel()
 	err := fanOut(ctx, c.core, hasSeat, func(ctx context.Context, n *node, tell func([]*api.Member)) error {
 		res, err := n.link().Members(ctx, &api.MembersRequest{Brief: true, Also: name})
-		if m := memberNamed(res.GetMembers(), name); err == nil && m.GetDrainedUntilMs() == 0 && !released(m) {
+		m := memberNamed(res.GetMembers(), name)
+		if until := int64(m.GetDrainedUntilMs()); err == nil && (until == 0 || until == former.Until.UnixMilli()) && !released(m) {
 			return errors.New("it lists no lease")
 		} else if err == nil {
 			tell(res.GetMembers())

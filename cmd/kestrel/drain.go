@@ -30,7 +30,8 @@ When the command returns, the node may be stopped. Hospitals take turns.
 
 Until the lease ends the node does not lead, takes no packs, sends its clients on, and
 is not replaced by self-healing. End it with kestrel node undrain. To repeat this
-command does not lengthen a lease. If it gives up, the node leaves the line.`,
+command does not lengthen a lease; if that is about to end, it waits for a new turn.
+If it gives up, the node leaves the line.`,
 		Example: "  kestrel node drain n3 --for 30m",
 		PreRunE: func(*cobra.Command, []string) error {
 			if length < time.Second || length > state.MaxDrain {
@@ -105,7 +106,7 @@ func withOwnNode(cmd *cobra.Command, run func(ctx context.Context, c *client.Cli
 	cmd.Args = cobra.MaximumNArgs(1)
 	cmd.Flags().StringVar(&flags.path, "profile", "", "the `FILE` of an operator of the node's hospital (default $KESTREL_PROFILE)")
 	cmd.Flags().StringVar(&path, "config", "", "sign with the key of the node that this `FILE` configures, and need no operator")
-	cmd.Flags().DurationVar(&limit, "timeout", 0, "give up after this long in all; 0 is never. It also gives up after 30s with no quorum")
+	cmd.Flags().DurationVar(&limit, "timeout", 0, "give up after this long in all; 0 is never. It also gives up if no quorum takes the request in 30s")
 	cmd.MarkFlagsMutuallyExclusive("profile", "config")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if (len(args) == 0) == (path == "") || limit < 0 {

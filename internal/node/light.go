@@ -24,6 +24,9 @@ func (n *node) newLight() *light.Node {
 	})
 }
 
+// hasFeed is false while a light node passes every read on to the acceptors. It is ready for clients then, but stands in for no drained node.
+func (n *node) hasFeed() bool { return n.light == nil || n.light.View().Usable() }
+
 // lightProblems are those that a light node reports of itself.
 func (n *node) lightProblems() (problems []string) {
 	if n.light == nil {

@@ -29,6 +29,8 @@ The only gate for a restart was the status. It reserved nothing, so several hosp
 
 The record of actions holds 1,024, and sixty hospitals make 240 a night. So drains are forgotten first.
 
+[An independent check](../checks/check-drains.md) shortened the unit's lease, and weighed the last two rows again.
+
 ### What was measured
 
 All on four cores of a shared machine. The figure is the longest gap of any hospital.

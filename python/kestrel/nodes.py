@@ -62,6 +62,7 @@ class Node:
     listed_own: bool = False  # some list says that it is of the client's hospital
     listed: bool = False  # it is in one of the latest lists
     spare: bool = False  # by the latest lists; reading at a spare would wake it
+    drained: bool = False  # by the latest lists; it may be stopped at any moment
     failed_at: float = -math.inf
     idle: list = field(default_factory=list)
 
@@ -270,7 +271,7 @@ class Nodes:
     def _ranked(self):
         """Returns the nodes in the order to try them."""
         def rank(node):
-            return in_backoff(node), node.name != self._trusted, not node.listed, node.spare, not self._is_own(node), node.failed_at
+            return in_backoff(node), node.name != self._trusted, not node.listed, node.spare, not self._is_own(node), node.drained, node.failed_at
 
         with self._lock:
             nodes = [node for node in self._known.values() if node.name not in self._barred]
@@ -389,6 +390,7 @@ class Nodes:
                 node.listed = node.address in listed
                 if node.listed:
                     node.spare = not any(node.address in members.serving for members in lists)
+                    node.drained = any(node.address in members.drained for members in lists)
                     node.listed_own = any(m.hospitals.get(node.address) == self._profile.hospital for m in lists)
             # To make room, forget first the unlisted nodes that have never shown a certificate.
             for node in sorted(self._known.values(), key=lambda n: (not n.listed, not n.name))[MAX_KNOWN:]:
@@ -409,6 +411,7 @@ class Members:
     hospital: str  # the sender's
     current: bool  # the sender says that it is an acceptor, and has a leader
     gateways: frozenset = frozenset()  # the names of those that hold no log
+    drained: frozenset = frozenset()  # the addresses of those that hold a lease
 
 
 class Standing(Enum):
@@ -442,7 +445,8 @@ def members_of(answer, sender):
         {m["name"]: m["hospital"] for m in members if m["standing"] != "STANDING_RELEASED" and not m["barred"]},
         sender.name, sender.hospital,
         bool(answer["leader"]) and any(m["name"] == sender.name and m["voting"] for m in members),
-        frozenset(m["name"] for m in members if m["gateway_only"]))
+        frozenset(m["name"] for m in members if m["gateway_only"]),
+        frozenset(m["client_address"] for m in members if m.get("drained_until_ms", "0") != "0"))
 
 
 def failure_of(answer: dict[str, Any]) -> dict[str, Any]:

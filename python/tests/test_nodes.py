@@ -59,6 +59,28 @@ class DiscoveryTest(unittest.TestCase):
         self.assertEqual({witness.sender for witness in nodes._witnesses}, set(acceptors))
         self.assertLessEqual(len(silent), 2)
 
+    def test_a_drained_node_comes_after_its_hospitals_other(self):
+        hospitals = {"own1:1": "north", "own2:1": "north", "a1:1": "south", "a2:1": "east"}
+        nodes = Nodes(SimpleNamespace(remembered=list, addresses=list(hospitals), hospital="north", remember=lambda addresses: None), None)
+        members = [{"name": address, "client_address": address, "hospital": hospital, "barred": False, "standing": "STANDING_SERVING",
+                    "acceptor": hospital != "north", "voting": hospital != "north", "replica": hospital == "north", "gateway_only": False}
+                   for address, hospital in hospitals.items()]
+
+        def call(node, method, request, seconds):
+            node.name, node.hospital = node.address, hospitals[node.address]
+            return {"members": members, "leader": "a1:1"}
+
+        def first():
+            nodes._discover(0, math.inf)
+            return nodes.retry(lambda node, seconds: node.address, 1, own=True)
+
+        nodes.call = call
+        self.assertEqual(first(), "own1:1")  # a node of an earlier release lists no lease
+        members[0]["drained_until_ms"], members[1]["drained_until_ms"] = "1800000000000", "0"
+        self.assertEqual(first(), "own2:1")
+        members[0]["drained_until_ms"], members[1]["drained_until_ms"] = "0", "1800000000000"
+        self.assertEqual(first(), "own1:1")
+
     def test_a_nodes_word_lapses_once_no_acceptor_lists_it(self):
         hospitals = {"own:1": "north", "a1:1": "south", "a2:1": "east"}
         reached = set(hospitals)
