@@ -161,7 +161,8 @@ func (p *prober) try(ctx context.Context, kind Probe, probe func(context.Context
 		r := &p.probes.results[kind]
 		wasFailing = r.Failing
 		r.Made++
-		if r.Failing, r.Took = err != nil, took; r.Failing {
+		r.Failing, r.Took = err != nil, took
+		if r.Failing {
 			r.Failed++
 		}
 	})
