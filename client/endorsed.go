@@ -1,12 +1,14 @@
 package client
 
 import (
+	"context"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/ledger"
 )
 
@@ -21,6 +23,9 @@ import (
 
 // maxEndorsements bounds the signatures that one response has the client check.
 const maxEndorsements = 4
+
+// renewalPatience is how long a call waits for its node's word, if its answer would be the poorer without.
+const renewalPatience = attemptTimeout
 
 // elapsed is the longer of the two clocks' measures: the monotonic one stops while a machine sleeps, and the other can be set back.
 func elapsed(since time.Time) time.Duration {
@@ -45,6 +50,22 @@ func (d *directory) stillEndorsed(n *node) bool {
 	}
 	d.lapsed.Raise()
 	return false
+}
+
+// ownWordLapsed reports whether the hospital has nodes that could be trusted, and none has been endorsed lately. If so, an acceptor is asked.
+func (c *core) ownWordLapsed() bool {
+	own := c.nodes.best(func(n *node) bool { return n.info.Enrolment.Hospital == c.credentials.Hospital && c.hasOwnWord(n) })
+	return len(own) > 0 && !slices.ContainsFunc(own, c.trusts)
+}
+
+// awaitOwnWord reports whether such a lapse soon ends.
+func (c *core) awaitOwnWord(ctx context.Context, dog *watchdog) bool {
+	for began := time.Now(); c.ownWordLapsed(); dog.feed() {
+		if time.Since(began) > renewalPatience || !await.Sleep(ctx, tickInterval) {
+			return false
+		}
+	}
+	return true
 }
 
 // endorsers returns the hospital of each acceptor that may speak for one of the client's nodes. It needs the lock.

@@ -31,11 +31,11 @@ func lookupsWait(err error) bool {
 	return refused && errors.Is(r, ErrBusy) && strings.HasSuffix(r.message, api.LookupsWait)
 }
 
-// patientPage is believedPage, and asks again while a node says that lookups must wait.
+// patientPage is furthestPage, and asks again while a node says that lookups must wait.
 func (c *reading) patientPage(ctx context.Context, asked pageRequest, asOf ledger.Mark, options LookupOptions, dog *watchdog) (*History, error) {
 	backoff := pace.NewBackoff(firstBusyWait, busyPatience)
 	for began := time.Now(); ; {
-		page, err := c.believedPage(ctx, asked, asOf, options, dog)
+		page, err := c.furthestPage(ctx, asked, asOf, options, dog)
 		if !lookupsWait(err) {
 			return page, err
 		}
@@ -44,6 +44,16 @@ func (c *reading) patientPage(ctx context.Context, asked pageRequest, asOf ledge
 			return nil, err
 		}
 	}
+}
+
+// furthestPage is believedPage. The own node may keep more than the others do, so a page that is incomplete while its word has lapsed is asked for again once it is back.
+func (c *reading) furthestPage(ctx context.Context, asked pageRequest, asOf ledger.Mark, options LookupOptions, dog *watchdog) (*History, error) {
+	lapsed := c.ownWordLapsed()
+	page, err := c.believedPage(ctx, asked, asOf, options, dog)
+	if err != nil || page.CompleteFrom == asked.from || !lapsed && !c.ownWordLapsed() || !c.awaitOwnWord(ctx, dog) {
+		return page, err
+	}
+	return c.believedPage(ctx, asked, asOf, options, dog)
 }
 
 // believedPage returns the start of a key's history, on the word of a [panel].
@@ -81,6 +91,9 @@ func (c *reading) believedPage(ctx context.Context, asked pageRequest, asOf ledg
 		return nil, noting(first.err, errNoStanding)
 	} else if first.err != nil || c.suffices(panel{first.node}, options.OwnWord) {
 		return first.value, first.err
+	} else if len(first.value.Briefs) > 0 { // the node's word has lapsed meanwhile, and only entries can be joined
+		options.Briefs = 0
+		return c.believedPage(ctx, asked, asOf, options, dog)
 	}
 	heard, pages := lookupPages{first}, lookupPages{first}
 	for !c.suffices(pages.panel(), options.OwnWord) {
@@ -113,13 +126,13 @@ type witnessPage struct {
 	page   *History
 }
 
-// witnessOf returns the page that came with the first node's, as if its signer had been asked. It returns nil unless the signer could have been.
+// witnessOf returns the page that came with the first node's, as if its signer had been asked. It returns nil unless the signer is an acceptor that could have been.
 func (c *reading) witnessOf(first answer[*History]) <-chan answer[*History] {
 	if first.err != nil || first.value.witness == nil {
 		return nil
 	}
 	w, strengthens := first.value.witness, c.strengthens(panel{first.node})
-	signers := c.nodes.bestOfAll(func(n *node) bool { return n.info.Enrolment.Key == w.signer && strengthens(n) })
+	signers := c.nodes.bestOfAll(func(n *node) bool { return n.info.Enrolment.Key == w.signer && c.nodes.votes(w.signer) && strengthens(n) })
 	if len(signers) == 0 {
 		return nil
 	}

@@ -94,3 +94,25 @@ func TestALookupThatMustWaitStaysWithItsOwnNode(t *testing.T) {
 		_, err = c.Lookup(ctx, "ann", client.LookupOptions{})
 	}
 }
+
+// The own node chooses the signer, and could choose one whose index does not reach the hidden entry.
+func TestAWitnessThatBeginsLaterLeavesNoEntryToTheOwnNodesWord(t *testing.T) {
+	t.Parallel()
+	f := withOrders(t)
+	f.do(func() {
+		f.nodes[0].onWitness = func(req *api.LookupRequest, page *api.LookupResponse) error {
+			page.Selections = page.Selections[:1]
+			page.Witness = &api.LookupResponse{CompleteFrom: page.Next, Next: page.Next}
+			api.SignPositions(f.log.Lineage.ID(), f.nodes[1].key, req, page.Witness)
+			return nil
+		}
+	})
+	c := f.dial(client.Options{})
+	for ctx, asked := deadline(t), false; !asked; { // on a busy machine the client may pass n1 over
+		h, err := c.Lookup(ctx, "ann", client.LookupOptions{})
+		if check(t, err); len(h.Entries) != 2 {
+			t.Fatalf("it found %d of 2 orders from position %d, on the word of %v", len(h.Entries), h.CompleteFrom, h.Sources)
+		}
+		asked = slices.Contains(h.Sources, "n1")
+	}
+}

@@ -76,12 +76,12 @@ func (f forwarder) passEarlier(ctx context.Context, req *api.LookupRequest, held
 }
 
 // borneOutByWitness reports whether the lookup's witness is of another hospital than an acceptor, and bears that acceptor's page out.
-func borneOutByWitness(ctx context.Context, first *acceptor, page *api.LookupResponse) bool {
+func borneOutByWitness(ctx context.Context, passed *api.LookupRequest, first *acceptor, page *api.LookupResponse) bool {
 	w := witnessOf(ctx)
 	positions := w.await()
 	if positions == nil || !differ(first, w.from) {
 		return false
-	} else if page.AsOf != positions.AsOf { // the page is of the lookup's earlier part, and its mark is dropped
+	} else if passed.AsOf != w.asOf { // the page is of the lookup's earlier part, and its mark is dropped
 		page = &api.LookupResponse{CompleteFrom: page.CompleteFrom, Next: page.Next, Chart: page.Chart, Entries: page.Entries, Selections: page.Selections}
 	}
 	return bearsOut(positions, page)

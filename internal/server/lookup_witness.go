@@ -33,6 +33,7 @@ type witnesses struct {
 // A witness is one request for positions.
 type witness struct {
 	from *acceptor
+	asOf string
 	done chan struct{}
 	page *api.LookupResponse // once done; nil if the acceptor gave none
 }
@@ -56,10 +57,10 @@ func (w *witness) await() *api.LookupResponse {
 
 // askWitness begins to ask for a lookup's positions, if the caller is of this hospital and wants them. The request ends with ctx.
 func (s *lookupServer) askWitness(ctx context.Context, req *api.LookupRequest) context.Context {
-	if c := callOf(ctx); !req.Witness || req.AsOf == "" || req.Origin != "" || c.passedOn() || c.caller.Hospital != s.credentials.Hospital {
+	if c := callOf(ctx); !req.Witness || !maySign(req) || req.AsOf == "" || req.Origin != "" || c.passedOn() || c.caller.Hospital != s.credentials.Hospital {
 		return ctx
 	}
-	w := &witness{from: s.pickWitness(), done: make(chan struct{})}
+	w := &witness{from: s.pickWitness(), asOf: req.AsOf, done: make(chan struct{})}
 	if w.from == nil {
 		return ctx
 	}
@@ -147,11 +148,17 @@ func (w *witnesses) leave(a *acceptor) {
 	}
 }
 
-// signPositions leaves a page with only the positions of some hits, which it signs.
+// maySign requires the one value of each field that changes an answer and that the signature does not cover.
+// The node that carries the positions words the request, and could otherwise have a link or an old entry left out.
+func maySign(req *api.LookupRequest) bool { return req.Links && !req.Partial }
+
+// signPositions leaves a page with only the positions of some hits, which it signs if it may.
 func (s *lookupServer) signPositions(req *api.LookupRequest, res *api.LookupResponse) {
 	if len(res.Positions) == 0 { // the blocks had to be read, to tell whether the lookup was out of scope
 		res.Positions, _ = positionsOf(res) // this node made the selections
 		res.Selections = nil
 	}
-	api.SignPositions(s.lineage.ID(), s.credentials.PrivateKey, req, res)
+	if maySign(req) {
+		api.SignPositions(s.lineage.ID(), s.credentials.PrivateKey, req, res)
+	}
 }
