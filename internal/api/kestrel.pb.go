@@ -3150,9 +3150,9 @@ type LookupRequest struct {
 	Positions bool `protobuf:"varint,17,opt,name=positions,proto3" json:"positions,omitempty"`
 	// Let the node send the interim HTTP status 102, four times a second, while the lookup waits for an archive that is answering.
 	SayWorking bool `protobuf:"varint,18,opt,name=say_working,json=sayWorking,proto3" json:"say_working,omitempty"`
-	// With selections and no origin: send positions in place of all the entries, and sign them. Nodes ask each other for that.
+	// With selections and no origin: send positions in place of all the entries. They are signed if the request has links, and not partial. Nodes ask each other for that.
 	SignedPositions bool `protobuf:"varint,19,opt,name=signed_positions,json=signedPositions,proto3" json:"signed_positions,omitempty"`
-	// With as_of and no origin: have a node of your own hospital fetch another hospital's signed positions too.
+	// With as_of and links, and no origin or partial: have a node of your own hospital fetch another hospital's signed positions too.
 	Witness       bool `protobuf:"varint,20,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
