@@ -92,7 +92,6 @@ class Nodes:
         self._trusted = trusted  # the name of the node to try first, which is taken for a member if it is of the client's hospital
         self._witnesses = []  # the latest lists of acceptors
         self._witnessed_at = -math.inf
-        self._lapsed = False  # those lists are too old to give a node its word: it may have been revoked since
         self._known = {a: Node(a) for a in profile.remembered()[:MAX_LISTED] + profile.addresses}
         self._barred = set()  # names
         self.lacked: Lacked = Lacked()
@@ -184,6 +183,11 @@ class Nodes:
             return False
         listing = {w.hospital for w in self._witnesses if w.sender in acceptors and node.name in w.names and not self._lapsed}
         return node.name in acceptors or self._profile.hospital in listing or listing == set(acceptors.values())
+
+    @property
+    def _lapsed(self):
+        """Whether the acceptors' lists are too old to give a node its word: it may have been revoked since."""
+        return time.monotonic() - self._witnessed_at > WORD_SECONDS
 
     def _standing(self, node):
         if self.is_trusted(node):
@@ -277,7 +281,7 @@ class Nodes:
         return sorted(nodes, key=rank)
 
     def _discover(self, age, deadline):
-        """Asks for the members, unless that was done in the last age seconds.
+        """Asks for the members, unless that was done in the last age seconds, and the lists have not lapsed since.
 
         It wants the lists of two other hospitals' acceptors, but does not wait for a node that has failed if one will do.
         """
@@ -285,9 +289,9 @@ class Nodes:
         if not self._discovering.acquire(blocking=first):
             return
         try:
-            if time.monotonic() - self._discovered_at < age:
+            lapsed_since = self._lapsed and self._discovered_at <= self._witnessed_at + WORD_SECONDS
+            if time.monotonic() - self._discovered_at < age and not lapsed_since:
                 return
-            self._lapsed = time.monotonic() - self._witnessed_at > WORD_SECONDS
             lists, witnesses = {}, []  # the first by the hospital that gave each
             waits, timed_out = [], False
             queue = self._ranked()
@@ -323,7 +327,7 @@ class Nodes:
             elif timed_out:
                 self.first_timeout = min(2 * self.first_timeout, MAX_FIRST_TIMEOUT_SECONDS)
             if {w.hospital for w in witnesses} - {self._profile.hospital} or not self._witnesses or (witnesses and self._lapsed):
-                self._witnesses, self._witnessed_at, self._lapsed = witnesses, time.monotonic(), False
+                self._witnesses, self._witnessed_at = witnesses, time.monotonic()
             self._discovered_at = time.monotonic()
         finally:
             self._discovering.release()

@@ -10,7 +10,7 @@ import unittest
 from types import SimpleNamespace
 
 from kestrel.encoding import Invalid
-from kestrel.nodes import MAX_ANSWER_BYTES, WORD_SECONDS, Node, Nodes
+from kestrel.nodes import DISCOVERY_SECONDS, MAX_ANSWER_BYTES, WORD_SECONDS, Node, Nodes
 
 MAX_SPAN_BYTES = 64 << 20  # docs/design/protocol.md
 
@@ -86,6 +86,12 @@ class DiscoveryTest(unittest.TestCase):
         self.assertFalse(has_word())
         reached.update(hospitals)
         self.assertTrue(has_word())
+
+        nodes._witnessed_at -= WORD_SECONDS + 1  # as if a discovery had failed just before the lapse
+        nodes._discovered_at -= 2
+        self.assertFalse(nodes.has_own_word(nodes._known["own:1"], 1))
+        nodes._discover(DISCOVERY_SECONDS, math.inf)
+        self.assertTrue(nodes.has_own_word(nodes._known["own:1"], 1))
 
     def test_silent_addresses_before_the_first_live_one_are_asked_together(self):
         addresses = [*(f"gone{i}:1" for i in range(20)), "own:1"]
