@@ -26,6 +26,7 @@ Four cores never showed that tail: their appends were starved first. So the caus
 The hospital's own node asks an acceptor of another hospital while it reads the entries, and the client checks that signature. So a lookup needs one connection.
 The node avoids its upstream's hospital, and the same positions then bear out a lookup that it passes on. If they are 700 ms late, the client asks for itself, as before.
 The own node now chooses the second hospital. Two liars could always cut a history short, but they no longer have to be the client's choice.
+That choice, and the request's wording, [let one liar hide an entry](../checks/check-lookups-and-endorsements.md) at first.
 
 `signed_positions` is a new field, since a gateway of an earlier release passes `positions` on and compares only entries.
 
