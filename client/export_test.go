@@ -51,3 +51,5 @@ func (c *Client) AgeEndorsements(d time.Duration) {
 		n.endorsedAt.Store(new(time.Now().Add(-d)))
 	}
 }
+
+const RenewalPatience = renewalPatience

@@ -132,7 +132,9 @@ func (c *reading) witnessOf(first answer[*History]) <-chan answer[*History] {
 		return nil
 	}
 	w, strengthens := first.value.witness, c.strengthens(panel{first.node})
-	signers := c.nodes.bestOfAll(func(n *node) bool { return n.info.Enrolment.Key == w.signer && c.nodes.votes(w.signer) && strengthens(n) })
+	signers := c.nodes.bestOfAll(func(n *node) bool {
+		return n.info.Enrolment.Key == w.signer && c.nodes.votes(w.signer) && strengthens(n)
+	})
 	if len(signers) == 0 {
 		return nil
 	}

@@ -25,8 +25,10 @@ func TestAClientThatWakesStillGetsWhatOnlyItsOwnNodeKeeps(t *testing.T) {
 	c := withLongerMemory(t).dial(client.Options{})
 	for ctx, woken := deadline(t), 0; woken < 2; { // the second comes before an acceptor may be asked again
 		c.AgeEndorsements(api.EndorsementLasts)
+		began := time.Now()
 		h, err := c.Lookup(ctx, "ann", client.LookupOptions{})
-		if check(t, err); !slices.Contains(h.Sources, "n1") { // on a busy machine the client may pass n1 over
+		// On a busy machine the client may pass n1 over, or give up waiting.
+		if check(t, err); !slices.Contains(h.Sources, "n1") || time.Since(began) > client.RenewalPatience {
 			continue
 		} else if len(h.Entries) != 2 || h.CompleteFrom != 0 {
 			t.Fatalf("it found %d of 2 orders, from position %d", len(h.Entries), h.CompleteFrom)

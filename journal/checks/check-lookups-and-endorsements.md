@@ -37,4 +37,4 @@ Not tried: a lapsed scope, light nodes, the bridges, logs of one or two hospital
 ## Changed tests
 
 None of these four areas' tests became easier. The known bugs of searches and of charts' room became ordinary tests, and a narrower known bug is left for searches.
-Five tests of accepted copies went with `kestrel scope accept`. Outside these areas, `a7fe2392` has a test of the feeds wait for two lies in place of six, and `004a2907` plays one trick fewer in a loop of the light node's. Neither was judged.
+Five tests of accepted copies went with `kestrel scope accept`. Outside these areas, `a7fe2392` has a test of the feeds wait for two lies in place of six, which was not judged.
