@@ -143,6 +143,10 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		text += fmt.Sprintf("\nThe survivors end too far below the base of era %d to show that they are of the branch that it kept. "+
 			"If the log ever forked, have the hospitals check their receipts.", r.Unlinked)
 	}
+	if r.UndoesSeal {
+		text += "\nTHE ARCHIVE WAS SEALED, OR ITS KEY REPLACED, IN A BLOCK THAT IS GIVEN UP. Have two hospitals run `kestrel archive seal` again. " +
+			"Until then the archive takes no entries, or a former archive key opens them."
+	}
 	if r.ArchiveLeftOut {
 		text += "\nTHE LOG HAS AN ARCHIVE, AND IT WAS NOT GIVEN. Any later entries in it are given up and not saved: give its URL to `kestrel orphans`, which lists them. " +
 			"Unless it holds the other branch of a fork, run this again with --archive before any node is given an era, and with --unused if one was signed."
@@ -189,6 +193,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	result["start_would_keep_more"] = r.Startable
 	result["archive_on_other_branch"] = r.Rival != nil
 	result["archive_left_out"] = r.ArchiveLeftOut
+	result["undoes_seal"] = r.UndoesSeal
 	result["stores_left_out"] = r.StoresLeftOut
 	result["declared_lost_through_height"] = lostThrough
 	result["declared_lost_heights"] = heightPairs(r.Lost)

@@ -25,7 +25,6 @@ func custodyFlags(cmd *cobra.Command, custody *setup.Custody) {
 func keySourceFlags(cmd *cobra.Command, from *setup.KeySource) {
 	cmd.Flags().StringSliceVar(&from.Shares, "shares", nil, "enough shares of the recovery key, as `FILE`s or folders (default: where found left them)")
 	cmd.Flags().StringVar(&from.KeyFile, "key", "", "the recovery key's `FILE`, if it is not split")
-	cmd.MarkFlagsMutuallyExclusive("shares", "key")
 }
 
 // A shareReport is all of a share that may be shown.
@@ -106,6 +105,7 @@ It cancels no copy of the key and no earlier share: destroy those.`,
 		},
 	}
 	keySourceFlags(cmd, &from)
+	cmd.MarkFlagsMutuallyExclusive("shares", "key")
 	custodyFlags(cmd, &custody)
 	cmd.Flags().StringVar(&out, "out", "", "the `FOLDER` for the new shares (default: DIR/shares)")
 	return cmd

@@ -17,12 +17,15 @@ import (
 // A Keychain is the [Keys] of a command, which has no log to tell it which keys are true. It seals nothing.
 // The zero value has no key. It is safe for concurrent use.
 type Keychain struct {
-	mu       sync.Mutex
-	ring     logkey.Ring
-	private  []logkey.ArchiveKey
-	lost     []ledger.Hash
-	used     []ledger.Hash
-	opened   bool // some wrap has opened
+	mu      sync.Mutex
+	ring    logkey.Ring
+	private []logkey.ArchiveKey
+	lost    []ledger.Hash
+	used    []ledger.Hash
+	opened  bool // some wrap has opened
+	// latestOwn and latestOther are the latest wraps that have opened, and that have not.
+	latestOwn, latestOther Name
+
 	read     map[Name]bool
 	searched map[search]bool
 }
@@ -57,7 +60,7 @@ func (k *Keychain) AddRing(ring logkey.Ring) {
 func (k *Keychain) AddArchiveKey(key logkey.ArchiveKey) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.private, k.read, k.searched = append(k.private, key), nil, nil
+	k.private, k.read, k.searched, k.latestOther = append(k.private, key), nil, nil, Name{}
 }
 
 // GiveUp has the objects under a key that is lacking count as withheld. That is the operator's word, since only the log can tell a stray.
@@ -103,12 +106,24 @@ func (k *Keychain) Opening(ctx context.Context, from *Archive, id ledger.Hash) (
 		return k.ring[id].Key, nil
 	case slices.Contains(k.lost, id):
 		return logkey.Key{}, fmt.Errorf("%w, since its log key %x is given up", ErrWithheld, id[:])
-	case len(k.private) > 0 && !k.opened:
+	case len(k.private) == 0 && len(k.ring) > 0: // only the archive key can tell whether a store has it
+		advice = "the keys that were given lack it, as an idle spare's or a stopped node's may. Give an acceptor's, or the archive key's --shares"
+	case len(k.private) == 0:
+	case !k.opened:
 		advice = "no wrap under keys/ opens with the archive key that was given, so give the log's present one, or a full node's " + logkey.File + " file"
-	case len(k.ring) > 0:
-		advice = "the keys that were given lack it. Give newer ones. If no node and no store has it, the object is a stray or is lost: name the key with --lost-key"
+	case k.superseded():
+		advice = "the store has later wraps to another archive key, so give that key's --shares, or an acceptor's " + logkey.File + " file"
+	default:
+		advice = "no wrap that this store gives has it. If no other store and no node has it, the object is a stray or is lost: name the key with --lost-key"
 	}
 	return logkey.Key{}, fmt.Errorf("%w: it is sealed under %x: %s", ErrNoKey, id[:], advice)
+}
+
+// superseded reports whether the archive keys seem to have been replaced. It needs the lock.
+func (k *Keychain) superseded() bool { return storedEarlier(k.latestOwn, k.latestOther) }
+
+func storedEarlier(a, b Name) bool {
+	return cmp.Or(cmp.Compare(a.Era, b.Era), cmp.Compare(a.High, b.High)) < 0
 }
 
 // Unlock adds every log key that a store has wrapped to one of the keychain's archive keys. Some may be a liar's, which open nothing true.
@@ -125,7 +140,7 @@ func (k *Keychain) unlock(ctx context.Context, from *Archive) error {
 	} else if k.read == nil {
 		k.read, k.searched = map[Name]bool{}, map[search]bool{}
 	}
-	var mu sync.Mutex // guards the two below
+	var mu sync.Mutex // guards the two below, and the latest wraps
 	var read []Name
 	found := map[logkey.Key]bool{}
 	var requests errgroup.Group
@@ -142,6 +157,13 @@ func (k *Keychain) unlock(ctx context.Context, from *Archive) error {
 				mu.Lock()
 				defer mu.Unlock()
 				read = append(read, n)
+				latest := &k.latestOwn
+				if len(keys) == 0 {
+					latest = &k.latestOther
+				}
+				if storedEarlier(*latest, n) {
+					*latest = n
+				}
 				for _, key := range keys {
 					found[key] = true
 				}

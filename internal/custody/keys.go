@@ -47,6 +47,7 @@ type keyring struct {
 	askAt        time.Duration
 	wholeAt      time.Duration // when none was last lacking
 	currentUntil time.Duration // when no new key was last due
+	sealedAt     time.Duration // when the log last had an archive key, or could not be asked
 }
 
 // A candidate is a key that the leader has drawn, that this node has synced, and that the log has yet to record.
@@ -77,6 +78,9 @@ func (k *keyring) isEntitled(m *state.Member) bool {
 // tick is told whether enough stores are present to take a new key's wraps.
 func (k *keyring) tick(storesReady bool) {
 	s := k.sealing()
+	if s.IsSealed() || !k.log.Following {
+		k.sealedAt = k.now
+	}
 	k.lacking = k.lacking[:0]
 	for _, recorded := range slices.Backward(s.LogKeys) {
 		if !k.ring.Has(recorded.ID) {
@@ -209,6 +213,10 @@ func (m *Machine) keyFindings(listed []*store) state.Findings {
 func (k *keyring) problems() (sentences []string) {
 	if k.failure != nil {
 		sentences = append(sentences, fmt.Sprintf("a log key of the archive cannot be saved: %v", k.failure))
+	}
+	if k.config.MustSeal && k.now > k.sealedAt+keysOverdue {
+		sentences = append(sentences, "the archive must be sealed, and waits for its key: after a restore, run kestrel archive seal again; "+
+			"in a new consortium, give each acceptor its "+logkey.PublicFile)
 	}
 	if len(k.lacking) > 0 && k.now > k.wholeAt+keysOverdue {
 		sentences = append(sentences, fmt.Sprintf("no peer has given this node the archive's log key %v (lacking in all: %d), so it cannot open what that seals: "+

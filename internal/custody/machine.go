@@ -33,6 +33,8 @@ type Config struct {
 	// Keys is the log keys on this node's disk. ArchiveKey is the one that the node was issued, or zero.
 	Keys       logkey.Ring
 	ArchiveKey ledger.Hash
+	// MustSeal says that the node stores nothing in the clear, even while the log has no archive key.
+	MustSeal bool
 
 	Discard bool // the operator lets entries go that no store has
 	// Deletable lets the node rely on a store that any one node's keys can destroy.

@@ -36,7 +36,7 @@ func (w *wrapKeeper) has(ids ...ledger.Hash) bool {
 // tick is given the keys to keep there.
 func (w *wrapKeeper) tick(k *keyring, owed []ledger.Hash) {
 	self := w.log.Membership.Member(w.config.Self)
-	wanted := len(owed) > 0 && w.present() && w.log.Following && (w.log.Seated || self != nil && self.Acceptor)
+	wanted := len(owed) > 0 && k.sealing().IsSealed() && w.present() && w.log.Following && (w.log.Seated || self != nil && self.Acceptor)
 	if !wanted || w.has(owed...) {
 		w.heldAt = w.now
 	}

@@ -109,11 +109,25 @@ func (a *Authority) Key() ledger.Key { return RootKeys{Root: a.Signer()}.Key() }
 
 // Issue certifies an identity. Hosts are the names and IP addresses of a node.
 // Kestrel knows nodes by their keys; the hosts are for clients such as curl.
-func (a *Authority) Issue(id Identity, hosts ...string) (*Grant, error) {
+func (a *Authority) Issue(id Identity, hosts ...string) (*Grant, error) { return a.issue(id, hosts) }
+
+// This name is in the certificate of each full node of a consortium that was founded sealed. A node can lack any other file unseen.
+const archiveScheme, sealedMark = "kestrel-archive", "sealed"
+
+// IssueSealed is [Authority.Issue] for such a node.
+func (a *Authority) IssueSealed(id Identity, hosts ...string) (*Grant, error) {
+	return a.issue(id, hosts, &url.URL{Scheme: archiveScheme, Opaque: sealedMark})
+}
+
+// IsSealed reports whether the holder may store nothing in the clear.
+func (g *Grant) IsSealed() bool { return uriOf(g.Certificate, archiveScheme) == sealedMark }
+
+func (a *Authority) issue(id Identity, hosts []string, uris ...*url.URL) (*Grant, error) {
 	if err := id.check(); err != nil {
 		return nil, err
 	}
 	template := newLeafTemplate(id, hosts)
+	template.URIs = uris
 	grant := &Grant{Root: a.Root}
 	if id.Writer {
 		enrolment, err := id.enrolment(ledger.RoleWriter).SignBy(a.Signer())

@@ -10,11 +10,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"example.com/kestrel/internal/archive"
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/logkey"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/shares"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/disk/vfs"
@@ -167,11 +169,15 @@ func addKeyFile(keychain *archive.Keychain, path string) error {
 	return nil
 }
 
-// sortShares tells the shares of the archive key from the others. A folder may have both kinds.
-func sortShares(paths []string) (ofArchive, others []string) {
-	for _, path := range paths {
+// sortShares tells the shares of the archive key from the others. A folder may have both kinds. Beside a whole recovery key, all are the archive's.
+func (from KeySource) sortShares() (ofArchive, others []string) {
+	if from.KeyFile != "" {
+		return from.Shares, nil
+	}
+	for _, path := range from.Shares {
 		share, err := shares.Read(path)
-		archives := err == nil && share.Holds == shares.ArchiveKey || hasShares(path, shares.ArchiveKey)
+		damaged := err != nil && strings.HasSuffix(path, "."+shares.ArchiveKey+".share") // so that a dry run names it too
+		archives := damaged || err == nil && share.Holds == shares.ArchiveKey || hasShares(path, shares.ArchiveKey)
 		if archives {
 			ofArchive = append(ofArchive, path)
 		}
@@ -183,11 +189,10 @@ func sortShares(paths []string) (ofArchive, others []string) {
 }
 
 // gatherKeys returns a context whose keychain has every log key that a restoration can come by: those that it was given, those in
-// the kept folders, and those wrapped in the stores. It leaves only the recovery key's shares in the restoration.
-func (c *Consortium) gatherKeys(ctx context.Context, genesis *ledger.Genesis, r *Restoration) (context.Context, error) {
+// the kept folders, and those wrapped in the stores.
+func (c *Consortium) gatherKeys(ctx context.Context, genesis *ledger.Genesis, r *Restoration, archiveShares []string) (context.Context, error) {
 	keychain := archive.KeychainOf(ctx)
-	var given ArchiveKeys
-	given.Shares, r.Shares = sortShares(r.Shares)
+	given := ArchiveKeys{Shares: archiveShares}
 	if whole := filepath.Join(c.dir, ArchiveKeyFile); exists(whole) {
 		given.Files = []string{whole}
 	}
@@ -235,6 +240,13 @@ func keysForEra(ctx context.Context, sealing *state.Sealing) ([]logkey.Key, erro
 		}
 	}
 	return ring.Keys(ids), nil
+}
+
+// undoesSeal reports whether an era gives up the block in which the archive was sealed, or its key was replaced.
+func undoesSeal(draft *recovery.Draft, later []*state.Membership) bool {
+	kept := &draft.Membership.Sealing
+	return !kept.IsSealed() && len(draft.Keys) > 0 ||
+		slices.ContainsFunc(later, func(m *state.Membership) bool { return len(m.Sealing.ArchiveKeys) > len(kept.ArchiveKeys) })
 }
 
 // AddLogKeys adds some keys to those in a stopped full node's data folder. Any other node is given none.

@@ -90,7 +90,11 @@ func (c *Consortium) Enrol(request *enrol.Request, hospital string, rights []str
 	if err != nil {
 		return err
 	}
-	grant, err := c.authority.Issue(id, hosts...)
+	issue := c.authority.Issue
+	if id.Node && !id.Scoped && exists(filepath.Join(c.dir, firstArchiveKeyFile)) {
+		issue = c.authority.IssueSealed
+	}
+	grant, err := issue(id, hosts...)
 	if err != nil {
 		return inputError{err}
 	}

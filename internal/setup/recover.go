@@ -87,6 +87,7 @@ type Restored struct {
 	DisownedSaved   string
 	DisownedEntries uint64
 
+	UndoesSeal     bool // the block of a `kestrel archive seal` is shown to be given up
 	ArchiveLeftOut bool // the log has an archive, which was not looked at
 	StoresLeftOut  int  // if it was, by how many stores the log lists more than were given
 
@@ -107,6 +108,8 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	case c.authority.Signer() == nil && !r.NewRoot:
 		return nil, inputf("%s cannot be read: restore it, or ask for a new root key", filepath.Join(c.dir, rootKeyFile))
 	}
+	var archiveShares []string
+	archiveShares, r.Shares = r.sortShares()
 	var key ed25519.PrivateKey
 	if !r.DryRun {
 		lock, err := lockFolder(c.dir) // or two runs could each take the next era's number
@@ -130,7 +133,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	if err := c.addOwnEvidence(&r); err != nil {
 		return nil, err
 	}
-	if ctx, err = c.gatherKeys(ctx, genesis, &r); err != nil {
+	if ctx, err = c.gatherKeys(ctx, genesis, &r, archiveShares); err != nil {
 		return nil, err
 	}
 	survivors, err := r.openSurvivors(ctx, genesis, eras)
@@ -178,7 +181,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	}
 	r.Verdict = eras.passOnForks(draft, r.Verdict)
 	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost, Damage: draft.Damage}
-	restored.Outlineless = draft.Forgotten
+	restored.Outlineless, restored.UndoesSeal = draft.Forgotten, undoesSeal(draft, later)
 	restored.Forgotten = forgotten.inForce(r.Disown).after(draft.Base())
 	restored.weigh(draft)
 	if restored.Revoked, err = c.findRevoked(eras.lineage(genesis, latest), &r, draft.Membership, later); err != nil {

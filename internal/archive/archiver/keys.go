@@ -33,9 +33,11 @@ const (
 // Invariant: it seals only under the log's present key, and opens only under a key that the log records or that came with a recovery.
 // So this node never attests an object that a leader has sealed under a key with no wraps.
 type keys struct {
-	folder   disk.Folder
-	status   func() *paxos.Status
-	founding bool // the node was issued an archive key, so it stores nothing in the clear even before the log has recorded that
+	folder disk.Folder
+	status func() *paxos.Status
+	// mustSeal says that the consortium was founded sealed, or that the node has log keys, as after a recovery that gave up the seal's block.
+	// It then stores nothing in the clear, whatever the log records.
+	mustSeal bool
 
 	saving sync.Mutex
 	ring   atomic.Pointer[logkey.Ring]
@@ -45,7 +47,8 @@ type keys struct {
 }
 
 func newKeys(config *Config) *keys {
-	k := &keys{folder: config.Folder, status: config.Status, founding: config.ArchiveKey != ledger.Hash{}, metAt: map[ledger.Hash]time.Time{}}
+	k := &keys{folder: config.Folder, status: config.Status, metAt: map[ledger.Hash]time.Time{}}
+	k.mustSeal = config.FoundedSealed || config.ArchiveKey != ledger.Hash{} || len(config.Keys) > 0
 	k.ring.Store(&config.Keys)
 	return k
 }
@@ -62,7 +65,7 @@ func (k *keys) save(added []logkey.Key) error {
 	return nil
 }
 
-func (k *keys) Expected() bool { return k.founding || k.status().Membership.Sealing.IsSealed() }
+func (k *keys) Expected() bool { return k.mustSeal || k.status().Membership.Sealing.IsSealed() }
 
 func (k *keys) Sealing(ctx context.Context) (*logkey.Key, error) {
 	if !k.Expected() {
