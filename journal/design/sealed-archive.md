@@ -52,4 +52,4 @@ So the first build missed the budget of 0.25, and the second is at the cipher's 
 - An object in the clear is still read and attested after the switch. A corrupt uploader could store one, but could as well publish it.
 - Old wraps cannot be deleted, so a former archive key opens all that was sealed before it was replaced. Only new stores end that, and even they keep the old log keys for the objects that are copied as they are.
 - No command takes a recorded key out of the log. If one is lost from every node and every wrap, the cluster stays unhealthy, its objects are never mended, and each release takes a waiver.
-- A restore that gives up the block of `archive seal` gives up the command. It must be given again.
+- A restore that gives up the block of `archive seal` gives up the command. It must be given again, and [the archive waits for that](../checks/check-sealing.md).
