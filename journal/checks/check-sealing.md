@@ -26,11 +26,12 @@ The first wording of the status's line lost its advice, since a problem is cut a
 | Every data folder, one store and two shares of each key destroyed, and a restore. Then every folder again, and a restore with `--new-root` from the store that had been refilled | all 15,568 entries read back, and the search found nothing in either store |
 | An archive that `55d34d04` wrote: the switch to 9, `archive seal`, a new store, and the old one dropped | the search found nothing in the new store, and a drill with the shares verified 3,409 entries |
 | A replica revoked, and an acceptor replaced | a new key was drawn, and the replica was not given it. A light node and a gateway had no file of keys |
-| Every acceptor's file of keys deleted | for 50 s nothing was called damaged, appends went on, and reads named the key. `archive unlock` into one folder mended all three |
+| Every acceptor's file of keys deleted | for over 40 s nothing was called damaged, appends went on, and reads named the key. `archive unlock` into one folder mended all three |
 | `recover --declare-lost` with no key | it stops, and names the key |
 | An audit with no key, by this program and by `55d34d04` | no fork in 350 blocks |
 | A sealed log that discards and has no archive, restored, and then given a store | it is sealed from its first object, and a drill passes |
 | Steps 1 to 5 of the guide of `55d34d04`, with one store, a gateway that is not scoped, and no new flag | healthy and sealed. The changelog has the step for `recovery-key.pem` |
+| The root key moved to SoftHSM, a new archive key signed there, every data folder destroyed, and a restore | the entries read back, and the search found nothing |
 | A client of `55d34d04` | it appends, reads, and gives the status. Its `archive read` calls the objects damaged, as the runbook says |
 
 ## What is left
@@ -43,4 +44,3 @@ The first wording of the status's line lost its advice, since a problem is cut a
 ## Not tried
 
 A real bucket, the peak's load, a closed stretch of the index in a running cluster, a forged request for keys, `lost=` on a sealed store, and `--disown`.
-The token was tried only through its author's test, whose log has no archive.
