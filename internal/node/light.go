@@ -24,6 +24,9 @@ func (n *node) newLight() *light.Node {
 	})
 }
 
+// hasFeed is false while a light node passes every read on to the acceptors. It is ready for clients then, but stands in for no drained node.
+func (n *node) hasFeed() bool { return n.light == nil || n.light.View().Usable() }
+
 // lightProblems are those that a light node reports of itself.
 func (n *node) lightProblems() (problems []string) {
 	if n.light == nil {
@@ -31,7 +34,11 @@ func (n *node) lightProblems() (problems []string) {
 	}
 	f := n.light.Figures()
 	if f.Behind {
-		problems = append(problems, "its feed lags the log, so it passes reads on to the acceptors")
+		lag := "its feed lags the log, so it passes reads on to the acceptors"
+		if f.LeftFor != "" {
+			lag += "; it last left " + f.LeftFor
+		}
+		problems = append(problems, lag)
 	}
 	if f.Dispute != "" {
 		problems = append(problems, f.Dispute)

@@ -22,8 +22,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// This file is a full node's side of a light node's feed. The limit on gains does not apply to it, since one hospital's
-// first load would then hold up every cancellation behind it.
+// This file is a full node's side of a light node's feed. The limit on gains holds for a feed as for a read.
 
 // maxSourcesListed bounds the replicas that a light node is told of.
 const maxSourcesListed = 16
@@ -97,6 +96,7 @@ func (f forwarder) Feed(ctx context.Context, req *api.FeedRequest, client *conne
 	if f.feeds == nil {
 		return wire(errNoFeeds)
 	}
+	f.noteLight(ctx)
 	return f.activity.useChain(ctx, func(ctx context.Context) error {
 		ctx, cancel := context.WithCancel(ctx)
 		fd := &feeder{lister: lister{host: f.host, hospital: caller(ctx).Hospital}, reads: f.reads, FeedRequest: req, sent: ledger.Height(req.After)}
@@ -169,6 +169,9 @@ func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 		return nil, err
 	}
 	own, positions := f.partOwn(caller(ctx).Key, span.Blocks[:count], positions)
+	if positions, count, err = f.admitted(ctx, span.Blocks[:count], positions); err != nil {
+		return nil, err
+	}
 	entries, count, err := f.reads.readGranted(ctx, span, count, positions, choice{stop: math.MaxUint64})
 	if err != nil {
 		return nil, err
@@ -251,6 +254,7 @@ func (f *feeder) shortened(ctx context.Context, span *ledger.Span, count int) (*
 }
 
 // offer names a root, at or above a height, from which this node could give the feed. It is the first of those that the node keeps.
+// An epoch's lists may begin at any of its blocks, and its end may lack signatures, or have been discarded.
 func (f *feeder) offer(ctx context.Context, least ledger.Height) (*api.FeedResponse, error) {
 	newest, moved := f.feeds.Newest()
 	for ; newest == nil || newest.Root.Height < least; newest, moved = f.feeds.Newest() {
@@ -264,15 +268,20 @@ func (f *feeder) offer(ctx context.Context, least ledger.Height) (*api.FeedRespo
 		_, err := f.feeds.Owed(f.hospital, least+ledger.Height(i)-1, least+ledger.Height(i))
 		return err == nil
 	})
-	tick, err := f.feeds.Next(ctx, least+ledger.Height(unheld)-1)
-	if err != nil {
-		return nil, err
+	for end := feed.EpochEnd(least + ledger.Height(unheld)); ; end += ledger.FeedEpoch {
+		tick, list, err := newest, new(owed.List), error(nil)
+		if end < newest.Root.Height {
+			tick, err = f.feeds.Next(ctx, end-1)
+		}
+		if err == nil {
+			list, err = f.listAfter(ctx, tick.Root.Height, tick)
+		}
+		if err == nil {
+			return &api.FeedResponse{Skips: true, Owed: ledger.Marshal(list)}, nil
+		} else if lacked := errors.Is(err, feed.ErrNotHeld) || errors.As(err, new(*history.GoneError)); !lacked || end >= newest.Root.Height {
+			return nil, fmt.Errorf("block %d: %v", min(end, newest.Root.Height), err) //nolint:errorlint // it is no refusal of the stream
+		}
 	}
-	list, err := f.listAfter(ctx, tick.Root.Height, tick)
-	if err != nil {
-		return nil, fmt.Errorf("block %d: %v", tick.Root.Height, err) //nolint:errorlint // it is no refusal of the stream
-	}
-	return &api.FeedResponse{Skips: true, Owed: ledger.Marshal(list)}, nil
 }
 
 // CompareFeeds tells nothing of any hospital: a root is only hashes.
@@ -283,6 +292,7 @@ func (f forwarder) CompareFeeds(ctx context.Context, req *api.CompareFeedsReques
 	} else if len(req.Root) > 0 && ledger.Unmarshal(req.Root, &shown) != nil {
 		return nil, wire(invalid("root is no ledger.FeedRoot"))
 	}
+	f.noteLight(ctx)
 	res := new(api.CompareFeedsResponse)
 	if own, known := f.feeds.Own(shown.Height); known {
 		res.Root = ledger.Marshal(&own)

@@ -62,6 +62,7 @@ class Node:
     listed_own: bool = False  # some list says that it is of the client's hospital
     listed: bool = False  # it is in one of the latest lists
     spare: bool = False  # by the latest lists; reading at a spare would wake it
+    drained: bool = False  # by the latest lists; it may be stopped at any moment
     failed_at: float = -math.inf
     idle: list = field(default_factory=list)
 
@@ -92,7 +93,6 @@ class Nodes:
         self._trusted = trusted  # the name of the node to try first, which is taken for a member if it is of the client's hospital
         self._witnesses = []  # the latest lists of acceptors
         self._witnessed_at = -math.inf
-        self._lapsed = False  # those lists are too old to give a node its word: it may have been revoked since
         self._known = {a: Node(a) for a in profile.remembered()[:MAX_LISTED] + profile.addresses}
         self._barred = set()  # names
         self.lacked: Lacked = Lacked()
@@ -185,6 +185,11 @@ class Nodes:
         listing = {w.hospital for w in self._witnesses if w.sender in acceptors and node.name in w.names and not self._lapsed}
         return node.name in acceptors or self._profile.hospital in listing or listing == set(acceptors.values())
 
+    @property
+    def _lapsed(self):
+        """Whether the acceptors' lists are too old to give a node its word: it may have been revoked since."""
+        return time.monotonic() - self._witnessed_at > WORD_SECONDS
+
     def _standing(self, node):
         if self.is_trusted(node):
             return Standing.MEMBER
@@ -270,14 +275,14 @@ class Nodes:
     def _ranked(self):
         """Returns the nodes in the order to try them."""
         def rank(node):
-            return in_backoff(node), node.name != self._trusted, not node.listed, node.spare, not self._is_own(node), node.failed_at
+            return in_backoff(node), node.name != self._trusted, not node.listed, node.spare, not self._is_own(node), node.drained, node.failed_at
 
         with self._lock:
             nodes = [node for node in self._known.values() if node.name not in self._barred]
         return sorted(nodes, key=rank)
 
     def _discover(self, age, deadline):
-        """Asks for the members, unless that was done in the last age seconds.
+        """Asks for the members, unless that was done in the last age seconds, and the lists have not lapsed since.
 
         It wants the lists of two other hospitals' acceptors, but does not wait for a node that has failed if one will do.
         """
@@ -285,9 +290,9 @@ class Nodes:
         if not self._discovering.acquire(blocking=first):
             return
         try:
-            if time.monotonic() - self._discovered_at < age:
+            lapsed_since = self._lapsed and self._discovered_at <= self._witnessed_at + WORD_SECONDS
+            if time.monotonic() - self._discovered_at < age and not lapsed_since:
                 return
-            self._lapsed = time.monotonic() - self._witnessed_at > WORD_SECONDS
             lists, witnesses = {}, []  # the first by the hospital that gave each
             waits, timed_out = [], False
             queue = self._ranked()
@@ -323,7 +328,7 @@ class Nodes:
             elif timed_out:
                 self.first_timeout = min(2 * self.first_timeout, MAX_FIRST_TIMEOUT_SECONDS)
             if {w.hospital for w in witnesses} - {self._profile.hospital} or not self._witnesses or (witnesses and self._lapsed):
-                self._witnesses, self._witnessed_at, self._lapsed = witnesses, time.monotonic(), False
+                self._witnesses, self._witnessed_at = witnesses, time.monotonic()
             self._discovered_at = time.monotonic()
         finally:
             self._discovering.release()
@@ -389,6 +394,7 @@ class Nodes:
                 node.listed = node.address in listed
                 if node.listed:
                     node.spare = not any(node.address in members.serving for members in lists)
+                    node.drained = any(node.address in members.drained for members in lists)
                     node.listed_own = any(m.hospitals.get(node.address) == self._profile.hospital for m in lists)
             # To make room, forget first the unlisted nodes that have never shown a certificate.
             for node in sorted(self._known.values(), key=lambda n: (not n.listed, not n.name))[MAX_KNOWN:]:
@@ -409,6 +415,7 @@ class Members:
     hospital: str  # the sender's
     current: bool  # the sender says that it is an acceptor, and has a leader
     gateways: frozenset = frozenset()  # the names of those that hold no log
+    drained: frozenset = frozenset()  # the addresses of those that hold a lease
 
 
 class Standing(Enum):
@@ -442,7 +449,8 @@ def members_of(answer, sender):
         {m["name"]: m["hospital"] for m in members if m["standing"] != "STANDING_RELEASED" and not m["barred"]},
         sender.name, sender.hospital,
         bool(answer["leader"]) and any(m["name"] == sender.name and m["voting"] for m in members),
-        frozenset(m["name"] for m in members if m["gateway_only"]))
+        frozenset(m["name"] for m in members if m["gateway_only"]),
+        frozenset(m["client_address"] for m in members if m.get("drained_until_ms", "0") != "0"))
 
 
 def failure_of(answer: dict[str, Any]) -> dict[str, Any]:
