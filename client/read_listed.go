@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/kestrel/internal/owed"
 	"example.com/kestrel/ledger"
@@ -12,10 +14,13 @@ import (
 // Where the log has feeds, a scoped read needs no outline. The node sends all that the hospital is owed, with a list of those
 // positions under a root that most acceptors have signed. So the read rests on no node's word, not even that of the hospital's own.
 
+// outlinesFor is for how long a list with too few voices keeps a client from asking for lists.
+const outlinesFor = time.Minute
+
 // takesLists reports whether a list can answer the read. It cannot show that a stranger's entry has the query's key or origin.
 func (r *reader) takesLists() bool {
-	q := &r.query
-	return r.client.Scoped() && (!q.Whole || q.Key == "" && q.Origin == "")
+	q, until := &r.query, r.client.verifier.noListsUntil.Load()
+	return r.client.Scoped() && (until == nil || time.Now().After(*until)) && (!q.Whole || q.Key == "" && q.Origin == "")
 }
 
 // serves is [core.servesReads] for one read. The hospital's gateway-only node may be a light one, and needs no word to give a list.
@@ -31,10 +36,20 @@ func (v *verifier) checkList(ctx context.Context, from link, hospital string, en
 		return nil, err
 	} else if err := v.check(ctx, from, &list.Commit); err != nil {
 		return nil, err
-	} else if err := list.Check(v.lineage, hospital, nil); err != nil {
+	} else if err := v.checkSigned(list, hospital); err != nil {
 		return nil, fmt.Errorf("it sent a bad list of what is owed: %w", err)
 	}
 	return list, nil
+}
+
+// checkSigned gives no voice to a leaver that is barred. It may have signed before it was, and every node may then have only that root.
+// So reads ask for outlines for a while.
+func (v *verifier) checkSigned(list *owed.List, hospital string) error {
+	err := list.Check(v.lineage, hospital, v.nodes.isBarred)
+	if errors.Is(err, ledger.ErrFeedSigners) {
+		v.noListsUntil.Store(new(time.Now().Add(outlinesFor)))
+	}
+	return err
 }
 
 // checkListed requires that a page has just the entries that its feed's list names, and then applies the query's filter.

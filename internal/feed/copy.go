@@ -175,7 +175,7 @@ func (c *copier) fetchEpoch(ctx context.Context, question letter) (e *epoch, err
 		}
 		if own, err := c.header(ctx, e.last.Height); err != nil {
 			return err
-		} else if err := c.Lineage.CheckFeed(own, &e.tick.WitnessedFeed, nil); err != nil {
+		} else if err := c.Lineage.CheckFeed(own, &e.tick.WitnessedFeed, c.Membership().IsRevoked); err != nil {
 			return err
 		}
 		e.witnessed = true

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -55,4 +56,33 @@ func TestANewcomerTakesNoTruePositionsUnderFalseHeights(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANewcomerTakesNoCopyOnARevokedLeaversWord(t *testing.T) {
+	tell(t, func(w *world) {
+		leaver, liar, heir := w.nodes[0], w.nodes[1], w.nodes[3]
+		leaver.stop()
+		w.replace(leaver, heir)
+		w.agree(ledger.Revoking(leaver.Enrolment.Key))
+		w.write(hospitals[0], "patient-0")
+		w.settle()
+		w.bend.Store(new(func(_ *node, l *letter) {
+			e := new(epoch)
+			if !l.answer || ledger.Unmarshal(l.body, e) != nil {
+				return
+			}
+			e.names[0] = "stranger"
+			root := e.tick.Root
+			e.tick = nil
+			d, _ := draftOf(e)
+			e.tick = NewTick(&e.last, root, d.tally())
+			for _, n := range []*node{leaver, liar} {
+				e.tick.Signatures = append(e.tick.Signatures, ledger.FeedSignature{Node: n.Enrolment.Key, Signature: e.tick.Root.Sign(w.lineage.ID(), n.Private)})
+			}
+			l.body = ledger.Marshal(e)
+		}))
+		if e, err := heir.feeds().copier.fetchEpoch(w.Context(), letter{subject: ofNewest}); !errors.Is(err, ledger.ErrFeedSigners) {
+			w.Fatalf("it takes lists of %v: %v", e.names, err)
+		}
+	})
 }

@@ -1,10 +1,12 @@
 package light
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/api"
@@ -99,6 +101,25 @@ func (c *comparer) show(ctx context.Context, to Source, w *owed.Witness, turn in
 	if ledger.Unmarshal(res.Head, head) == nil && c.cluster.Judge(ctx, to, head) == nil {
 		c.takeHead(head)
 	}
+}
+
+// mostAcceptorsHave reports whether that many have the same root for its block.
+func (f *follower) mostAcceptorsHave(ctx context.Context, root *ledger.FeedRoot) bool {
+	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
+	defer cancel()
+	req, acceptors := &api.CompareFeedsRequest{Root: ledger.Marshal(root)}, f.cluster.Acceptors()
+	var calls sync.WaitGroup
+	var agreed atomic.Int64
+	most := int64(len(acceptors)/2 + 1)
+	for _, a := range acceptors {
+		calls.Go(func() {
+			if res, err := a.CompareFeeds(ctx, req); err == nil && !f.cluster.Barred(a.Key) && bytes.Equal(res.Root, req.Root) && agreed.Add(1) == most {
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return agreed.Load() >= most
 }
 
 func (c *comparer) takeReplicas(replicas []Source, turn int) {

@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/feed/feedtest"
+	"example.com/kestrel/internal/lab/ledgertest"
 	"example.com/kestrel/ledger"
 )
 
@@ -116,4 +117,32 @@ func TestTheStoreBeginsAgainOnceTheSignersTalliesHave(t *testing.T) {
 	if _, err := r.node.View().Locate(first.First); err == nil {
 		t.Error("the store claims an entry that it has skipped")
 	}
+}
+
+func TestAnEpochsEndThatNeedsARevokedLeaverTakesMostAcceptorsWord(t *testing.T) {
+	r := newRig(t)
+	r.serve(nil)
+	r.stop()
+	log := ledgertest.New(1, 3, 1)
+	n := log.Nodes
+	log.Open(log.ByYield(n[2].Seat, ledger.NewGroup(n[3].Seat, n[1].Seat, n[2].Seat)))
+	r.branch, r.node.Lineage, r.revoked = newBranch(log, nil), log.Lineage, n[0].Enrolment.Key // which signs each root, with one acceptor
+	for len(r.owes) < ledger.FeedEpoch-1 {
+		r.add("", "", false)
+	}
+	lying := r.fork()
+	lying.add(theirs, "ann", false)
+	end := r.add(theirs, "ann", true)
+	r.sources[0].own.Store(lying)
+	r.sources[1].own.Store(r.branch)
+	r.sources[2].own.Store(r.branch)
+	r.sources[0].branch.Store(lying)
+	r.start()
+	r.await("an end of the first stream", func() bool { f := r.node.Figures(); return f.Moves > 0 || f.Height > 0 })
+	if r.node.Figures().Height > 0 {
+		t.Fatal("one acceptor and a revoked key have hidden an entry")
+	}
+	r.serve(r.branch)
+	r.awaitBlock(end)
+	r.wantStore(r.branch, 0)
 }

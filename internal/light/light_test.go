@@ -149,6 +149,7 @@ type rig struct {
 	reach   []Source
 	forks   atomic.Int64
 	excess  atomic.Int64
+	revoked ledger.Key
 }
 
 func newRig(t *testing.T) *rig {
@@ -184,10 +185,10 @@ func (r *rig) serve(b *branch) {
 	}
 }
 
-func (r *rig) Acceptors() []Source           { return slices.Clone(r.reach) }
-func (*rig) Replicas([][]byte) []Source      { return nil }
-func (r *rig) Forked(...*ledger.Commit)      { r.forks.Add(1) }
-func (*rig) Barred(ledger.Key) (barred bool) { return false }
+func (r *rig) Acceptors() []Source        { return slices.Clone(r.reach) }
+func (*rig) Replicas([][]byte) []Source   { return nil }
+func (r *rig) Forked(...*ledger.Commit)   { r.forks.Add(1) }
+func (r *rig) Barred(key ledger.Key) bool { return key == r.revoked && key != ledger.Key{} }
 
 func (r *rig) Judge(_ context.Context, _ api.LogClient, c *ledger.Commit) error {
 	return r.node.Lineage.JudgeCommit(c)

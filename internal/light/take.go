@@ -92,11 +92,11 @@ func (t *taker) checkList(ctx context.Context, encoded []byte, page *chartstore.
 			return nil, err
 		}
 	}
-	out := t.cluster.Barred
-	if owed.IsEpochEnd(list.Root.Height) { // no later root can stand in for it, and a leaver may have been revoked since it signed
-		out = nil
+	err := list.Check(t.Lineage, t.Hospital, t.cluster.Barred)
+	// No later root can stand in for an epoch's end, and a leaver may have been revoked since it signed.
+	if errors.Is(err, ledger.ErrFeedSigners) && owed.IsEpochEnd(list.Root.Height) && t.mostAcceptorsHave(ctx, &list.Root) {
+		err = list.Check(t.Lineage, t.Hospital, nil)
 	}
-	err := list.Check(t.Lineage, t.Hospital, out)
 	if err != nil && !errors.Is(err, ledger.ErrFeedSigners) { // the source may count a leaver that this node cannot
 		err = falseError{err}
 	}
