@@ -99,6 +99,14 @@ func TestNoOneSourceCanCutTheStoreAfterARestore(t *testing.T) {
 		t.Fatalf("the store ends at block %d, and had %d", height, end.Height)
 	}
 	r.wantStore(r.branch, 0)
+
+	before := r.node.View()
+	r.serve(restored)
+	r.awaitBlock(&tick.Header)
+	r.wantStore(restored, 0)
+	if r.node.View().Continues(before) {
+		t.Error("a read goes on into the new era at the height that it had reached in the old")
+	}
 }
 
 func TestTheStoreBeginsAgainOnceTheSignersTalliesHave(t *testing.T) {

@@ -194,8 +194,11 @@ func (v *View) Usable() bool {
 	return v.Witness != nil && v.Root.Era == v.node.Lineage.Latest() && !v.node.behind.Load()
 }
 
-// Continues reports whether the view has all the blocks that an earlier one ended with.
-func (v *View) Continues(earlier *View) bool { return v.cuts == earlier.cuts }
+// Continues reports whether the view has all the blocks that an earlier one ended with. That has a witness.
+// Those include the empty blocks that a commit had beyond its root, and a later era may have others there.
+func (v *View) Continues(earlier *View) bool {
+	return v.cuts == earlier.cuts && v.Root.Era == earlier.Root.Era
+}
 
 // ErrCut ends a read of a view whose blocks the store has since given up.
 var ErrCut = errors.New("this node has given up some of its store: ask again")

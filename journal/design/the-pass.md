@@ -26,6 +26,8 @@ Each epoch's end has its own signatures instead, which a node asks for if they w
 **A root says where its tallies begin.** Feeds that first wake after a discard cannot count the epoch from its start, and a reader from before would have taken the root for complete.
 Nodes that begin at different blocks move to the latest, if the log has discarded it. One that has earlier lists first waits a minute for the others.
 
+**A root sums up where its blocks begin.** A tally has only positions, so at first a liar could give a newcomer true positions under false heights. [An independent check](../checks/check-feeds.md) has the options.
+
 **A leaver counts for at most an hour.** Headers and charters do not show a release. Without a bound, any two keys that ever had a seat could sign for three acceptors.
 
 **A release waits only while a leaver signs.** Otherwise feeds that are broken everywhere would stop every replacement.
@@ -62,5 +64,4 @@ Loading each key's second cache line early gained nothing: 0.062 and 0.071 cores
 - Lists are not derived again. An epoch that every node has dropped for room, or whose end too few of its signers lived to sign, cannot be served. At the peak, 1/32 of a 2 TB disk holds two to eight days.
 - A hole in the visits within the period stops the feeds of every hospital, unless a saved table covers it. The sets refuse only those that had written.
 - A visit from before the switch that a recovery cut may end a day late. If no majority agrees on it, roots differ until it lapses.
-- A tally does not say which block a position is in. A liar can give a newcomer true positions under false heights, which that node's readers then refuse.
 - A restart with a table of the peak delays roots by the load above, and by the day's visits.
