@@ -28,11 +28,15 @@ func (v *Verdict) Describe() *admin.Status {
 		AwaitsVouch:    list(recalledNames(s.GetCampaign())),
 		Notes:          list(s.GetNotes()),
 		SilentReplicas: list(s.GetSilentReplicas()),
+		Unserved:       list(v.unserved),
 		Protocol:       ledger.Protocol(s.GetProtocol()), UpgradeAskedBy: s.GetUpgradeAskedBy(),
 		ScopeDays: uint64(s.GetScopeDays()), ScopeAskedBy: s.GetScopeAskedBy(), ScopeAskedDays: uint64(s.GetScopeAskedDays()),
 	}
 	for _, l := range s.GetLimits() {
 		status.Limits = append(status.Limits, admin.Limit{Name: l.GetName(), Value: l.Value, AskedBy: l.GetAskedBy()})
+	}
+	for _, r := range s.GetRemovals() {
+		status.Removals = append(status.Removals, admin.Removal{Hospital: r.GetHospital(), AskedBy: r.GetAskedBy()})
 	}
 	// Heartbeats are gathered now and then, so lags count from the highest of them.
 	heartbeats := map[string]*admin.Heartbeat{s.GetNode(): {Alive: true, Current: true}}
@@ -52,7 +56,7 @@ func (v *Verdict) Describe() *admin.Status {
 			Site: m.GetSite(), Acceptor: m.GetAcceptor(), Matchmaker: m.GetMatchmaker(), GatewayOnly: m.GetGatewayOnly(),
 			Standing:  strings.ToLower(strings.TrimPrefix(m.GetStanding().String(), "STANDING_")),
 			Successor: m.GetSuccessor(), Heartbeat: heartbeats[m.GetName()],
-			Scoped: m.GetScoped(), Version: m.GetVersion(), Protocol: ledger.Protocol(m.GetProtocol()),
+			Scoped: m.GetScoped(), Light: m.GetLight(), Version: m.GetVersion(), Protocol: ledger.Protocol(m.GetProtocol()),
 			Heard: v.heard(m.GetName()), AwaitsDrain: m.GetAwaitsDrain(), DrainedUntil: drainedUntil(m),
 		})
 	}
