@@ -55,7 +55,7 @@ func (c *cluster) patchOne(m *member, p *patch, away time.Duration, late bool) e
 	var exited chan struct{}
 	c.locked(func() {
 		if exited = m.exited; m.process != nil {
-			m.process.Signal(syscall.SIGTERM)
+			_ = m.process.Signal(syscall.SIGTERM) // it may have ended already
 			m.process = nil
 		}
 	})
