@@ -8,7 +8,7 @@ The checker wrote none of the product. Every run had four shared cores, and the 
 |---|---|
 | `scoped`, seed 1507 | No loss or wrong answer in 143,546 appends and 10,428 lookups. **33 and 72 were broken on time**: health took 103 s after the fourth replacement, and two FHIR writes had no answer in 45 s. The fifth replacement was left out |
 | `light`, seed 1507, in memory | 41 held and none was broken, in 98,651 appends, 7,553 lookups and 51,877 deliveries. Each light node ended with over 51,000 payloads, and no dispute |
-| `upgrade.py` from 55d34d04, with 40 s of history | The roll, the second store, the switch, a replacement and the drops held. Its reading back had not ended when this was written |
+| `upgrade.py` from 55d34d04, with 40 s of history | Nothing was broken: 54,848 entries were read back, from each store too. It needed no change |
 
 **`scoped` was starved, but that does not clear it.** Tasks waited for the shared disk 74% of one minute, the machine's load was 260, and the run's own processes took nearly all of the four cores.
 Releases took 9 s before that, and then 62 and 32 s. But health came back only once the readers had stopped, when the disk was quieter already. So run that seed on a quiet machine.
