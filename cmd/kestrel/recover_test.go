@@ -233,6 +233,10 @@ func (f forked) recover(keep string) (honest, aside []string, length int) {
 		Length   int `json:"next_position"`
 	}
 	sign := []string{"consortium", "recover", "--json", "--dir", filepath.Join(filepath.Dir(f.GenesisPath()), "consortium"), "--keep", f.node(keep).DataDir}
+	// Nodes that forked the log from old disks are still running. They may have committed a block after the kept node halted.
+	if f.Offence == ledger.LostState {
+		sign = append(sign, "--despite", strings.Join(f.Liars, ","))
+	}
 	if f.Offence.Lie() {
 		kestrel(t, "", append(sign, "--nodes", drawSeats(t, f.node, slices.Concat(honest, f.Liars)))...).exits(cli.ExitUsage, "is convicted")
 	}
