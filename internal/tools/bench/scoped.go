@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"example.com/kestrel/client"
@@ -19,6 +20,8 @@ type Account struct {
 	Hospital string              `json:"hospital"`
 	Through  ledger.Position     `json:"through"` // it has been given all that it will be before this position
 	Keys     map[string]*keyTale `json:"keys"`
+	// Short is set if the reader ended before the hospital's last acknowledged entry. What that wrote from Through on is then unknown.
+	Short bool `json:"short,omitempty"`
 
 	nextIndex map[string]uint64 // for each of its pharmacy's patients
 }
@@ -87,6 +90,15 @@ type positionSum struct {
 func (s *positionSum) add(p ledger.Position) {
 	s.Count++
 	s.Sum += uint64(p)
+}
+
+// exceeds reports whether the set could be another with more positions added, all from one position up to another.
+func (s *positionSum) exceeds(part positionSum, from, stop ledger.Position) bool {
+	if s.Count <= part.Count || s.Sum < part.Sum {
+		return false
+	}
+	mean := ledger.Position((s.Sum - part.Sum) / (s.Count - part.Count))
+	return from <= mean && mean < stop
 }
 
 // own yields the positions of the hospital's own entries that are not folded, in order.
@@ -162,9 +174,14 @@ func (l *Load) seeCheck(a *Account, e *client.Entry) {
 }
 
 // judgeAccounts adds to a verdict each key on which a reader was not given exactly what it is owed.
+// A surplus that could be entries which no account records is unchecked, and any other difference is wrong.
 func judgeAccounts(accounts []*Account, v *Verdict) {
 	writers := map[string][]*Account{}
+	unrecordedFrom := ledger.Position(math.MaxUint64)
 	for _, a := range accounts {
+		if a.Short {
+			unrecordedFrom = min(unrecordedFrom, a.Through)
+		}
 		for key := range a.Keys {
 			writers[key] = append(writers[key], a)
 		}
@@ -177,6 +194,9 @@ func judgeAccounts(accounts []*Account, v *Verdict) {
 			case !known:
 				v.Unchecked++
 				finding = fmt.Sprintf("cannot judge what %s was given on %s: its reader ended far behind the others, at position %d", a.Hospital, key, a.Through)
+			case given.exceeds(owed, max(unrecordedFrom, a.Keys[key].First+1), a.Through):
+				v.Unchecked++
+				finding = fmt.Sprintf("cannot judge what %s was given on %s: another hospital's reader ended early, at position %d", a.Hospital, key, unrecordedFrom)
 			case given != owed:
 				v.Wrong++
 				finding = fmt.Sprintf("%s is owed %d of other hospitals' entries on %s before position %d, and was given %d, or others",

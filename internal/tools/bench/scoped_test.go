@@ -135,3 +135,34 @@ func TestAScopedHospitalIsOwedAnUnscopedOnesEntries(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatAShortReadersHospitalWroteLaterIsUncheckedAndNotWrong(t *testing.T) {
+	entry := func(position ledger.Position, origin string) client.Entry {
+		return client.Entry{Position: position, Entry: ledger.Entry{Origin: origin, Key: sharedPrefix + "1"}}
+	}
+	log := []client.Entry{entry(10, "north"), entry(20, "south"), entry(30, "south"), entry(40, "south"), entry(50, "north")}
+	for name, c := range map[string]struct {
+		north            []client.Entry
+		short            bool
+		wrong, unchecked uint64
+	}{
+		"all that is owed":                {log, true, 0, 1},
+		"south's reader was not short":    {log, false, 1, 0},
+		"a known entry is omitted":        {[]client.Entry{log[0], log[1], log[4]}, true, 1, 0},
+		"a later one takes its place":     {[]client.Entry{log[0], log[1], log[3], log[4]}, true, 1, 0},
+		"a surplus where south's is read": {[]client.Entry{log[0], log[1], entry(25, "south"), log[2], log[4]}, true, 1, 0},
+	} {
+		l := &Load{checker: newChecker(0)}
+		for hospital, given := range map[string][]client.Entry{"north": c.north, "south": log[1:3]} {
+			a := &Account{Hospital: hospital, Keys: map[string]*keyTale{}, Short: c.short && hospital == "south"}
+			for i := range given {
+				l.seeScoped(a, &given[i])
+			}
+			l.accounts = append(l.accounts, a)
+		}
+		var v Verdict
+		if judgeAccounts(l.accounts, &v); v.Wrong != c.wrong || v.Unchecked != c.unchecked {
+			t.Errorf("%s: the verdict is %+v", name, v)
+		}
+	}
+}
