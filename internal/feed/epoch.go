@@ -114,6 +114,26 @@ func (l list) shares() iter.Seq2[uint64, runs] {
 	}
 }
 
+// shared returns the positions that are in more than one hospital's runs.
+func (l list) shared() []ledger.Position {
+	var all []ledger.Position
+	for _, runs := range l.shares() {
+		all = runs.positions(all, maxRun)
+	}
+	return Repeated(all)
+}
+
+// Repeated sorts some positions, and returns those that occur more than once.
+func Repeated(positions []ledger.Position) (repeated []ledger.Position) {
+	slices.Sort(positions)
+	for i := 1; i < len(positions); i++ {
+		if positions[i] == positions[i-1] {
+			repeated = append(repeated, positions[i])
+		}
+	}
+	return slices.Compact(repeated)
+}
+
 // positions appends at most so many.
 func (r runs) positions(into []ledger.Position, most uint64) []ledger.Position {
 	for next, rest := r.first, r.encoded; len(rest) > 0; {

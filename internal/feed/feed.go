@@ -37,6 +37,8 @@ type Source interface {
 	// Owed returns what a hospital is owed of the blocks above after, up to through, which is at most a tick's height.
 	// That has its own entries too. Blocks that owe it nothing are left out, and so are those up to the After of their epoch's roots.
 	Owed(hospital string, after, through ledger.Height) ([]Owed, error)
+	// Shared returns the positions of a block that more than one hospital is owed, in order. It returns none if the node lacks the block's list.
+	Shared(height ledger.Height) []ledger.Position
 	// Awake reports whether the feeds run on this node. It wakes nothing.
 	Awake() bool
 	// Own returns the root that this node has worked out for a recent tick, or for the last block of an epoch, whether or not it is witnessed.

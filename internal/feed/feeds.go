@@ -244,6 +244,14 @@ func (f *Feeds) Owed(hospital string, after, through ledger.Height) (owed []Owed
 	return owed, nil
 }
 
+// Shared is that of [Source].
+func (f *Feeds) Shared(height ledger.Height) []ledger.Position {
+	if e := f.shelf.get(ledger.FeedEpochOf(height)); e != nil && e.after < height && height <= e.last.Height {
+		return e.lists[height-e.after-1].shared()
+	}
+	return nil
+}
+
 // Own is that of [Source].
 func (f *Feeds) Own(height ledger.Height) (ledger.FeedRoot, bool) {
 	if root, ok := f.witness.ownRoot(height); ok || height == 0 || height != EpochEnd(height) {

@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -169,12 +168,12 @@ func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 		return nil, err
 	}
 	own, positions := f.partOwn(caller(ctx).Key, span.Blocks[:count], positions)
-	entries, count, err := f.reads.readGranted(ctx, span, count, positions, choice{stop: math.MaxUint64})
+	entries, count, err := readGranted(ctx, f, span, count, positions, choice{stop: math.MaxUint64})
 	if err != nil {
 		return nil, err
 	}
 	res.Own = slices.DeleteFunc(own, func(p *api.SelectedPack) bool { return int(p.Block) >= count })
-	entries.trees = &f.packTrees
+	entries.trees = &f.excerpts
 	last := span.Blocks[count-1]
 	if entries.span, err = f.shortened(ctx, span, count); err != nil {
 		return nil, err
@@ -204,7 +203,7 @@ func (f *feeder) partOwn(signer ledger.Key, blocks []*ledger.Block, positions []
 			first := end
 			end += ledger.Position(b.Packs[j].Taken())
 			if b.Packs[j].Signer.Key == signer && first < end {
-				own = append(own, &api.SelectedPack{Block: uint32(i), Placement: ledger.Marshal(f.packTrees.of(b).Place(j))})
+				own = append(own, &api.SelectedPack{Block: uint32(i), Placement: ledger.Marshal(f.excerpts.Tree(b).Place(j))})
 				others = append(others, positions[:countBefore(positions, first)]...)
 				positions = positions[countBefore(positions, end):]
 			}
@@ -213,25 +212,9 @@ func (f *feeder) partOwn(signer ledger.Key, blocks []*ledger.Block, positions []
 	return own, append(others, positions...)
 }
 
-// packTrees keeps those of the latest blocks, in which every feed places its packs. A nil one keeps none.
-type packTrees [64]atomic.Pointer[blockTree]
-
-type blockTree struct {
-	block ledger.Header
-	*ledger.PackTree
-}
-
-func (t *packTrees) of(b *ledger.Block) *ledger.PackTree {
-	if t == nil {
-		return ledger.NewPackTree(b.Packs)
-	}
-	slot := &t[int(b.Height%ledger.Height(len(t)))] //nolint:gosec // it is under the length
-	known := slot.Load()
-	if known == nil || known.block != b.Header {
-		known = &blockTree{b.Header, ledger.NewPackTree(b.Outline().Packs)}
-		slot.Store(known)
-	}
-	return known.PackTree
+// Read is that of [Held]. What several hospitals are owed is read once for all their streams.
+func (f *feeder) Read(ctx context.Context, blocks []*ledger.Block, positions []ledger.Position) ([]pack.Proved, error) {
+	return f.excerpts.Read(ctx, blocks, positions, fullLog{f.reads}.Read)
 }
 
 // shortened returns the first blocks of a span, with the nearest certificate.

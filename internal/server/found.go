@@ -16,8 +16,8 @@ type found struct {
 	want choice
 	// If proved is not nil, it is all the entries that may be given. Otherwise they are in the span's bodies.
 	proved []pack.Proved
-	prover *pack.Prover // opens those bodies
-	trees  *packTrees   // may be nil
+	prover *pack.Prover   // opens those bodies
+	trees  *pack.Excerpts // keeps the blocks' trees of packs; may be nil
 }
 
 // readBlock returns a span that begins with a block, and has the bodies that are needed unless this node is scoped.
@@ -145,7 +145,7 @@ func (f found) eachPlaced(visit func(*chosen, *ledger.Placement)) error {
 	block, listing := -1, -1
 	return f.each(func(e *chosen) {
 		if e.block != block {
-			packs = f.trees.of(f.span.Blocks[e.block])
+			packs = f.tree(f.span.Blocks[e.block])
 			block = e.block
 			listing = -1
 		}
@@ -155,6 +155,13 @@ func (f found) eachPlaced(visit func(*chosen, *ledger.Placement)) error {
 		}
 		visit(e, placement)
 	})
+}
+
+func (f found) tree(b *ledger.Block) *ledger.PackTree {
+	if f.trees == nil {
+		return ledger.NewPackTree(b.Packs)
+	}
+	return f.trees.Tree(b)
 }
 
 // selection proves each entry.

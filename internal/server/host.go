@@ -34,7 +34,7 @@ type host struct {
 	feeds        feed.Source
 	light        *light.Node
 	prover       pack.Prover
-	packTrees    packTrees
+	excerpts     pack.Excerpts
 	node         Node
 	forkDetector ForkDetector
 	upstream     *upstream
@@ -59,6 +59,7 @@ func newHost(config *Config) *host {
 		held:         config.Held,
 		charts:       config.Charts,
 		feeds:        config.Feeds,
+		excerpts:     pack.Excerpts{Shared: func(height ledger.Height) []ledger.Position { return config.Feeds.Shared(height) }},
 		light:        config.Light,
 		isFar:        config.IsFar,
 		node:         config.Node,

@@ -23,14 +23,17 @@ func (s *readServer) readOwed(ctx context.Context, from ledger.Height, maxBytes 
 	if blocks == 0 {
 		return found{}, 0, err
 	}
-	return s.readGranted(ctx, span, blocks, positions, want)
+	return readGranted(ctx, s.holdings(), span, blocks, positions, want)
 }
 
+// holdings returns where this node has its entries.
+func (s *readServer) holdings() Held { return cmp.Or[Held](s.held, fullLog{s}) }
+
 // readGranted reads the entries at some positions of a span's first blocks. It returns how many of the blocks it has all those of.
-func (s *readServer) readGranted(ctx context.Context, span *ledger.Span, blocks int, positions []ledger.Position, want choice) (_ found, _ int, err error) {
+func readGranted(ctx context.Context, held Held, span *ledger.Span, blocks int, positions []ledger.Position, want choice) (_ found, _ int, err error) {
 	proved := []pack.Proved{}
 	if len(positions) > 0 {
-		read, unread := cmp.Or[Held](s.held, fullLog{s}).Read(ctx, span.Blocks[:blocks], positions)
+		read, unread := held.Read(ctx, span.Blocks[:blocks], positions)
 		if len(read) < len(positions) {
 			blocks = blockWith(span.Blocks, positions[len(read)])
 			whole, _ := slices.BinarySearch(positions, span.Blocks[blocks].First)

@@ -84,5 +84,5 @@ func (s *readServer) readListed(ctx context.Context, list *owed.List, from ledge
 	for count < len(span.Blocks) && span.Blocks[count].Count == 0 { // a reader takes those for a part of the page
 		count++
 	}
-	return s.readGranted(ctx, span, count, positions, want)
+	return readGranted(ctx, s.holdings(), span, count, positions, want)
 }

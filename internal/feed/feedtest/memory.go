@@ -92,6 +92,19 @@ func (m *Memory) Owed(hospital string, after, through ledger.Height) ([]feed.Owe
 	return slices.DeleteFunc(slices.Clone(m.owed[hospital]), func(o feed.Owed) bool { return o.Height <= after || o.Height > through }), nil
 }
 
+// Shared is that of [feed.Source].
+func (m *Memory) Shared(height ledger.Height) []ledger.Position {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var all []ledger.Position
+	for _, blocks := range m.owed {
+		if i := slices.IndexFunc(blocks, func(o feed.Owed) bool { return o.Height == height }); i >= 0 {
+			all = append(all, blocks[i].Positions...)
+		}
+	}
+	return feed.Repeated(all)
+}
+
 // Awake is that of [feed.Source].
 func (m *Memory) Awake() bool { return true }
 
