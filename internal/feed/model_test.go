@@ -138,6 +138,17 @@ func (n *node) wantFeeds(m *model, after ledger.Height) {
 		if tick.Root.After != after {
 			n.Fatalf("%s's tallies begin after block %d, want %d", n.Enrolment.Name, tick.Root.After, after)
 		}
+		for height := max(after+1, tick.Root.Height-min(tick.Root.Height, 8)); height <= tick.Root.Height; height++ {
+			var all []ledger.Position
+			for _, hospital := range hospitals {
+				for _, o := range m.between(hospital, height-1, height) {
+					all = append(all, o.Positions...)
+				}
+			}
+			if got, want := n.feeds().Shared(height), Repeated(all); !reflect.DeepEqual(got, want) {
+				n.Fatalf("%s says that block %d shares %v, and the rule says %v", n.Enrolment.Name, height, got, want)
+			}
+		}
 		for _, hospital := range append([]string{"stranger"}, hospitals...) {
 			got, err := n.feeds().Owed(hospital, after, tick.Root.Height)
 			n.must(err)

@@ -89,6 +89,9 @@ type feeder struct {
 	*api.FeedRequest
 	sent ledger.Height
 	list *owed.List // nil once the stream has reached its root
+
+	strain strain
+	shed   bool // the stream ends after the page that is made
 }
 
 // Feed holds none of the places of reads: a full node serves hundreds for as long as they run.
@@ -140,6 +143,8 @@ func (f *feeder) run(ctx context.Context, pages chan<- *api.FeedResponse) error 
 		pages <- page
 		if page.Skips {
 			return nil
+		} else if f.shed {
+			return errSheds
 		}
 	}
 }
@@ -157,6 +162,7 @@ func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 		}
 		res.Owed = ledger.Marshal(f.list)
 	}
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
 	span, err := f.blocks.Outlines(ctx, f.sent+1, filteredPageBytes/outlineShare)
@@ -187,6 +193,9 @@ func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 	}
 	if size := proto.Size(res); size >= pageBytes/2 { // the caller is catching up, so appends come first
 		err = f.reads.pacer.awaitLink(ctx, size)
+	}
+	if newest, _ := f.feeds.Newest(); newest != nil {
+		f.shed = f.strain.sheds(time.Now(), time.Since(began), time.Duration(newest.Header.Time-last.Time)*time.Millisecond)
 	}
 	return res, cmp.Or(err, f.reads.activity.checkBranch(ctx))
 }
