@@ -84,7 +84,7 @@ func (e *epoch) owed(into []Owed, hospital string, after, through ledger.Height)
 	for height := max(after, e.after) + 1; wanted >= 0 && height <= min(through, e.last.Height); height++ {
 		for number, runs := range e.lists[height-e.after-1].shares() {
 			if number == uint64(wanted) {
-				into = append(into, Owed{height, runs.positions(nil, maxRun)})
+				into = append(into, Owed{height, runs.positions(nil)})
 				break
 			}
 		}
@@ -118,7 +118,7 @@ func (l list) shares() iter.Seq2[uint64, runs] {
 func (l list) shared() []ledger.Position {
 	var all []ledger.Position
 	for _, runs := range l.shares() {
-		all = runs.positions(all, maxRun)
+		all = runs.positions(all)
 	}
 	return Repeated(all)
 }
@@ -134,8 +134,9 @@ func Repeated(positions []ledger.Position) (repeated []ledger.Position) {
 	return slices.Compact(repeated)
 }
 
-// positions appends at most so many.
-func (r runs) positions(into []ledger.Position, most uint64) []ledger.Position {
+// positions appends at most maxRun.
+func (r runs) positions(into []ledger.Position) []ledger.Position {
+	most := uint64(maxRun)
 	for next, rest := r.first, r.encoded; len(rest) > 0; {
 		var gap, count uint64
 		gap, rest = uvarint(rest)
@@ -207,7 +208,7 @@ func draftOf(e *epoch) (*draft, error) {
 		}
 		d.places = ledger.FeedPlaces(d.places, e.after+ledger.Height(i+1), ledger.Position(first))
 		for number, runs := range l.shares() {
-			positions = runs.positions(positions[:0], maxRun)
+			positions = runs.positions(positions[:0])
 			counted += uint64(len(positions))
 			if number >= uint64(len(d.sums)) || len(positions) == 0 || positions[0] < runs.first || seenIn[number] > i || counted > claimed {
 				return nil, errLists

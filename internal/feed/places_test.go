@@ -21,7 +21,7 @@ func TestANewcomerTakesNoTruePositionsUnderFalseHeights(t *testing.T) {
 			var both []share
 			for i, l := range lists[len(lists)-2:] {
 				for _, runs := range l.shares() {
-					both = append(both, share{hospitals[i], runs.positions(nil, maxRun)})
+					both = append(both, share{hospitals[i], runs.positions(nil)})
 				}
 			}
 			// The last block keeps its place, and owes nothing.
