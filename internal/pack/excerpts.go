@@ -17,7 +17,7 @@ const (
 	// excerptsLast bounds how long a block is served from here, so that none outlives a discard or a restore for long.
 	excerptsLast = 10 * time.Second
 	// claimsLast bounds a wait for another stream's reading, which may be held up by a pack or a limit that this stream has no part in.
-	claimsLast = 200 * time.Millisecond
+	claimsLast = time.Second
 )
 
 // A Reader returns the entries at ascending positions of consecutive blocks. With an error, it returns those before the first that it lacks.

@@ -64,14 +64,14 @@ func (l *lister) listAfter(ctx context.Context, after ledger.Height, tick *feed.
 }
 
 // listed returns the positions that a list has for the first of some blocks, from one position up to another, and how many blocks those are.
-// It stops at the list's root, or once their packs fill a page.
-func listed(list *owed.List, blocks []*ledger.Block, from, stop ledger.Position) (positions []ledger.Position, count int, _ error) {
+// It stops at the list's root, or once their packs have so many bytes.
+func listed(list *owed.List, blocks []*ledger.Block, from, stop ledger.Position, most int) (positions []ledger.Position, count int, _ error) {
 	for size := 0; count < len(blocks) && blocks[count].Height <= list.Root.Height; count++ {
 		b := blocks[count]
 		all, err := list.Of(&b.Header)
 		if err != nil {
 			return nil, 0, err
-		} else if size > filteredPageBytes && len(all) > 0 {
+		} else if size > most && len(all) > 0 {
 			break
 		}
 		wanted := all[countBefore(all, from):countBefore(all, stop)]
@@ -89,6 +89,7 @@ type feeder struct {
 	sent ledger.Height
 	list *owed.List // nil once the stream has reached its root
 
+	near   bool // its last page was under nearLag behind the newest root
 	strain strain
 	shed   bool // the stream ends after the page that is made
 }
@@ -164,22 +165,27 @@ func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
-	span, err := f.blocks.Outlines(ctx, f.sent+1, filteredPageBytes/outlineShare)
+	width, done := f.width()
+	defer done()
+	span, err := f.blocks.Outlines(ctx, f.sent+1, width/outlineShare)
 	if err != nil {
 		return nil, err
 	}
-	positions, count, err := listed(f.list, span.Blocks, 0, math.MaxUint64)
+	positions, count, err := listed(f.list, span.Blocks, 0, math.MaxUint64, width)
 	if err != nil {
 		return nil, err
 	}
 	own, positions := f.partOwn(caller(ctx).Key, span.Blocks[:count], positions)
+	count = filling(span.Blocks[:count], positions)
+	positions = positions[:countBefore(positions, span.Blocks[count-1].End())]
 	if positions, count, err = f.admitted(ctx, span.Blocks[:count], positions); err != nil {
 		return nil, err
 	}
-	entries, count, err := readGranted(ctx, f, span, count, positions, choice{stop: math.MaxUint64})
+	entries, count, err := readGranted(ctx, sharedLog{fullLog{f.reads, 2 * width}}, span, count, positions, choice{stop: math.MaxUint64})
 	if err != nil {
 		return nil, err
 	}
+	entries.proved, count = withinPage(span.Blocks[:count], entries.proved)
 	res.Own = slices.DeleteFunc(own, func(p *api.SelectedPack) bool { return int(p.Block) >= count })
 	entries.trees = &f.excerpts
 	last := span.Blocks[count-1]
@@ -197,7 +203,8 @@ func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 		err = f.reads.pacer.awaitLink(ctx, size)
 	}
 	if newest, _ := f.feeds.Newest(); newest != nil {
-		f.shed = f.strain.sheds(time.Now(), time.Since(began), time.Duration(newest.Header.Time-last.Time)*time.Millisecond)
+		lag := time.Duration(newest.Header.Time-last.Time) * time.Millisecond
+		f.near, f.shed = lag < nearLag, f.strain.sheds(time.Now(), time.Since(began), lag)
 	}
 	return res, cmp.Or(err, f.reads.activity.checkBranch(ctx))
 }
@@ -221,11 +228,6 @@ func (f *feeder) partOwn(signer ledger.Key, blocks []*ledger.Block, positions []
 		}
 	}
 	return own, append(others, positions...)
-}
-
-// Read is that of [Held]. What several hospitals are owed is read once for all their streams.
-func (f *feeder) Read(ctx context.Context, blocks []*ledger.Block, positions []ledger.Position) ([]pack.Proved, error) {
-	return f.excerpts.Read(ctx, blocks, positions, fullLog{f.reads}.Read)
 }
 
 // shortened returns the first blocks of a span, with the nearest certificate.

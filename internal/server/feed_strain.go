@@ -8,8 +8,9 @@ import (
 const (
 	// strainWindow is how long a stream is watched before each judgment.
 	strainWindow = time.Second
-	// A stream is shed only between these lags. One that is further behind is catching up, which no node does faster for a move.
-	leastShedLag, mostShedLag = 500 * time.Millisecond, 10 * time.Second
+	// A stream is shed only from this lag up to nearLag. Every replica's bodies come a second late at times,
+	// and a stream that is further behind is catching up, which no node does faster for a move.
+	leastShedLag = 2 * time.Second
 )
 
 var errSheds = fmt.Errorf("%w: this node cannot make the feed as fast as the log grows: take it from another", errBusy)
@@ -32,7 +33,7 @@ func (s *strain) sheds(now time.Time, making, lag time.Duration) bool {
 	if watched < strainWindow {
 		return false
 	}
-	sheds := s.making > watched*3/4 && lag > s.lag && leastShedLag < lag && lag < mostShedLag
+	sheds := s.making > watched*3/4 && lag > s.lag && leastShedLag < lag && lag < nearLag
 	*s = strain{began: now, lag: lag}
 	return sheds
 }

@@ -11,8 +11,8 @@ func TestASourceShedsOnlyAFeedThatItIsItselfTooSlowFor(t *testing.T) {
 		making, lag, loses time.Duration // of each page; one is ready every 100 ms
 		sheds              bool
 	}{
-		"the source is slow":            {95 * ms, 0, 50 * ms, true},
-		"the light node's link is thin": {5 * ms, 0, 50 * ms, false},
+		"the source is slow":            {95 * ms, 2 * time.Second, 50 * ms, true},
+		"the light node's link is thin": {5 * ms, 2 * time.Second, 50 * ms, false},
 		"the source is busy, but gains": {95 * ms, 5 * time.Second, -50 * ms, false},
 		"it is nearly up to date":       {95 * ms, 0, ms, false},
 		"it is hours behind":            {95 * ms, time.Hour, 50 * ms, false},

@@ -35,6 +35,7 @@ type host struct {
 	light        *light.Node
 	prover       pack.Prover
 	excerpts     pack.Excerpts
+	widePages    atomic.Int32 // being made, for feeds that are not near the newest root
 	node         Node
 	forkDetector ForkDetector
 	upstream     *upstream

@@ -27,7 +27,7 @@ func (s *readServer) readOwed(ctx context.Context, from ledger.Height, maxBytes 
 }
 
 // holdings returns where this node has its entries.
-func (s *readServer) holdings() Held { return cmp.Or[Held](s.held, fullLog{s}) }
+func (s *readServer) holdings() Held { return cmp.Or[Held](s.held, fullLog{s, filteredPageBytes}) }
 
 // readGranted reads the entries at some positions of a span's first blocks. It returns how many of the blocks it has all those of.
 func readGranted(ctx context.Context, held Held, span *ledger.Span, blocks int, positions []ledger.Position, want choice) (_ found, _ int, err error) {
@@ -84,12 +84,15 @@ func packBytes(b *ledger.Block, chosen func(*ledger.Listing, ledger.Position) bo
 }
 
 // A fullLog is the [Held] of a node that is not scoped.
-type fullLog struct{ *readServer }
+type fullLog struct {
+	*readServer
+	stepBytes int // of the log, whose needed bodies are fetched together
+}
 
 func (l fullLog) Read(ctx context.Context, blocks []*ledger.Block, positions []ledger.Position) (proved []pack.Proved, _ error) {
 	for len(proved) < len(positions) {
 		rest := positions[len(proved):]
-		span, err := l.blocks.ReadSome(ctx, blocks[blockWith(blocks, rest[0])].Height, bytesFor(rest[len(rest)-1]-rest[0]+1, filteredPageBytes), pack.Holding(rest))
+		span, err := l.blocks.ReadSome(ctx, blocks[blockWith(blocks, rest[0])].Height, bytesFor(rest[len(rest)-1]-rest[0]+1, l.stepBytes), pack.Holding(rest))
 		if err != nil {
 			return proved, err
 		}

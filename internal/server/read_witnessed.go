@@ -66,7 +66,7 @@ func (s *readServer) readListed(ctx context.Context, list *owed.List, from ledge
 	if err != nil {
 		return found{}, 0, err
 	}
-	positions, count, err := listed(list, span.Blocks, want.from, want.stop)
+	positions, count, err := listed(list, span.Blocks, want.from, want.stop, filteredPageBytes)
 	if err != nil {
 		return found{}, 0, err
 	}
