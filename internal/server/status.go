@@ -157,6 +157,7 @@ func (s *statusServer) describe(status *paxos.Status) *api.StatusResponse {
 		Spares:      names(membership, membership.Keys(usable)),
 		Members:     s.members(status),
 		Limits:      sharedLimits(membership),
+		Removals:    removals(membership),
 		Protocol:    uint32(membership.Protocol), UpgradeAskedBy: membership.UpgradeAskedBy,
 		Notes: append(anchorNotes(s.lineage.SinceAnchor(status.Committed.Charter)), witnessNotes(membership)...),
 	}
@@ -255,7 +256,11 @@ var standings = map[state.Standing]api.Standing{
 func (s *statusServer) members(status *paxos.Status) []*api.Member {
 	list := make([]*api.Member, len(status.Membership.Members))
 	for i := range list {
-		list[i] = s.member(status, &status.Membership.Members[i])
+		m := &status.Membership.Members[i]
+		list[i] = s.member(status, m)
+		if m.GatewayOnly {
+			_, list[i].Light = s.lightNodes.Load(m.Key())
+		}
 	}
 	return list
 }
