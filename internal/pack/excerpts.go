@@ -186,7 +186,8 @@ func (x *Excerpts) fill(ctx context.Context, blocks []*ledger.Block, claimed []*
 			unread, failure = e.positions[0], err
 		}
 		x.mu.Lock()
-		if x.grow(e.block, size); e.proved == nil {
+		x.grow(e.block, size)
+		if e.proved == nil {
 			e.block.packs[e.listing] = nil
 		}
 		x.mu.Unlock()

@@ -46,7 +46,8 @@ func filling(blocks []*ledger.Block, positions []ledger.Position) (count int) {
 func withinPage(blocks []*ledger.Block, proved []pack.Proved) (_ []pack.Proved, count int) {
 	size := 0
 	for _, p := range proved {
-		if size += len(p.Entry); size > filteredPageBytes {
+		size += len(p.Entry)
+		if size > filteredPageBytes {
 			last := blockWith(blocks, p.Position)
 			proved, _ = pack.CutProved(proved, blocks[last].End())
 			return proved, last + 1
