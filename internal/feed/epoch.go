@@ -84,7 +84,7 @@ func (e *epoch) owed(into []Owed, hospital string, after, through ledger.Height)
 	for height := max(after, e.after) + 1; wanted >= 0 && height <= min(through, e.last.Height); height++ {
 		for number, runs := range e.lists[height-e.after-1].shares() {
 			if number == uint64(wanted) {
-				into = append(into, Owed{height, runs.positions(nil, maxRun)})
+				into = append(into, Owed{height, runs.positions(nil)})
 				break
 			}
 		}
@@ -114,8 +114,29 @@ func (l list) shares() iter.Seq2[uint64, runs] {
 	}
 }
 
-// positions appends at most so many.
-func (r runs) positions(into []ledger.Position, most uint64) []ledger.Position {
+// shared returns the positions that are in more than one hospital's runs.
+func (l list) shared() []ledger.Position {
+	var all []ledger.Position
+	for _, runs := range l.shares() {
+		all = runs.positions(all)
+	}
+	return Repeated(all)
+}
+
+// Repeated sorts some positions, and returns those that occur more than once.
+func Repeated(positions []ledger.Position) (repeated []ledger.Position) {
+	slices.Sort(positions)
+	for i := 1; i < len(positions); i++ {
+		if positions[i] == positions[i-1] {
+			repeated = append(repeated, positions[i])
+		}
+	}
+	return slices.Compact(repeated)
+}
+
+// positions appends at most maxRun.
+func (r runs) positions(into []ledger.Position) []ledger.Position {
+	most := uint64(maxRun)
 	for next, rest := r.first, r.encoded; len(rest) > 0; {
 		var gap, count uint64
 		gap, rest = uvarint(rest)
@@ -187,7 +208,7 @@ func draftOf(e *epoch) (*draft, error) {
 		}
 		d.places = ledger.FeedPlaces(d.places, e.after+ledger.Height(i+1), ledger.Position(first))
 		for number, runs := range l.shares() {
-			positions = runs.positions(positions[:0], maxRun)
+			positions = runs.positions(positions[:0])
 			counted += uint64(len(positions))
 			if number >= uint64(len(d.sums)) || len(positions) == 0 || positions[0] < runs.first || seenIn[number] > i || counted > claimed {
 				return nil, errLists

@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -65,14 +64,14 @@ func (l *lister) listAfter(ctx context.Context, after ledger.Height, tick *feed.
 }
 
 // listed returns the positions that a list has for the first of some blocks, from one position up to another, and how many blocks those are.
-// It stops at the list's root, or once their packs fill a page.
-func listed(list *owed.List, blocks []*ledger.Block, from, stop ledger.Position) (positions []ledger.Position, count int, _ error) {
+// It stops at the list's root, or once their packs have so many bytes.
+func listed(list *owed.List, blocks []*ledger.Block, from, stop ledger.Position, most int) (positions []ledger.Position, count int, _ error) {
 	for size := 0; count < len(blocks) && blocks[count].Height <= list.Root.Height; count++ {
 		b := blocks[count]
 		all, err := list.Of(&b.Header)
 		if err != nil {
 			return nil, 0, err
-		} else if size > filteredPageBytes && len(all) > 0 {
+		} else if size > most && len(all) > 0 {
 			break
 		}
 		wanted := all[countBefore(all, from):countBefore(all, stop)]
@@ -89,6 +88,10 @@ type feeder struct {
 	*api.FeedRequest
 	sent ledger.Height
 	list *owed.List // nil once the stream has reached its root
+
+	near   bool // its last page was under nearLag behind the newest root
+	strain strain
+	shed   bool // the stream ends after the page that is made
 }
 
 // Feed holds none of the places of reads: a full node serves hundreds for as long as they run.
@@ -141,6 +144,8 @@ func (f *feeder) run(ctx context.Context, pages chan<- *api.FeedResponse) error 
 		pages <- page
 		if page.Skips {
 			return nil
+		} else if f.shed {
+			return errSheds
 		}
 	}
 }
@@ -158,26 +163,32 @@ func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 		}
 		res.Owed = ledger.Marshal(f.list)
 	}
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
-	span, err := f.blocks.Outlines(ctx, f.sent+1, filteredPageBytes/outlineShare)
+	width, done := f.width()
+	defer done()
+	span, err := f.blocks.Outlines(ctx, f.sent+1, width/outlineShare)
 	if err != nil {
 		return nil, err
 	}
-	positions, count, err := listed(f.list, span.Blocks, 0, math.MaxUint64)
+	positions, count, err := listed(f.list, span.Blocks, 0, math.MaxUint64, width)
 	if err != nil {
 		return nil, err
 	}
 	own, positions := f.partOwn(caller(ctx).Key, span.Blocks[:count], positions)
+	count = filling(span.Blocks[:count], positions)
+	positions = positions[:countBefore(positions, span.Blocks[count-1].End())]
 	if positions, count, err = f.admitted(ctx, span.Blocks[:count], positions); err != nil {
 		return nil, err
 	}
-	entries, count, err := f.reads.readGranted(ctx, span, count, positions, choice{stop: math.MaxUint64})
+	entries, count, err := readGranted(ctx, sharedLog{fullLog{f.reads, 2 * width}}, span, count, positions, choice{stop: math.MaxUint64})
 	if err != nil {
 		return nil, err
 	}
+	entries.proved, count = withinPage(span.Blocks[:count], entries.proved)
 	res.Own = slices.DeleteFunc(own, func(p *api.SelectedPack) bool { return int(p.Block) >= count })
-	entries.trees = &f.packTrees
+	entries.trees = &f.excerpts
 	last := span.Blocks[count-1]
 	if entries.span, err = f.shortened(ctx, span, count); err != nil {
 		return nil, err
@@ -191,6 +202,10 @@ func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 	}
 	if size := proto.Size(res); size >= pageBytes/2 { // the caller is catching up, so appends come first
 		err = f.reads.pacer.awaitLink(ctx, size)
+	}
+	if newest, _ := f.feeds.Newest(); newest != nil {
+		lag := time.Duration(newest.Header.Time-last.Time) * time.Millisecond
+		f.near, f.shed = lag < nearLag, f.strain.sheds(time.Now(), time.Since(began), lag)
 	}
 	return res, cmp.Or(err, f.reads.activity.checkBranch(ctx))
 }
@@ -207,34 +222,13 @@ func (f *feeder) partOwn(signer ledger.Key, blocks []*ledger.Block, positions []
 			first := end
 			end += ledger.Position(b.Packs[j].Taken())
 			if b.Packs[j].Signer.Key == signer && first < end {
-				own = append(own, &api.SelectedPack{Block: uint32(i), Placement: ledger.Marshal(f.packTrees.of(b).Place(j))})
+				own = append(own, &api.SelectedPack{Block: uint32(i), Placement: ledger.Marshal(f.excerpts.Tree(b).Place(j))})
 				others = append(others, positions[:countBefore(positions, first)]...)
 				positions = positions[countBefore(positions, end):]
 			}
 		}
 	}
 	return own, append(others, positions...)
-}
-
-// packTrees keeps those of the latest blocks, in which every feed places its packs. A nil one keeps none.
-type packTrees [64]atomic.Pointer[blockTree]
-
-type blockTree struct {
-	block ledger.Header
-	*ledger.PackTree
-}
-
-func (t *packTrees) of(b *ledger.Block) *ledger.PackTree {
-	if t == nil {
-		return ledger.NewPackTree(b.Packs)
-	}
-	slot := &t[int(b.Height%ledger.Height(len(t)))] //nolint:gosec // it is under the length
-	known := slot.Load()
-	if known == nil || known.block != b.Header {
-		known = &blockTree{b.Header, ledger.NewPackTree(b.Outline().Packs)}
-		slot.Store(known)
-	}
-	return known.PackTree
 }
 
 // shortened returns the first blocks of a span, with the nearest certificate.

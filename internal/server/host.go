@@ -36,7 +36,8 @@ type host struct {
 	feeds        feed.Source
 	light        *light.Node
 	prover       pack.Prover
-	packTrees    packTrees
+	excerpts     pack.Excerpts
+	widePages    atomic.Int32 // being made, for feeds that are not near the newest root
 	node         Node
 	forkDetector ForkDetector
 	upstream     *upstream
@@ -61,6 +62,7 @@ func newHost(config *Config) *host {
 		held:         config.Held,
 		charts:       config.Charts,
 		feeds:        config.Feeds,
+		excerpts:     pack.Excerpts{Shared: func(height ledger.Height) []ledger.Position { return config.Feeds.Shared(height) }},
 		light:        config.Light,
 		isFar:        config.IsFar,
 		node:         config.Node,
