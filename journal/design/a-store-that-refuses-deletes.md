@@ -63,3 +63,36 @@ Rot after the last copy is dropped remains a limit: the store must be durable in
 
 Rewriting `node.toml` at `dev up` would miss a node that is started by hand, and the last release refuses a file with the new setting.
 So a development cluster is known by the name in its root certificate, and a file has the setting only if someone has set it.
+
+## In detail, at protocol version 9
+
+### The probe, passing errors and false objects
+
+[The runbook](../../docs/operate/runbook.md#a-bucket-that-refuses-deletes) has a policy. MinIO (2025-01-20) and SeaweedFS 4.18 are tested with it: plain, versioned and with Object Lock. Both need versioning to count as protected. Amazon's own store has not been tried.
+
+Storage classes that answer a plain read will do: at Amazon, Standard, the two for infrequent access, Glacier Instant Retrieval, and Intelligent-Tiering without its archive tiers.
+Those that need a restore first will not, such as Glacier Flexible Retrieval and Deep Archive. The scrub reads old objects for ever, which colder classes charge for.
+No lifecycle rule may expire a version, current or not, sooner than `expire=` says, and none at all outside `outlines/` and `bodies/`.
+The probe takes a rule that moves objects to any other class for one that deletes them, but for Google's Nearline and Coldline. That includes MinIO's remote tiers, and a rule with an action that it does not know.
+It cannot see whether Intelligent-Tiering has archive tiers.
+
+Each node that has the address tries once a minute, with its own keys, to delete and to replace `LOG-ID/probe`. So all of them need the right to write.
+It also reads the lifecycle rules and, except on SeaweedFS, tries to hide `LOG-ID/probes/probe` behind an object `LOG-ID/probes`. A copy of a store needs neither object.
+It passes over rules for tagged objects, since it tags none.
+The probe tries only those names, and sees no right to change the bucket's settings, and no other party's keys. The policy must cover those.
+
+**A store that fails the probe, as every folder does, is only a backup.** It is still given everything, scrubbed and mended, but no trim and no drop counts it, and nor does a store that is leaving.
+The status notes that. If the log has already left entries to that store, and too few others are protected, the cluster is not healthy. Once the store passes, all that it has above `KeepFrom` is read back again.
+`history.deletable_archive = true` on every node accepts such stores, and any one node can then destroy every copy of an entry. A `dev` cluster accepts them by default.
+That setting lets no [header](../../docs/design/archive.md#old-headers) go.
+
+A request that meets a passing error, such as `503 SlowDown` or a broken connection, is tried again: by a node for about a second, after which it reports the failure and tries later, and by a command for about eight.
+A store that finds rot in its own copy answers in the same way: MinIO says `503 SlowDownRead`, or breaks off. So an object that still fails just after the store has given the marker counts as withheld, and nodes upload it again. So does a file that gives an I/O error.
+If the scrub fails in any other way for 30 s, the cluster is unhealthy.
+
+A corrupt node can put anything in the archive, so readers treat it as hostile. A read follows no link out of the folder, opens only plain files,
+takes no more bytes than the name or the verified outlines allow, and ends with its timeout.
+A false object is passed over, and so is one that the store will not give. If no other object has those blocks, the read fails and names it.
+An audit fails in the same way at such an object under `evidence/`, until an operator restores or removes it.
+A read with no cluster, and a restore, stop at an object that is named as of an era whose recovery they cannot find, since that era may have given up blocks. `--unlinked` and `--declare-lost` go on past it, and name it.
+A corrupt node can still fill the store, and slow reads with false objects until an operator removes them.

@@ -16,3 +16,16 @@ so many readers at once are slower, and never make more downloads.
 
 **By the pack.** The outlines object gives each body's size, which the checker compares with the bodies. A pack that is fetched alone is verified by the hash in its outline,
 and if that fails the whole piece, and then any other, is tried. The sizes are not in the evidence, which is kept for ever. A lookup still reads the piece's outlines.
+
+## In detail, at protocol version 9
+
+### Where a read looks, and what it checks
+
+A read takes the outlines first, and then only the bodies that hold the entries asked for. Each comes from this node if it can, or else from peers, or else from the archive.
+For what peers need not keep, the archive is asked first, and peers too if it has not answered in 2 s.
+
+All that comes from elsewhere is verified. A certificate is not enough, since a lying leader can have a block certified and then leave it out.
+Parent and skip hashes must lead down to the block from the node's own head. That goes for the node's own blocks below a hole too. Only where the archive has lost every way down does [a buried block](../../docs/design/archive.md#objects) do without.
+Headers below `EvidenceFrom` come from peers or the archive: for a read, to confirm a client's old commit, and to compare an old block that another node or a client names. If neither has them, the answer is "unavailable".
+
+The last moments of the log are served from memory, since most readers follow its end. Old data is read past the page cache, and only a few reads at a time, so that it cannot crowd out the live writes.

@@ -94,3 +94,32 @@ kestrel-lab abuse --attack archive --without-fix      # each acceptor takes 1 to
   Names that carry their two signatures would end that.
 - A node drops blocks only from the bottom, so a gap that no one can mend stops its drops until an operator writes the gap off.
 - No real bucket has been used. Conditional puts and encryption were checked only as requests to an imitation.
+
+## In detail, at protocol version 9
+
+### Segments, their readers, and their lost parts
+
+An object is never changed. Its name begins with its era and its last height, so one listing for each era finds any block, and a short one finds every era.
+An archive of an earlier layout is refused, and left as it is.
+An object counts as lost only if the listing agrees.
+An **archive segment** is three objects for the same blocks, so that each reader takes only what it needs. Its evidence holds the other two's sizes and hashes.
+A segment ends on a certified block, so it can be verified with `charters/` and no other segment. An uploader stores the charters first. Segments may overlap.
+The blocks just before a declared loss may have no certificate short of it. Their segment then has a **tail**: the outlines of the later blocks up to that certificate, or their bare headers from an outline that is lost. Its name claims only the blocks that it has whole.
+Each segment also has a **spine**: its bare headers, which are read only if the segment is lost, to link the blocks before it. It is made anew with each copy of the segment, and copied by itself once that is lost.
+If the spine is lost too, a block still counts as the log's if it is **buried**: 256 blocks under a certified one of its round, so that an honest voter has committed it. That does not hold across a recovery that knew of a fork, or beside a rival block.
+If only its evidence is lost, a reader works that out from the outlines and verifies it in the same way. The acceptors then store the segment again, so that an audit has it too.
+If only its outlines are lost or withheld, a reader takes the copy at the end of its bodies, and the acceptors store it again from that.
+If only its bodies are left, a restore takes it and the acceptors store it again. Other readers fail there until then, since an audit would not see it.
+
+| Reader | Takes |
+|---|---|
+| `kestrel audit` | `evidence/` and `charters/`, which hold nothing of any patient and are all that it needs. If the store lets it, it also reads `headers/`, and with any keys that it needs works out the evidence of every object under `outlines/`, as a reader would, and keeps nothing else of them. If not, it says so |
+| a lookup, a receipt or a narrow filter | a segment's evidence and outlines, and then only the packs that it needs, by ranged reads |
+| a read that goes through several segments in a row | whole segments, with more fetched ahead of it, so that it gains on the log. It takes no bodies from a segment past its end |
+
+`kestrel archive read --genesis FILE URL [--from N] [--raw] [--receipt FILE]` prints verified entries with no cluster. It fails at a gap, and says where the archive goes on.
+A stale copy of an archive looks like a whole one. So it prints the last block's time on standard error, and fails if a given receipt is beyond that block. Give it your newest.
+Entries that a gap cuts off from a later recovery may be of a branch that it gave up. They are printed only with `--unlinked`, and only if that recovery knew of no fork.
+It also fails after the last sound block, if outlines or bodies show that the log went further, or there are objects above that it cannot verify. That upload is unfinished or damaged.
+A restore counts the first as lost, and refuses at the second unless it is given `--declare-lost`.
+It also names the older blocks that no survivor has, as far as a minute of listing and then of reading shows them, and says which it has not read.

@@ -108,3 +108,16 @@ Four profiles of two hospitals at the peak, 1.06 cores in all:
 Four processors in place of eight saved 0.11 of a core on four-core hospitals, at the same median. It was taken, and then given up for the low-priority threads.
 Three savings were weighed by these profiles, and not built. Pooled frames could save 1.6%, but bodies share their frame with the store and with readers, so a mistake would change an entry.
 The copy into the journal is 1.9%, and direct writes need it aligned. Parsing each summary again for the index is 1.5%.
+
+## In detail, at protocol version 9
+
+### The link's floor, and the processor
+
+The background rate has a floor of 4 MiB/s, so copies are restored however busy the link is. Both ends apply it, so a source need not believe what an asker says of its own urgency.
+A key without a seat also has a fixed budget for its frames, and for the outlines that it fetches.
+
+### Who gets the processor
+
+On Linux, while the log is busy, a replica with no role copies it on threads of low priority, so that its hospital's appends and barriers come first.
+Once its bodies, or its typical mate's, are 300 ms behind, it copies at the usual priority until it has kept up for 5 s.
+Live bodies and the index run at niceness 5, and the connections for history at 10. The index has the usual priority while a lookup waits. Acceptors lower nothing.

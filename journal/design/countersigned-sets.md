@@ -47,3 +47,32 @@ This is arithmetic, but for the rate of a sum, which is `BenchmarkASumOfTheSets`
 - A lone copy of under twelve hours, above a hole that stays, is not offered. Nodes that began their sets a moment apart would otherwise ask for an operator for ever.
 
 **Tests.** `TestALoneCopyThatNoSecondHospitalSignedIsRefused`, `TestALoneCopyCannotEndAVisitEarly`, and with real nodes `TestTheLastCopyOfTheSetsIsTakenOnASecondHospitalsWord`.
+
+## In detail, at protocol version 9
+
+### Visits, and holes in the sets
+
+The rule may look back further than any disk or index does. So every acceptor and replica keeps each hospital's *visits* for good: a key's hash, a first position, and two times.
+A visit is a hospital's entries on one key that are at most twelve hours apart, and takes 40 bytes. From protocol 9 it also ends at noon and at midnight UTC. A log with no scoped member keeps none until a scoped reader asks, or until its acceptors may discard outlines or leave them to the archive.
+An acceptor discards an outline only once its visits are on the disk. Once any outlines are gone, a newcomer is not whole, and agrees to no release, until it has copied what can be copied of the sets.
+
+| A node whose sets have a hole | Does this |
+|---|---|
+| of up to a million entries | reads those outlines |
+| that is larger, or whose outlines are gone | copies the sets, on the word of its own hospital or of two others. Failing that, it reads the outlines, newest first |
+| meanwhile, as a source | gives the entries that it can show to be owed, and sends the asker elsewhere for the rest |
+| meanwhile, as a scoped node | refuses reads as *incomplete*, and says so in its log. Its clients use other nodes |
+
+A hole does not count once it is older than the period. Nor does it count for a hospital that had not written by its end, so a new hospital is served at once on an old log.
+A later node learns which hospitals those are as it does the sets. If its sources reach back to different blocks, it copies as much as two of them have.
+A recovery cuts the sets at its base. A node that still has a hole agrees to no release while a silent node may have the sets, and the status names that node.
+
+No copy rests on one other hospital's word. From protocol 9 every node's visits begin at the same entries, so [they can be hashed](countersigned-sets.md).
+Each acceptor keeps a second hospital's signature on that hash. It asks for one twice a day, and before it discards an outline that the last does not cover.
+
+| If only one hospital still has some of the sets | The other nodes |
+|---|---|
+| and they match its countersignature | copy them, once every seated node has answered. A scope that began there may last up to twelve hours longer |
+| and nothing covers them, as for visits from before protocol 9 | never take them, and stay incomplete for one period. That node's release takes a waiver |
+
+A hole that no node can fill, as when entries were discarded before any node kept the sets, leaves the hospitals that had written by then incomplete for one period.

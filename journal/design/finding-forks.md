@@ -66,3 +66,37 @@ every halted node on the kept branch go on would change the runbook for members,
 goes on, and its beacon asks for proof until it does. The lack of a conflict is not proof, as blocks of one round at different heights
 never conflict, so a recovered node sends its own commit of the latecomer's head. A member that is halted halfway through the old
 era still needs `kestrel node recover`, and says so.
+
+## In detail, at protocol version 9
+
+### Who compares heads with whom
+
+The fork detector (`internal/forkdetector`) stands beside the core. Twice a second a node sends *head gossip* with its committed head to its
+neighbours in a ring of members: all if there are at most 16, and otherwise those 1, 2, 4, ... places on in the order of keys. Nodes with
+roles also send to each other, and in turn to released members and to callers that are in no membership. Replicas stay out
+of that ring, and compare heads with [their parents](../../docs/design/scale.md#nothing-is-all-to-all). Clients send the commits that
+[they keep](../../docs/use/api.md#what-a-client-keeps) with a `Head` call about once a second, or on their append streams a second after each order if they are [quiet](../../docs/use/api.md#many-clients). Gossip carries each node's signed head, which its receiver passes on to clients.
+A node keeps the commits that it passes on in the same way, and compares them with its own chain four times a second.
+
+Whoever holds another block at that height, or a lineage that leaves the head out, answers with an *exhibit*: its own
+commits and their charters. Two commits that cannot be in one log prove a fork to anyone, so no one's word is taken. Each sender's evidence is
+verified apart from the others', and may take a tenth of a processor, so no one can jam the alarm.
+
+### Latecomers, snapshots and recoveries
+
+It saves the proof under `alarm/` in its data folder, and shows it to each node whose head gossip lacks it. A halted node
+also calls on every member in turn, in case one has only convicted neighbours.
+
+A node that was left halted can show a recovered fork to a *latecomer*, such as a newcomer or an erased founder, which then halts too. It goes on by itself once a
+recovered node has shown it a commit of a later era, and the headers that lead from there down to its own head.
+
+A node that installs a snapshot does not see the blocks in between, so it cannot tell whether it has landed on another branch
+of the same round. Three things guard against that. An honest source gives no snapshot to a node whose head is not on its own
+branch. A hole is filled only if the blocks join the one below it. And head gossip also carries the heads that a node had before its snapshots, three at a time.
+A lying source can still get a node to install a snapshot of its branch, until that is noticed. The node's own blocks stay on its disk.
+So a node gives no answer from its chain, after a snapshot or a restart, until headers link that chain to each block of its era that lies below a hole on its disk.
+On another branch they never do. A read that is open there ends where the branches fail to join, and raises the alarm.
+
+**Recovery** is offline ([runbook.md](../../docs/operate/runbook.md#the-last-resort)). It leaves each node at the base that the recovery key chose, with hard state
+that knows none of its old seats and at most its seat in the recovery. Those seats then stand where the founders' do at genesis, and
+an ordinary election among them opens the new era. Its charter holds the recovery, and its first block exactly the changes to the membership that the recovery signs, and no pack.

@@ -84,3 +84,18 @@ Proposals carry every pack's summary to eight nodes, which the yardstick's do no
 - The retry budget for late packs is always spent on busy machines, which is a tenth more bytes for little gain.
 
 [The next page](the-last-milliseconds.md) goes on from here.
+
+## In detail, at protocol version 9
+
+### When a packer sends a pack again
+
+**Who holds a pack** is the packer's choice (`internal/packer/route`), and does not bear on safety. Each packer prefers the acceptors in a random order of its own.
+It puts last those that lagged within a second, the leader, and leavers. Nothing is sent again because it is old, so a full link makes no more bytes.
+
+| When | The packer |
+|---|---|
+| a holder's connection breaks, or it loses its seat | sends that holder's packs to another |
+| two hold a pack, and 25 ms later a majority does not | sends it to the other acceptors. Such copies are held to a tenth of the bytes listed, with 4 MiB in hand |
+| it reaches too few acceptors, five copies would take over 60% of its link for more than a burst, its unanswered copies would take the link over 150 ms, two holders' connections have a queue of over 10 ms, or it has `one_copy` set | has one holder *forward* the pack to the others |
+| none of its packs is listed for 150 ms | sends a *probe*, which an acceptor answers once it has had a barrier committed. While none answers, the whole log is stalled, and no pack is sent again |
+| none is listed 150 ms after an answer | sends its packs to all that answered, and has each sponsor them. If that fails, it has one after another forward them, over a second apart |

@@ -36,3 +36,17 @@ Past the budget a read waits for the trees, as before. A replica pings the accep
 
 A follower with a filter waited for every body of a block, so that none would be fetched twice. It now waits only for its own packs.
 The walk along the log's end leaves out a body that a reader has fetched. This was not measured by itself.
+
+## In detail, at protocol version 9
+
+### At a replica
+
+A replica is always a moment behind a fresh head, so a fresh read goes round both trees. While it has such readers, the replica pings the acceptors, and uses the one that answers soonest.
+
+| The call | The replica |
+|---|---|
+| the barrier | sends it by way of that acceptor |
+| a streamed read of up to 128 entries, with proofs and no filter | passes it to that acceptor, and checks the answer. After 250 ms it answers for itself |
+| a lookup, or any other read that has an end | fetches the outlines that it lacks from that acceptor, and a few bodies from their nearest holders |
+
+It fetches at most 1 MiB a second of outlines in this way, and as much of bodies. Past that, a read waits for the trees, as one that follows the log always does.

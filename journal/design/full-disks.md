@@ -34,3 +34,18 @@ A node that counted only its free bytes would never become whole, and no leaver 
 - The index, the sets of patients, a scoped node's excerpts and the records of access are not rationed. They draw on the reserve.
 - A Go client whose entries wait takes its node for slow, and connects to the acceptors itself.
 - A resend of an entry that is in the log is refused too, since only a block can prove it.
+
+## In detail, at protocol version 9
+
+### Levels, heartbeats and the ballast
+
+Down to closed, the room leaves out the committed bodies that the node has yet to fetch. So a full acceptor can still become whole, and witness a release.
+A disk stays full until it has a quarter more than the reserve. The **cache** is the files below `KeepFrom` that have no block which is short of copies. Nothing else is dropped, under any pressure.
+
+Heartbeats give each acceptor's level, and the leader's gives the log's. A packer that hears "full" from most acceptors signs nothing more.
+It sends no probes either, and a client that signs for itself looks for no other packer. So appends that wait cost no blocks.
+A call is refused as busy. A stream's entries wait, and its client names the cause when its time is up. Before protocol 9 each acceptor speaks only of its own disk.
+The time that is left goes by the last minute's growth of what the node cannot drop.
+
+A start and a drop must both write before they free anything. So the file `ballast`, of up to 8 MiB, holds room that no other program can take.
+The node deletes it when the disk is all but full, and writes it again when there is room.

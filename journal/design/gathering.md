@@ -75,3 +75,54 @@ slow appends on a quiet log. All three were only reasoned about, and none was ta
 On the virtual clock, copying history beside the peak took under three quarters of the spare link in 3 runs of 76, and once only 29 of 50 MB/s. A cut could
 more than halve the rate, and the way back was slow. With cuts that start from at least three quarters of the rate, and 5% more at each ping in place of 3%, the least of 204 runs was 39.
 Either change alone still failed about one run in a hundred, and 2% was far worse. The limits on queues held in 86 runs. The figures on real processes are from before this change.
+
+## In detail, at protocol version 9
+
+### The relay
+
+The tree follows from the membership, so every node works out the same one and nothing is negotiated.
+Each acceptor feeds one replica, each full replica three, and each scoped node two, within a site if it can. Full replicas are above all scoped nodes.
+
+A replica asks its *primary parent* for the next outlines and their certificate. On a busy log one ask brings a stream, so that outlines do not wait for a round trip at each hop.
+On a quiet log the acceptors' children ask at a slow pace, because every replica below pays for each certificate that it checks. Small packs then ride in their blocks, and come this way too.
+
+A parent that holds blocks back looks just like a quiet log. So a replica also asks two other nodes, its *hedges*: now and then, and whenever nothing has come for a while.
+If only the hedges bring news, they do the parent's work until the replica has taken another parent. A parent that sends anything false, or is replaced, is left at once.
+
+The hedges and the next parents are drawn from a few *standbys*, which come earlier in the tree, so replicas cannot wait for each other in a circle.
+The acceptors are the last resort, and each takes only a few children. Replicas that are low in the tree seldom try them, or a site that was cut off would descend on them when it came back.
+
+A replica that is thousands of blocks behind does not replay them first. It installs a snapshot, serves the live log at once, and [copies the gap as history](../../docs/design/storage.md#what-each-node-holds).
+
+### When a source fails
+
+**Lateness must not make more bytes.** If a node asked twice for whatever was late, a stall would double the traffic just when the links were full.
+So a source is judged against the other sources, and not against the clock alone. When all are late, none is blamed.
+
+| A source that | Is noticed by | And then |
+|---|---|---|
+| lacks the pack | its word | the next is asked |
+| is slow, or says "later" for ever | lagging well behind the other sources | a forwarder is passed by, and an acceptor is given less |
+| dies, pauses or is cut off | its silence, while others answer | what it owes is asked elsewhere, and it is used again when it answers a ping |
+| sends a false body | the hash | it is passed by |
+
+Only a few slow forwarders are passed by at once, since their work falls on the rest, who might then lag in turn.
+A peer that has failed is entered in one table of health, which the relay and history consult too, and is asked last until its backoff ends.
+
+Until it sheds, a replica that is behind goes on forwarding for its group, because its mates wait for that. Once the archive has overtaken it, it skips to the end, and copies the gap as history.
+
+### How each kind of news travels
+
+| What | How it travels |
+|---|---|
+| the leader's name and verdict | in each answer from a parent. The leader sends replicas nothing |
+| replacements and revocations | in the log |
+| joining | a newcomer takes a snapshot from one acceptor or seed, and shows the leader its node info once |
+| heads, to find forks | a replica compares heads with its primary parent, and with one other node in turn. That includes a parent that it has left because its blocks did not follow |
+| fork alarms | at once to parents and children. Then each halted node calls on every member in turn, slowly |
+| who is following | each replica tells its primary parent of itself and those below it, one bit each, and the acceptors tell each other and the spares. `kestrel status` sums it up at any node, some seconds late |
+| appends | in packs, [straight to the acceptors](../../docs/design/protocol.md#appending). They never wait for the relay |
+
+A scoped node has a connection to each hospital's node that has lately written on one of its patients.
+Each acceptor does have a connection from each node whose clients are writing, and from each gateway-only node. For some seconds it also
+has connections with each replica that has asked it for a place, even if it was refused.

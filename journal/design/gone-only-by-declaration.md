@@ -33,3 +33,17 @@ Both now say "gone" only if the evidence is written off (`TestEvidenceThatIsWrit
 
 The status [advised a write-off](../checks/fixes-tried-evidence.md) while a silent leaver had the headers. It now waits for the same condition as the release does
 (`TestANodeDoesNotDoWithoutEvidenceThatASilentLeaverMayHave`).
+
+## In detail, at protocol version 9
+
+### Reads in a gap, and what a drop leaves
+
+A position is called **gone** only inside a declared range: below `KeepFrom` with `discard`, or what `expire=`, `lost=` or `from=` covers, [as the log records it](../../docs/design/archive.md#declared-gaps).
+A read there still gets whatever is left. If it fails, the error names the first position after the range, and the first later block inside it that the stores, or the nodes that answer, can give whole. Readers go on from that block. The call `Gaps` gives the declared ranges. Anywhere else a missing entry is **unavailable**, and the read can be tried again.
+
+A node also keeps the segment in use and those that its next start needs. A drop reads nothing, and passes over each file that has a block which is short of copies.
+It saves the catalog without a segment before it reuses or deletes the file, so a crash during a drop does not look like damage. A file that waits for reuse still has its old content.
+
+Evidence below `EvidenceFrom` follows its blocks off the disk, 8,192 headers at a time. Where a file system cannot free part of a file, the space comes back 65,536 at a time.
+A full node keeps all of it until the log lists its stores, and after that any 8,192 that have a damaged or written-off block.
+A node keeps a run of headers below a hole until hashes show that it is of the log, since it may be the only evidence of a fork.

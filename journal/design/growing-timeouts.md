@@ -53,3 +53,23 @@ had left their nodes to sign for themselves, and each needed seven new handshake
 We also let the last long round trip hold the stretch up. Among three acceptors a liar could then put off its own replacement, which `TestALeadersSlowAnswersStretchNoTimeout` caught. Only a node's own pauses count now.
 
 **Cost.** For a few seconds after it was starved, a node misses a dead leader later. One pause doubles that wait, for a second.
+
+## In detail, at protocol version 9
+
+### The timers of elections
+
+None bears on safety. The leader sends a heartbeat every 50 ms. Acceptors stand for election 30 ms apart, those of the last leader's hospital last. They begin at once if its machine refuses their connections,
+and otherwise after a silence: twice the longest that a leader has lately ended, and 60 ms more. That is at least 160 ms under load, 250 ms on a quiet log, and at most 360 ms.
+A candidate whose backers could not open a round without a vouch waits 2 s for a better placed one. A leader steps
+down if it has not heard a majority for 700 ms, or if it has had work for 3 s and committed none of it, or if its own acceptors twice fail to back its next round. A candidate
+that is alive but stuck is left alone for 4 s, and each one after it for twice as long as the last, up to 32 s. In a long
+outage each is left alone for a sixteenth of the outage so far, if that is longer. Each round that is booked and not certified puts another acceptor first in the order of standing.
+A node that has had a turn since the last leader must leave a stuck candidate alone for longer, by 1 s for its own turn and 1 s for each node whose last turn was earlier. Those that it asks hold it to that, so the others stand first.
+
+The timeouts in this document are for round trips under 150 ms. Each node times the answers to its heartbeats. If the quickest majority of the acceptors takes longer, each timeout is once more as long
+for each 150 ms, up to 32 times. So elections and replacements end on a slow network too. Silence stretches nothing, and nor does a minority while the rest answer. `replace_after` is never stretched.
+A leader whose own link is slow steps down: once its round trip to a majority has been over 2 s for 3 s, while a majority of the acceptors say that theirs is under half of that. If one says so, those that it cannot hear count too.
+A node that is kept from running stretches its own timeouts in the same way, by its pauses. That stretch at most doubles in a heartbeat, and halves each second.
+The limits on a dial, a handshake, a connection's progress and a leader's next commit double when they expire, halve on success, and are at least four times the last success.
+A leader's grows to 24 s, and also follows its own syncs. Dials of 2 s go on beside a slow one, so a node is soon reached after a cut.
+Heartbeats can themselves fill a thin link. So a stretched leader sends half as many, and the answers to it, and other nodes' heartbeats, are stretched like the timeouts.

@@ -44,3 +44,13 @@ By arithmetic, at the peak a full node that drops stretches reads 6 MB/s from tw
 
 `TestLookupsAndResendsAreWholeAtAnyAgeOfTheLog` runs real nodes with stretches of 4,096 positions, a scoped one among them, and both bridges.
 `internal/index/shelf_test.go` has an absent store, lost stretches and a lying relay. `TestAStoreIsNotStockedUntilItHasTheStretchesOfTheIndex` covers filling and dropping a store.
+
+## In detail, at protocol version 9
+
+### The objects of a stretch
+
+Each closed [stretch](../../docs/use/conditions.md#old-stretches) is 256 objects of about 27 MB, by the first byte of the keys' hashes. The root in the log gives their names and fixes their bytes, which `internal/stretch` lays out.
+So a reader lists nothing, and checks what it reads. The slot is 0, unless a rotten or false object has that name.
+
+Every full node that keeps an index offers each stretch to every store. Before it drops one, it reads all of it from each, and puts what is lacking. Afterwards it reads one object a minute, and mends it from another store.
+The log records none of this, since a stretch can be made again from the outlines. The objects hold hashes of keys, as outlines do, and `expire=` does not apply to them.

@@ -23,3 +23,21 @@ An invitation is a secret, and a request was not. One that is stolen enrols one 
 The theft shows, because the true owner's `join` is then refused. A stranger can tie up the port, which only delays joining.
 
 The file is not reconciled with the running log. A line that is removed revokes nothing, and a changed role replaces no one: those take an operator's signature, which the registrar does not have.
+
+## In detail, at protocol version 9
+
+### What an invitation can and cannot do
+
+While `kestrel consortium invite` runs, the machine with the root key listens on a port. It ends once every invitation is used, withdrawn or expired, so within a week.
+It answers with a key of its own, which the root key endorses. It parses a stranger's TLS and HTTP, but no request.
+
+- **A new folder believes its invitation.** Whoever can replace the invitation on its way chooses that machine's root key, genesis and `node.toml`.
+  Only comparing the log's id with another hospital's shows that.
+- **A folder that has joined believes its genesis.** It takes a renewal only from a root key that genesis or a recovery names, and never goes back to an earlier root key.
+  That key's holder can still rewrite the folder's certificates and profile, but not `genesis.json`.
+- **A stolen invitation enrols the thief's key**, if the name has none yet. If that is a first acceptor's name, genesis will name the thief. The owner's `join` is then refused.
+  Once a name has a key, its invitations are of no use without that key.
+- **A key has one name.** A request does not prove that its sender holds the P-256 twin, so a member can have another's public twin certified under its own name, if that is not enrolled yet. It cannot use that certificate.
+- **A new root key ends every invitation.** The old key's thief can still answer for an old invitation, so members must discard those.
+- **Strangers can delay joining.** They hold 512 connections at most, and the oldest makes room for a new one. Their rate is not bounded, so a fast flood turns members out too.
+  A first acceptor that does not join holds up genesis.

@@ -50,3 +50,28 @@ That takes a liar, which can fork the log anyway, and an old disk, which may the
 To check the whole line could stop the log for good, if acceptors of 0161e2d had voted in such a round and its certificate was lost.
 
 That was closed in [protocol version 7](protocol-7.md#a-liars-unsure-round).
+
+## In detail, at protocol version 9
+
+### Notes, birthmarks and vouches
+
+- An acknowledged entry is kept while any disk that voted for it is true, however slow or silent its node. So any minority of disks may be lost, or come back old.
+- A minority of today's disks can be all of an earlier group's. So each node notes the last change of acceptors or matchmakers that it has committed in the file `reached`, beside `node.toml` and beside `data_dir`.
+  While its `data_dir` is older than that, it signs no match, stop or promise, unless a recovery has begun a later era. Beside each, and inside `data_dir`, is a `birthmark`, which holds a time that only the file system can set: its own time of birth, or else the time of change of an empty file beside it. Where neither is kept, it counts as a copy. If one is a copy, and none beside a note is an original, the node stands for no election, and in a group of three or more backs none, until a round has given it a new seat. An image of the disk defeats this.
+An acceptor whose disk has no record of its seat backs no election but the last leader's.
+  Such a node says so when it is ready, since its true volume may yet be mounted. No booking or generation names its new seat unless most of its group have their disks.
+  While most matchmakers are down or have restarted, it is named only if it leads or a change of members needs it.
+- So a process also signs no recalled statement until [a store of the archive](../../docs/design/archive.md#the-stores-witness-the-groups) has borne its disk out, or an operator has vouched for it. With no store, images of an earlier group can fork the log.
+- While a minority of the seats are down or have restarted, no operator is needed.
+- If most seats end at once, as at the start of a log or an era, every node must come back with its disk. A node that is silent cannot be told from a dead one, so until then the cluster waits,
+  and `kestrel status` and the alert `KestrelAwaitsVouch` give the `kestrel vouch` command that lets it go on. A vouched answer counts as firm.
+  A vouch is for the process that the node itself names, in the `Kestrel-Incarnation` header of its answer to `Members`. So it cannot be saved up for a disk that is restored later.
+- **A vouch for a restored disk can lose acknowledged entries.** Every heartbeat claims what its sender's disk holds, and the most that others have claimed to it.
+  If a node that has not answered claims more than those that have, the status and the alert name it, or the nodes that hear it, and advise against the vouch.
+  Word of a commit lasts as long as the candidate's process, and word of a vote until 3 s after its sender's last heartbeat. A node that is wholly silent gives no warning.
+
+A node holds no uncertified block of a round that breaks this rule, so no liar can build on one.
+
+*Healthy* means that every acceptor and matchmaker is up, in its present seat, with a disk that is not hung, answering the leader, and within a day of the leader's clock, the newest generation has a certificate,
+no replacement is under way, and every committed pack is on a majority of the present seats, or in the archive. For that, every acceptor must have
+[fetched what is due](../../docs/design/scale.md#what-acceptors-fetch).

@@ -94,3 +94,22 @@ is the failure detector, with 43 methods. The parts share one package, so the co
 only their fields keep them from each other.
 
 All figures are from one 32-core machine, shared with other work. The simulator's times are simulated.
+
+## In detail, at protocol version 9
+
+### Reseating, and the rates of rounds and bookings
+
+In a planned change the old round goes on committing through steps 1 and 2, and step 3 is one yield. A leader that stays
+yields to itself, with no pause. One that leaves asks an acceptor that stays to make the campaign: the nearest to the others, by its own word on its pings.
+
+A leader opens no round, and commits no generation, only to reseat a restarted node unless that node has answered the pre-vote, for which it has 500 ms.
+One that has not is asked again every 2 s, and only when the leader has no other change to make.
+If enough followers to make a majority with it report for 5 s that it answers them, the leader hands over to one of those.
+
+Round numbers, bookings and charters are permanent, so each is bounded in rate:
+
+- A node never doubts a round that is its own, on its disk, or booked with a quorum. On one node's word the highest number that it knows
+  rises by at most 1,024 in a heartbeat, and only while it hears a leader or a majority. On the word of two it may leap.
+- A matchmaker takes 32 bookings from one candidate at once, and then one a second. In a long wait for a round it takes fewer and
+  fewer. Each 16 KiB of a certified charter counts against its leader as one more booking. When a member that is to go becomes a suspect, each candidate is left at least 8.
+- A node keeps no charter of a round that is over. Two charters of one round convict its leader.

@@ -86,3 +86,28 @@ A machine must have room for a busy replica anyway. What it costs is many replic
 - **Waits with more ways to end.** A wait that a signal or a closed channel can also end is still a `select`. So is a ticker's loop.
 - **The age limit on cached bodies** came in with the memory tricks. It stays, because it bounds every node's heap below the peak, and not only an idle replica's.
 - **Huge pages** under the heap and the journal stay. They [save processor time](one-machine.md).
+
+## In detail, at protocol version 9
+
+### The parts of the server and of the client
+
+### The parts of the server and of the client
+
+Both are small structs with one job each. A part embeds what all share, and names the other parts that it calls. No part calls one that is made after it.
+
+| Server (`server/parts.go`) | Job |
+|---|---|
+| `host` | shared: the node's identity, log, index and status |
+| `gate`, `rights`, `quotas` | admit a call; say whose it is and whether that key may call; hold the key to its share |
+| `activity`, `readPacer` | keep the node awake while calls need it; make reads take turns |
+| `commitKeeper`, `freshness`, `rosterKeeper` | keep the commits that are passed on; find fresh heads; track the members for a node that has no log |
+| `appendServer`, `readServer`, `lookupServer`, `headServer`, `statusServer`, `adminServer`, `keeper` | answer the calls. `keeper` has those on records of access |
+| `forwarder` | route a call to its handler, or pass it on to an acceptor |
+
+| Client (`assemble` in `client/client.go`) | Job |
+|---|---|
+| `core` | shared: credentials, the verifier, the directory of nodes, and whose word counts |
+| `discovery`, `endFinder` | find the members; find the log's end |
+| `sender`, `reading` | carry appends; make reads and lookups |
+| `evidenceKeeper` | have commits confirmed and saved, and report forks |
+| `statusReader`, `operator` | gather the status; make operators' calls |

@@ -37,3 +37,19 @@ For every service, an error of the system that waiting can cure, such as `EIO` o
 
 Setting `GOMAXPROCS` to 8 turned off Go's regard for a limit on processor time, and nothing read the limit on memory. A node now leaves a lower limit to Go, and takes seven eighths of its control group's memory at most.
 The clients' reserves do not shrink below those of 2 GiB, so a smaller container gets a warning. The eighth for socket buffers is a guess. The files of control groups are faked in the tests, and no real one was tried.
+
+## In detail, at protocol version 9
+
+### The log's time, and wrong clocks
+
+**Fresh reads.** A node puts its readers' nonces under a Merkle root, the barrier, and sends that to the leader. It answers once a
+header that holds the barrier is committed. Everything acknowledged earlier is then in that block or below it. There are no clocks or leases,
+so a paused, cut-off or released node cannot answer. Each node has one place for a barrier in the leader's queue, and barriers never wait behind appends.
+
+**Time.** A block's time is its leader's clock, or its parent's time if that is later. If most acceptors' clocks are all over 5 s ahead of the leader's, or all as far behind, and within a day of it, the leader uses the nearest of theirs.
+A leader whose clock is over a day ahead of most acceptors' uses theirs, and goes by the live ones if they are a majority. A node holds no uncertified block, and backs no
+candidate, that is more than a day ahead of its own clock, unless it already holds a block of that time, or a majority of the acceptors have shown it that time at once. So a corrupt leader can make the log's time stand still for a day at most.
+Heartbeats carry clocks. A node whose clock is over a day behind those of a majority of the acceptors, or as far ahead, says so, and neither stands for election nor goes on leading.
+It still votes, and may be given a seat, since its clock may be the only right one.
+A replica hears no heartbeats. If its last block seems a day old it asks for a fresh one, and compares its clock with that.
+While a member's clock is a day from the leader's, the cluster is not healthy, and that member counts as a failure.

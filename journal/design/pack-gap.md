@@ -24,3 +24,16 @@ A lone order at a quiet origin took 40 ms in every run. The bound of 6,000 left 
 
 **What it costs.** While a gap is asked for, a writer that waits for each answer makes one append in each gap: eight a second with 1,000 busy origins.
 A hospital is counted as one packer, so if each had two there would be up to twice the packs. A packer of `55d34d04` skips the field, and makes as many as before.
+
+## In detail, at protocol version 9
+
+### The pace of blocks and packs
+
+Blocks are pipelined. The next waits until the last is certified, or for 10 ms if that is sooner, and there are at most 250 a second, or 125 under load unless they are full or the leader has `short_timers`.
+If certificates take over 80 ms, blocks are an eighth of that time apart, up to 100 ms. After a full block the next waits for neither, and only keeps to 250 a second.
+On a quiet log, which takes under 0.25 MB/s, a pack of up to 16 KiB has no holders. It rides in the offer and then in the proposal, which saves a sync and the copies.
+
+A packer has at most 64 packs on their way, and a fixed window of bytes: what [its link](../../docs/operate/deployment.md#links) carries in a twelfth of a second, from 4 to 32 MiB, or 3.5 MiB in a client.
+A pack leaves at once if it has 128 KiB, and is cut at 512 KiB. A smaller one waits 6 ms for each small one that is on its way, or a third of the oldest one's age up to 250 ms, whichever is longer.
+When over 150 hospitals write at once, the acceptors may ask for a longer gap between small packs, of up to 250 ms, to keep the log near 8,000 packs a second. A packer keeps the gap that most of them ask for.
+So a slow log is given fewer and larger packs, and [entries wait at their packer](../../docs/design/architecture.md#under-overload).

@@ -51,3 +51,18 @@ A node whose clock was two days slow refused every block, looked healthy, and wo
 In `TestGhosts` a corrupt leader has blocks certified, drops them by a broken yield, a hidden vote or a second proposal, and goes on showing them.
 Of 2,000 histories, an honest node committed a dropped block in 308, and each time two nodes' commits named the liar. The first 300 found a bug: a node
 installed a snapshot whose charters left the log at the node's own height, but from another block. The simulator runs the core only, so the index, the archive and the server are left to the attacks.
+
+## In detail, at protocol version 9
+
+### Suspects
+
+The operator hands the request to every acceptor. Each passes it to the leader, and times it, even if it names a height that the acceptor has yet to reach. A node *suspects*
+
+- for 30 s, a leader that has not committed the request in 2 s, or has opened no round 2 s after the newcomers were ready;
+- from 4 s after the request, the members that are to go, if they are a minority. An honest leader among them has handed over by then.
+  A leader that stays is then trusted afresh, since those members may have held it up.
+
+A suspect is treated as a dead node would be in every campaign: nobody waits for it, backs it, or believes what it says of rounds, and nobody fetches
+from it what another has. A campaign does without its answers for 2 s, whenever there is a new suspect or a vouch has made up the quorum, and otherwise takes them. Its votes, and its blocks in the certified round, still count.
+One that restarts gets its seats back only while the newcomers are not ready, after the leader's other work, and at most every 2 s.
+If no other node opens a round in 5 s, there are no suspects for the next 5 s. [The journal](witnesses-and-requests.md) has the times.

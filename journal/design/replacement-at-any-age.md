@@ -66,3 +66,42 @@ So the node punches a hole for each tile, and removes the file with the page's l
 A trial had restocked at a fixed 8 MiB/s. That ignores a quiet log, whose cost is signatures. So each part of the work is followed by a rest three times as long, and two lots run at once in place of six.
 That bounds the share of a core whatever the blocks are like. Its effect on appends' waits has not been measured.
 The charge of 10 KiB for each small block went too. It was a second way to bound the processor, and slowed the copies that a release does wait for.
+
+## In detail, at protocol version 9
+
+### What a node claims, and what a release waits for
+
+`KeepFrom` is a height in the replicated state: the lowest that the acceptors answer for. From there up an acceptor must hold every outline,
+and the bodies that [are due](../../docs/design/scale.md#what-acceptors-fetch), which with no archive is all of them. It must also hold the lineage, and the evidence from [`EvidenceFrom`](../../docs/design/archive.md#old-headers) up.
+It does without a hole in that only if the hole's top is [written off](../../docs/design/archive.md), no peer nor the archive has given it for 5 s, and the rest is written off too or is in a sound archive. It goes on asking, and waits for any leaver that has never said no and is not waived.
+
+Each node, other than a replica, tells the leader its **holding**: its unbroken run of whole blocks, whether it has all the evidence, and below which height it can do without entries.
+It counts only what is synced and not known to be damaged. The cluster is healthy only when every acceptor holds what it must.
+A leaver is released when a majority of the acceptors stay, and hold the earlier rounds whole from `KeepFrom` up, and [every store has the round](../../docs/design/archive.md#the-stores-witness-the-groups).
+It reads nothing, and waits for no restocking. Below `KeepFrom` it waits only for the following, unless [two hospitals waive it](../../docs/operate/runbook.md#an-archive-that-is-away-or-damaged):
+
+### Backfill and restocking
+
+A newcomer, a node that was away and a node with a damaged disk all have holes, and **backfill** treats them alike. It runs on members with a role and on replicas,
+from `KeepFrom` or the last checkpoint, whichever is lower. If a hole or an unread charter stopped a start's replay, that goes on once the hole is filled or the disk can be read, through to the blocks that were not yet committed.
+
+It fills a hole from the top down. The block above the hole names its parent's hash, so no source need be trusted; signatures are checked too.
+It looks first on this disk, among blocks that were written before they were known to be committed. Then it asks peers, who look among theirs too, and then the archive.
+Bodies are [fetched](../../docs/design/scale.md#fetching-bodies) once their outlines are here. All of this goes at [the background rate](../../docs/design/scale.md#who-gets-the-link), and on at most half of the cores. A hole that no one can fill is reported.
+
+Hashes prove a block to the node itself, but a receipt, a page of a read and an archive segment must each end in a **certificate** that is not far off.
+A liar could hand over true blocks and leave out their certificates. So a run of blocks is *bare* if it goes too far without one, and backfill and the archive's checker pass over a bare copy.
+A node that was given a bare span while catching up does not claim its evidence, and fetches it again.
+If no peer has better, the word of the node's own hospital, or of two others, settles that there are no more certificates.
+
+With an archive, a node also **restocks**: it copies the blocks below `KeepFrom` that its own retention covers. Otherwise a few replacements would leave the archive with the only copy.
+
+| Node | Restocks |
+|---|---|
+| a replica, or an acceptor with no limit on retention | every hole |
+| an acceptor with a limit | the rounds before it got its seat or the group shrank, and blocks that may have lost a body to damage. It makes do with its share of the rest |
+
+An acceptor with a limit only warms a cache, so it restocks at leisure, and the status only notes that. With no limit, the cluster is not healthy until the earlier rounds are copied.
+Nor is it healthy while a damaged body is yet to be fetched. Restocking passes over what is gone of a declared gap, and goes on below it.
+With no archive, acceptors also copy the outlines that are left of such a gap, and a release waits for that.
+The leader's status gives the positions that most acceptors no longer hold, as `only_copy_below`. It does not count replicas.

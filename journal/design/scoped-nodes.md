@@ -72,3 +72,19 @@ What is left is spread over hashing, sorting and parsing. Halving all of it woul
 - **Old entries came at 1.3 MB/s** in the simulator, since a source reads the archive a block at a time. A range is now asked for in eight parts at once, and origins are asked for as long as they are likely to have the pack. A smaller story then gave 7 to 10 MB/s.
 - **The load's marks could not time delivery.** One key that all hospitals write would have connected every node to every other. Each entry on a shared patient carries its due time instead.
 - **The simulator's story was too kind at first.** An erased node took the past from its scoped neighbours, so two planted bugs went unseen. It now starts alone. Bodies that ride in old blocks were still caught in only one run of three, so `internal/history` tests that directly.
+
+## In detail, at protocol version 9
+
+### What a scoped node is sent
+
+An outline gives each entry's origin and the hash of its key. So the node works out for itself which positions it is owed, and its source works out the same.
+
+| | What happens |
+|---|---|
+| Outlines | They come down the relay. The parent takes out any bodies that ride in them. Full nodes read old outlines and headers from the archive for it, since it has no credentials for that |
+| Entries | Ten times a second it asks for the new positions, with their Merkle paths: first of the node that signed the pack, then of full replicas, then of acceptors. A source checks each position against the rule |
+| A source that omits or forges one | The node logs that, asks the next at once, and asks the liar last for a minute. It also asks the next after 250 ms of silence |
+| Reads | A reader gets nothing past an entry that the node lacks. What its disk no longer has, it fetches again |
+| Other peer messages | It is sent no proposal, pack, body or attestation. That rests on the certificate of the connection, and not on the node's word |
+| Copies | It is in no replica group, archives nothing, and is never counted as a copy. Its retention drops whatever the acceptors need not keep |
+| A recovery | It takes `scoped-recovery-N`, which has no entries. Its folder can supply outlines and its own hospital's packs |

@@ -48,3 +48,36 @@ The longest delivery was 5.1 s, at a hospital that was itself starved. That run 
 
 A third slow member of eight is still found by waiting. The six that remain send a third more, up to 1.5 times the log, so none sheds if links like its own could not carry that.
 Until the switch to protocol 7 none sheds, since the earlier program hangs up on the new frame.
+
+## In detail, at protocol version 9
+
+### Groups, the rota and shedding
+
+In each group a pack has one *forwarder*, which takes it from above and gives it to the others. The pack's header decides who that is, and who stands in for the forwarder.
+So a replica takes the log in once, less its own packs, and sends it on about once.
+
+The acceptors feed as many groups as it takes for all the others to be their children, up to three. Each such group costs the acceptors one copy of the log, and spares the groups below a hop.
+For replicas of one site, that makes:
+
+| Replicas | Groups that the acceptors feed | Hops to the furthest replica |
+|--:|--:|--:|
+| up to 15 | 1 | 2 |
+| 16 to 31 | 1 | 3 |
+| 32 to 55 | 2 | 3 |
+| 56 to 79 | 3 | 3 |
+| 1,000 | 3 | 7 |
+
+A hospital that writes much already fills its uplink with five copies of its own packs. So each group has a *rota*, which gives such a member less to forward.
+Every member works the rota out from the log. An operator can also excuse a replica with [`forward_none`](../../docs/operate/deployment.md#links).
+
+At the top, a block names the acceptors that hold each pack, as far as its leader knew. Of those, a forwarder asks the one that owes it least, and the leader last.
+An acceptor whose link has a queue sends the asker to another.
+
+### A slow replica sheds
+
+On a busy log, mates tell each other how late their timers run and how far they have got.
+A replica that is far worse than its group's median says that it *sheds*. So does one that writes far more than the rest, if its copies take over a quarter of its link.
+Every node then leaves it out of the rota, and it refuses its children in the relay. It still takes the whole log, and serves its own hospital.
+
+At most a quarter of a group sheds, heavy writers first. A slow replica sheds only while the others' links can carry the rest. When all are slow, none does.
+A replica takes its work back 15 s after it was last slow, or sooner if its mates are no better off. It logs both changes.

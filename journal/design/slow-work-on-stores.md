@@ -51,3 +51,23 @@ A search may leave `copies` − 1 stores unread, if the rest are stocked and it 
 
 **What two stores give up.** A release no longer waits for a newcomer with no limit on retention, nor for a store that is away.
 With `copies 1`, replacing every acceptor while the only store is down leaves the old entries in that store alone. Two tests that required the wait failed for that reason, and now test the rules that took its place.
+
+## In detail, at protocol version 9
+
+### Listing, scrubbing and snapshots
+
+| Who | Does, in every store | Finds |
+|---|---|---|
+| acceptors | list everything, over 200 times as fast as the peak adds to it. They list the newest blocks at once when a store comes back | objects that are missing or of the wrong size |
+| acceptors | **scrub**: read segments from all over the store, at 2 MiB/s between them while the log is idle, and otherwise at 256 KiB/s and a 64th of the log's rate | rot, and false objects |
+| acceptors | read back every charter, anchor and recovery, and the newest snapshot, and store again what is missing | what a reader with only genesis would lack |
+| acceptors | read the evidence of blocks that are written off or are from before the archive, and store it if they have it | a gap that would keep a restore from linking the blocks before it |
+
+On a large log the scrub reads a sample, which is enough, since a block is lost only if every store loses it. From rot it reads on in both directions. The status gives the time that a full scrub takes, and `history.scrub_period` speeds it up to fit a given time, as far as one segment at a time on each acceptor allows.
+
+A node that finds damage tells the acceptors. Each looks for itself, and the log takes the blocks out of what that store has. They are then short until the store is filled again.
+A store that is away, is damaged, or is 30 s behind makes the cluster unhealthy: see [the runbook](../../docs/operate/runbook.md#an-archive-that-is-away-or-damaged).
+
+A restore reads all the stores that it is given as one, so what one lacks comes from another. It searches each for a second branch, and says how many of the log's it was not given.
+It replays the blocks from a snapshot. So the acceptors archive their newest once the last is below a gap, or is a twentieth of the way to expiring.
+Outlines above the newest are copied to `replay/` at that age. A restore saves whatever it gives up that the archive still has whole.

@@ -70,3 +70,65 @@ That was half of it. The test was then made to wait for each next segment, which
 failed 23 or more of 80 runs on a loaded machine, with up to 4 times the retention on disk, because nothing bounded one segment.
 Writes now wait for the next segment once the last has 13 times its size, which fits in twice the retention and still rides out
 a long stall of the folder, and the test no longer waits.
+
+## In detail, at protocol version 9
+
+### The journal and the two stores
+
+Whatever a vote waits for is written once, at the end of a journal, and never moved. There is no separate write-ahead log, which would write every byte twice.
+A journal is a series of **segment** files of checksummed records. Both stores use the same code for it, each with files of its own.
+
+- **All that is queued shares one write and one `fdatasync`.** A write that someone waits for starts a sync as soon as the last has ended, though under load the syncs of new bodies begin at least 3 ms apart. Other writes ride on the next sync, or get their own after a while.
+- **Nothing is cut off or written over.** Each write begins on a new sector, and each start on a new segment. So a torn write cannot harm what was synced before it.
+- **Writes are direct** (`O_DIRECT`) where that is allowed, which takes half the system time of buffered ones.
+- **A sync is quicker in a file that does not grow.** So a new segment reuses a file that retention has freed, or else a blank that the node wrote at its first start.
+  It is made in advance. If it is late, the present segment runs over its size instead of making a vote wait.
+- **History never queues ahead of a vote.** Each store has a *live* journal, and a *fill* journal for backfill and repair, which stands aside while the live one is behind. So do reads of bodies for another node's copy of history. Each slows to about 4 MiB/s at worst.
+
+Indexes are made from the journal afterwards, in the background. Then a **catalog** is saved, which says how far they reach.
+A start reads the catalog, and only the journals' last moments. If the catalog is lost it reads every segment, which is slow and gives the same result.
+
+### The block store
+
+Everything that the core writes is one record: a block, a commit, a charter or its hard state. A block is written when it is proposed, and a later commit only names it.
+A superseded block stays where it is. In the background the committed blocks are filed by height, and their signed headers and some certificates are copied out as **evidence**, which is kept until the archive has [sealed](../../docs/design/archive.md#old-headers) it.
+
+The replicated state is saved at each checkpoint, in chunks that are named by their hashes. Each chunk is written once, in the background: a page of keys when it fills, and a fetched chunk when it comes.
+A node gives entries with no proof, in a read or a lookup, only once it has synced their certificate. After 10 s it answers that it is unavailable.
+Only a snapshot that a node installs from a peer is synced before any later write, since the node cannot start without it. A start goes on from the last checkpoint.
+
+### The pack store
+
+A pack's body goes from its packer to five of the seven acceptors, its *holders*. Each checks it (`holder/call.go`), has its core agree to keep it (`mempool/holder.go`),
+and appends it to a journal as one record (`packstore/write.go`). Only the body is kept here. The header and the summary are stored later, in the outline of the block that lists the pack.
+
+A holder says that it has a pack only after the body is synced in the live journal. A pack that is copied as history, or that no new block can list, delays no vote, and goes to the fill journal.
+On a quiet log a small pack's body rides in its block, which saves that sync. It is then in both stores.
+
+A disk may hold hundreds of millions of packs, which is too many for an index in memory. So each segment has an index file, and the problem is to know which of them to read.
+A pack's header has its *last height*, after which no block may list it, and packs that arrive together have last heights close together.
+The catalog notes the ranges of last heights in each segment, so a lookup reads the indexes of only a few. A lost index is rebuilt from its segment.
+
+A body is kept until `KeepFrom` has passed the block that listed it or, if the node has not seen that block, the pack's last height.
+
+### Each kind of damage
+
+| What is found | Verdict |
+|---|---|
+| a gap that no later record calls synced | a torn tail: the node goes on from the state before it |
+| the last hard state is lost | the node signs nothing for its old seats, and rejoins under a new one |
+| a synced block above the last certificate is lost, or the tip itself | the same |
+| the segment in which the catalog ends is missing or short | the same |
+| a committed block, certificate, index slot or proposal is bad | a hole: it is logged, not served, not claimed, and fetched again |
+| a body is bad, or its segment is missing or short | the body is not claimed, nor is any block that could list it until that has been checked again; the body is fetched again |
+| the snapshot or a charter is bad | a running node writes it again, if it is in memory; otherwise it comes from a peer |
+| the disk will not read a block, a proposal, a charter or a body | it is not claimed, and is fetched again. But it is not forgotten: it is tried again every few seconds, and at the next start |
+| the disk will not read what a start needs | the node changes nothing, says so, and tries to open its folder again until it can. If a bad sector lasts, replace the disk, or copy the folder with zeros in its place, which then count as rot |
+| a write or sync fails, or the segment in use vanishes | the node stops voting, says so, and tries to open its folder again until it can |
+
+A last write that was synced and then rots, with no catalog saved after it, looks torn. That is an old disk, which the quorum rule of [protocol.md](../../docs/design/protocol.md) allows for.
+
+A node whose disk [has filled](../../docs/design/storage.md#a-full-disk) deletes its ballast, starts again and drops its cache. If that makes too little room, it stays out until there are a few megabytes free.
+
+Rot is found by any read, and by a **scrub** that reads everything, newest first. The scrub is slow while the log grows. When the log is idle it is faster on an acceptor, and nearly stops on a replica.
+Files that vanish or shrink are noticed within seconds, by listing the folder.

@@ -70,3 +70,23 @@ An anchored charter needs no other, and no trust in the file. A client does not 
 
 **A process that is resumed twice.** [It cannot find out alone](../bugs/blame/bug-restored-node-named.md#what-cannot-be-closed). But a certificate or a block from a peer may hold a later statement of its own seat, and it then starts a new incarnation.
 It may sign before that comes, so this only shortens the time in which it can be convicted.
+
+## In detail, at protocol version 9
+
+### What bears a disk out
+
+1. The leader puts the round's charter and a certificate in each store, or else any acceptor does after 2 s. The log records that once a majority have read it back. No seat and no append waits for it.
+2. **A leaver is released only once every listed store has the present round,** whatever `copies` is, unless two hospitals have waived that store or that leaver.
+3. **A process signs nothing for an old seat until it has listed `groups/` in a store,** and found no later round than its disk's. Each node reads for itself at each start, and saves nothing. A vouch stands in for the reading.
+4. A node that finds a later round, and verifies it, is old until it has caught up. No vouch undoes that. It still acts in a seat that it is given afterwards.
+
+Only a start of most seats together needs old seats, so only that waits for a store. It takes two readings of the marker, one listing from the node's own round up and mostly one object, at any age of the log.
+
+| The node's disk | Is borne out by |
+|---|---|
+| lists stores | one that has the marker which the disk records, and still has the last round that it records there. So a new or wiped store witnesses nothing until it has been given a round. The others get 1 s to show a later round. A waived store counts only if every store agrees |
+| has no block of its era yet | any store that answers, once the others have failed or had 5 s |
+| lists no store | itself, once the stores of its settings have answered, failed or had 5 s. The status notes `no witness` |
+
+A store is dropped only once its heirs have the present round. It is still given each round for as long as the leader has its address, since old disks believe it.
+If enrolled nodes have certified a later round whose earlier charters are missing, the node waits for a vouch, or until that object is removed. [The threat model](../../docs/design/threat-model.md#limits) has what a witness cannot stop.

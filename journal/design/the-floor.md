@@ -30,3 +30,23 @@ If most acceptors of an older running cluster are upgraded by mistake, they lift
 **Tests.** `TestNoAskOutlastsTheLiftOrTheSwitchTo8`, `TestNoCommandThatAnOldLogWouldMisapplyIsHandedIn`, `TestAnEarlierProgramIsRefusedOnlyWhileTheLogMayBeBelowTheFloor`, `TestNoLiarCanBuildOnAnUnsureRoundOfALogThatIsNotYetLifted`.
 Stored clusters of all three releases start in `TestWhatTheReleaseStoredIsLiftedAndSwitchedUnderLoad`, `TestAReleasesClusterGoesOnWithItsClients` and `TestAReleasesArchiveBeginsAnEra`.
 The tests of the guards that went have gone with them. The simulator's storms of an upgrade now go from 8 to 9.
+
+## In detail, at protocol version 9
+
+### The switch and the floor
+
+The log has a *protocol version*, which covers messages, control records and the replicated state. A new log's first block names the latest version that its founders have, which is now 9. The version rises by one at a *switch*.
+This program replays blocks of every version from 6, and speaks 8 and 9. It acts by the log's version. So until the switch a new program sends and writes only what the old one reads.
+
+- Each node signs its latest version in its node info, and the leader puts that in the log whenever it changes.
+- The switch is an admin request. It is refused unless every seated member's node info has the version.
+- It takes operators of two hospitals, or of the one that has every acceptor. Asking for the present version takes a request back.
+- A block's control records begin with the version after its changes, and every node checks that. A program cannot open a block of a later version.
+  So it never votes for the switch, and a certificate shows that a majority of the seats run the new program.
+- A program refuses a data folder, or a recovery, that has such a block. Only its own disk or a certificate makes it do so.
+- The hello of each connection gives the log's version. A node hangs up on a later one than it has, and logs why. It goes on running, since the peer may be lying.
+
+**The floor.** A log below 8 is *lifted* to 8, and no further, by the leader's first block, or by the second of an era. That block holds no change, and ends every open ask.
+Earlier programs refuse it, so only a majority of this program's nodes can certify it. This program's hello says 8 at least.
+While a node's own log may be below 8, it hangs up on an earlier hello, and logs the step. So one such node in an older running cluster changes nothing.
+After that it takes an earlier hello, which a node of `55d34d04` sends while it is empty or keeps no log.

@@ -65,3 +65,25 @@ Loading each key's second cache line early gained nothing: 0.062 and 0.071 cores
 - A hole in the visits within the period stops the feeds of every hospital, unless a saved table covers it. The sets refuse only those that had written.
 - A visit from before the switch that a recovery cut may end a day late. If no majority agrees on it, roots differ until it lapses.
 - A restart with a table of the peak delays roots by the load above, and by the day's visits.
+
+## In detail, at protocol version 9
+
+### Tallies, tables and lists
+
+| | |
+|---|---|
+| A *tally* | counts and hashes the positions that one hospital is owed, afresh in each *epoch* of 4,096 blocks |
+| A *root* | has the Merkle root of all the tallies at one block. It follows from the log alone |
+| A *tick* | is a block whose root is signed: the first in each 40 ms of the log's time, an epoch's last, or a head that stands for 20 ms |
+| A root is *witnessed* | by as many nodes as a majority of its block's acceptors. A leaver counts until it is released or revoked, for an hour at most, and a replica never does. A hospital counts once for each seat, or once |
+| The table | has each hospital's patients and their last days, in memory: about 33 bytes each. A hospital with over 16 million is judged from [its visits](../../docs/design/scale.md#the-sets-of-patients) on the disk, with the same result |
+| A saved table | is made for each midnight, from the last one and the visits since. Roots name its hash from 01:00 UTC |
+| The lists | say what each block owes. They take at most 1/32 of the disk, and the oldest go first |
+
+| A node that | Does this |
+|---|---|
+| restarts | loads its saved table and the visits since, and goes on from its lists. A recovery cuts those at its base |
+| is new, or far behind | copies the present epoch's lists and the saved table from any signer, and checks both against a witnessed root. It then copies older lists. It agrees to no release while it cannot sign and a leaver can |
+| finds no signer | makes the table from the visits, and begins with the present epoch. If some of that is discarded, it begins later, and its roots say where |
+| sees another root than its own | makes the status unhealthy for five minutes, and names no one. If that root is witnessed, it copies as a newcomer does |
+| has a hole in its visits, since its saved table | signs nothing, and says so |

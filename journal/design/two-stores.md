@@ -118,3 +118,18 @@ Three alarms were the model's own. It took the trim above for a breach. And its 
 - No acceptor reads a block for itself before a trim or a drop. A loss now takes both stores, or three liars, or two liars and a store.
 - A drop and a release rest on a probe that is up to a minute old. They used to probe again first.
 - New damage in a store dates all the lots in flight that overlap its damage, and they are read again. While damage is being found faster than a lot takes, mending waits.
+
+## In detail, at protocol version 9
+
+### Filling, and beginning a store afresh
+
+One mechanism covers rot, an outage, a wiped store and a new one. The leader deals out what the store lacks in lots of 1,024 blocks: two at a time at first, and up to 64 while the stores keep up.
+One archiver copies a lot from another store, or else from nodes, and verifies it. One of another hospital reads it back, or two if [no pair counts](../../docs/design/archive.md#who-does-the-work) for it. It counts once a majority of the acceptors have heard each.
+
+Half of the lots are those that nodes wait to drop, and the rest go newest first. A node that holds a block which no store has uploads it unasked.
+The store is also **stocked** with every other object: recoveries, wraps of keys, charters, snapshots, headers, records of access and stretches of the index. The status shows how much it has, and about how long the rest will take.
+
+A place that has answered without its marker for 10 s is begun afresh, with a new marker, but only while the other stores are present and have all that it had.
+So two folders that are not mounted cost no entry. A log's only store waits for `kestrel archive mark`.
+So does a folder, unless some acceptor last found its marker on the file system that its address leads to now. Each remembers that over a restart. A reboot may give a file system another number.
+A `dev` node that has never found the marker, as after a restore, takes the folder for wiped.

@@ -74,3 +74,28 @@ The slow start costs an ample link little: in the seeded simulator a new store g
 The sample could also miss the whole run, in about one story of twenty by arithmetic. So the stories that need rot to be found set `scrub_period`.
 
 A wiped store waited 10 s for its new marker to be written, and then 10 s more for that marker to stand. It now waits once.
+
+## In detail, at protocol version 9
+
+### The rota, the pairs and the classes of work
+
+The **archivers** are the acceptors, and the earliest replicas that have the archive's address, of which few may be of one hospital.
+The replicas take the work in rotation, which spares the acceptors' links. The acceptors other than the leader join in if there are fewer than four, and otherwise take what is beyond 32 MiB/s of uploads for each replica.
+
+Each store has a rotation of its own, so one that is slow or away holds up no other. There is no coordinator. Every node cuts the log into the same segments, by size, by the headers' times and at each new round,
+and a segment's number gives its uploader and its checker. Each signs an **attestation**: the store's marker, the first height, the last block's tip and the evidence's hash.
+
+Each pair of hospitals counts for only one store, so two corrupt hospitals can vouch for one store at most. Any majority of the hospitals has a pair for every store.
+That takes archivers of twice as many hospitals as there are stores. With fewer, stores share pairs, and the status says so. If all the acceptors are of one hospital, two of its nodes are enough.
+
+The pairs are **dealt** anew when a store comes or goes, and when the archivers' hospitals change while there are fewer than six for each store. A replacement within a hospital deals nothing.
+The log remembers the last two deals, and a pair counts for a block only under the deal at that block. An older block takes a second checker, of a third hospital. So does stocking, and all that a new store is filled with.
+
+The next in the rota stands in only for a node that is silent, cannot reach the store, or is far slower than the other nodes. So a store that is slow for all makes no more work.
+While 16 other archivers are ready and the lag is under 10 s, each is *at ease*: it moves at most 48 MiB/s, and one that is short of processor or link leaves its turns to the rest.
+
+A replica has a certificate for only some blocks, so an acceptor sends the uploader that of the segment's last block. Without it the segment runs on past its tip, to the next certificate.
+Such a segment is checked only once the checker has committed all of it. If `KeepFrom` falls behind, the acceptors [fetch every pack](../../docs/design/scale.md#what-acceptors-fetch) meanwhile.
+
+A store's link has three classes of work. **Uploads** never wait, and **checks** come next. Scrubs, filling and reads of old blocks share what is left. While the store is 5 s behind, scrubs and reads all but stop, and filling goes on only at the moments when the lag is under 4 s.
+So a store that carries 2.5 times the log, in and out together, keeps up. It is then filled with a second of the log in about seven, and more slowly where each byte is read back twice.

@@ -89,3 +89,31 @@ newcomer takes the place that is freed, so no member's place moves. We kept thos
 | a checkpoint | 7 | 8 |
 
 At first the set was encoded with the rest, and cost 530 µs at each checkpoint. It is now a chunk that snapshots share, with its hash. It is still 640 KB in each snapshot on disk.
+
+## In detail, at protocol version 9
+
+### The deeds, lapses and clearances
+
+| Deed | An acceptor signs if |
+|---|---|
+| trim | it can itself do without those entries. With default settings it never can |
+| release | it stays, the leaver is in no certified group, [every store has the round](../../docs/design/archive.md#the-stores-witness-the-groups), and its own disk has all that must be kept of the earlier rounds. While it finds the archive failing, that is all that its retention covers, unless operators of two hospitals have waived the leaver's copies |
+| finding | it has itself found as much of those blocks: that the archive has been [read back, sealed, scrubbed or damaged](../../docs/design/archive.md), or that its own settings give them up |
+| lapse | by its own count, while there was a leader, a newcomer has been silent for 15 s while another swap is ready, or behind for 5 minutes while another change is; or all have seemed ready for 45 s and have no round; or it has waited an hour |
+| enforcement | it could vote, and is neither revoked nor the node whose revocation is pending. A majority of the matchmakers must sign likewise. So each group has a quorum without that node |
+| grant of a drain | its own heartbeats find that, without the node and those that are drained, each certified and wanted group has a majority of firm seats with whole copies, and one more in a group of five or more; no block is missing from every store; and the hospital's other node, if it has one, is ready. The node itself must be able to vote, and the lease must end within a minute of where the acceptor's clock puts it |
+| end of a drain | the lease is over by its clock, or by its own count since it saw the grant |
+| self-healing | the member is not drained, the log's or its own `replace_after` is set, its own heartbeats have found the member dead or behind for that long, and the spare alive |
+
+A lapse gives a newcomer's roles back to the seated leaver that they came from, even a revoked one, and the command fails and says so. So no replacement stays open for good, or holds up another.
+Each leaver records who has its roles, and a lapse or a cancellation goes by that. If a lapse would give a hospital or a site a majority, its unseated newcomer lapses too.
+A removal can then be cancelled. Its smaller group may have been booked, so revocations count against that group until the next round is certified.
+
+Self-healing is one swap, to a spare, and gives no hospital or site a majority. The leader asks for every spare, whatever its own setting. Of those that get witnesses, it prefers the hospital with the fewest seats.
+
+A drain is asked for by an operator of the node's hospital, or by the node itself, and lasts at most 4 hours. A grant is void if roles have changed, or a competing drain was granted, since the witnesses looked.
+The first in line that can be spared goes first, and its hospital's other nodes then go to the end. A recovery ends every drain. A revocation ends that of the node, and those that the operator asked for.
+
+A release also needs a *clearance* from every matchmaker: it lists no booking of the leaver, and will make none. One booking of an erased group
+would stall every election that needs that matchmaker. If one is silent, the leader first commits a new generation with the same matchmakers.
+None can book in that generation until it has committed the leaver's departure, so a majority's clearances are then enough.
