@@ -85,3 +85,20 @@ A file of its own for the coverage was not built: a cut and its new tip must be 
 
 `TestOrdersFlowWhileTheArchiveIsAway` wipes a node with the store away. `internal/scope/keeper_test.go` has dropped headers, six lies, a restore, gaps, a lack of room and the period.
 `TestAHospitalLooksUpItsPatientsWhileTheArchiveIsAway`, `TestPositionsLetNoOneHospitalFalsifyALookup` and `TestNodesThatShareASlowStoreWasteNoneOfIt` cover the lookup.
+
+## The rules in full, which the manual shortens
+
+### Charts ([conditions.md](../../docs/use/conditions.md))
+
+A node keeps the entries that its hospital is [owed](../../docs/design/scale.md#scoped-nodes), each with its whole proof, in `keys-charts/`. It keeps them for the scope's period, whatever its retention.
+A lookup finds positions in the index and takes those entries from there, so it reads no outline, pack or archived segment. Only a stranger's entries, and those from before the hospital's first on a patient, come from the log. A scoped node passes on only those.
+
+| | |
+|---|---|
+| Which nodes | a replica or a scoped node, once its hospital has written to the log; any node that keeps digests |
+| Size | the entries, about 0.3 KB more for each, 0.5 KB for each pack, and 0.2 to 1.2 KB for each block. At most half of the disk |
+| A disk that is short of room | the oldest charts go, after the cache of blocks has. Lookups then read those entries from the log. Once there is room, the node fetches them again |
+| A new or upgraded node | takes the blocks on its disk first, while it serves. It copies older entries from another node of its hospital, and checks each against its own chain. That needs no store |
+| With no such node | one that keeps digests reads the log back over `index.retain_entries`. Any other keeps only what it has held since it began |
+| A restore, a discard or a declared loss | what the log has given up is not given, and what is discarded or restored away is deleted |
+| Damage | the node deletes the folder and fills it again. You may delete it while the node is off |

@@ -75,3 +75,30 @@ The first run delivered 78,006 entries of 78,006, for about 110 records. The sec
 - All instances contend for one record, so with a round trip of 60 ms only about a dozen can be busy at once. That is an estimate.
 - Nodes read past other hospitals' entries on the key. A flood there costs time, and its archived part would be read by a cold start that has to search that far.
 - Every instance reads the whole log, so more instances help a slow sink, and not a slow reader such as Python.
+
+## The rules in full, which the manual shortens
+
+### Consumers ([consumers.md](../../docs/use/consumers.md))
+
+The profile needs the rights `reader` and `writer`. With [a scoped key](../../docs/use/scoped.md), "the log" below is what your hospital is owed. The name belongs to your hospital, so instances may have different certificates, and any of your hospital's keys with both rights could move its place. No other key can.
+
+Once an instance with a key for the whole log has joined, any with a scoped key exits, since it would leave entries out. To narrow a consumer, use a new name, with `--from` at the old one's place.
+A consumer that is widened delivers the whole log from its place on, and not what it had passed over. For Kafka that is the place in the topic.
+
+### A webhook ([consumers.md](../../docs/use/consumers.md))
+
+Slow refusals get at most half of a busy shard's time, so their tries may be further apart. Once 64 of a shard's keys wait, the whole shard does. Once 64 MiB wait, the whole instance does.
+If the log discards an entry while it waits, and its shard then changes hands, that shard waits. If all would, the instance exits. Settle the entry and those that waited behind it, and give the `--skip` that the instance logs. For a shard that was behind, that is like `era0-before-5120-discarded`, which passes over nothing from that position on, nothing in another era, and nothing that the log still has. So on a log that keeps discarding, settle up to a later position, and name that.
+`--secret-file` holds a bearer token. `--tls-ca`, `--tls-cert` and `--tls-key` are for a private authority and a client certificate. Plain HTTP beyond loopback needs `--insecure`.
+
+### Kafka ([consumers.md](../../docs/use/consumers.md))
+
+- Create the topic first: until then an instance exits 1. For payloads near 1 MiB, raise its `max.message.bytes` to 2 MiB. A shard waits at a record that the broker refuses by itself, and logs its id.
+- Each shard goes in the log's order. So if a webhook's instance has left entries waiting, the shard waits until those are in.
+- The topic's `cleanup.policy` must be `delete`. A compacted one would keep only each key's last entry, so an instance refuses it when it starts, or takes a shard.
+- The places in Kafka record the shards and the filter. A consumer that is made again after a restore takes those shards, and refuses another filter.
+- The user must write to and read the topic, read its settings (`DescribeConfigs`), and use the transactional ids and groups that begin with `kestrel.`.
+- Brokers beyond loopback are reached by TLS, unless you give `--insecure`. If `--kafka` names only loopback, and no TLS flag is given, a broker that is advertised beyond it is refused. The TLS flags are the webhook's. `--kafka-sasl` chooses the login's mechanism.
+- The last record of each transaction also has the place, in the header `kestrel-place`. If the broker has forgotten a shard's offset, the instance reads the topic from an hour before that shard's next entry.
+- After a restore a shard goes on from the last of its entries that was kept, which its place shows for its last 16 rounds of consensus. Entries repeat, under their ids, only if the restore followed a known fork or goes back further, or if the broker has also forgotten the offset.
+- It is tested against franz-go's mock broker, kfake, with kcat as the reader. It has not been run against Apache Kafka itself.

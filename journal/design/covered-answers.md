@@ -64,3 +64,16 @@ A third that falls silent so costs callers 2 s, once. The first version still as
 While every third hospital is away from a log that can go on without one, only two disks can have a block. A lying leader and the loss of the other then take the evidence: three faults, where such a log bears one.
 
 The tests are `TestAPlainJSONCallerIsAnsweredOnlyUpToABlockThatASecondHospitalHas`, `TestAGatewayGivesNoPlainEntryThatNoSecondHospitalHas`, `TestACoveredClientActsOnlyOnBlocksThatASecondHospitalHas`, and those of `internal/kept/cover_test.go`.
+
+## The rules in full, which the manual shortens
+
+### Callers that keep nothing ([api.md](../../docs/use/api.md))
+
+`Append`, `AppendBatch`, and reads and lookups in plain entries are answered only up to a block that is *covered*: it is on the node's disk, and a node of another hospital has signed that it is on its own.
+So the evidence of a fork outlives either disk. The HL7 and FHIR bridges and `kestrel consume` wait for the same, as does a Go client with `Options.Covered`.
+
+- The leader's hospital does not count as the second, unless it and yours hold most of the seats and every other is away. A silent one costs callers 2 s, once. If yours alone holds most, nothing waits.
+- At the log's end that costs one round trip to an acceptor, and its sync: [about a millisecond on one machine](covered-answers.md). Callers share one call for each block.
+  A block that is known to be covered costs nothing, and nor does one that is over 10 s older than such a block.
+- A node that is cut off gives a page as far as it is covered, and is then unavailable. A lookup that is not fresh is as of that point. An append whose block is not covered has an unknown outcome: send it again.
+- A caller that syncs each commit itself may send `Kestrel-Syncs: 1` with an append, and does not wait. The Python client does.

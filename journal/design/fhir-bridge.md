@@ -58,3 +58,98 @@ Some stalls remained afterwards (1,220 and 1,570 a second, and two runs were cut
 It was least where blocks were small, so the node's reading of a pack for each entry is the likely cause, but that was not profiled.
 The HL7 bridge escapes through [digests](hl7-digests.md). The same would serve here: the id, version, two hashes, identifiers and whether it has ended. It needs a new kind of stored digest,
 which a released HL7 bridge would take for an HL7 message, so it was not done.
+
+## The rules in full, which the manual shortens
+
+### Requests ([fhir.md](../../docs/use/fhir.md))
+
+Each error is an OperationOutcome that names the cause. A refusal rests on the request's own bytes, or on an entry that stops every earlier copy too. So **a hospital's bridges need the same flags**.
+
+The bridge checks elements' names, types, cardinalities and required codes, and that a narrative has no script. It checks no profile, terminology or other invariant, and nothing clinical.
+The log may hold a write that these checks refuse, such as a dose with a comparator. It can be resent, and an update may keep the top-level element at fault unchanged.
+
+### Patients ([fhir.md](../../docs/use/fhir.md))
+
+An entry's key is the patient's identifier, spelt as [the HL7 bridge](../../docs/use/hl7.md#taking-messages-in) spells it. **Give `--system` the URI of the identifier that the HL7 bridges have as `--authority`.**
+Give the flag again for another URI of the same identifier, such as its OID.
+The bridge does not start without it, unless it has `--any-system`, which is for clients that give no identifier or id but the shared one.
+
+| `subject` has | With `--system` | With `--any-system` |
+|---|---|---|
+| `identifier` | counts if it has that system | counts |
+| `reference`: `Patient?identifier=SYSTEM\|VALUE`, or a contained Patient | likewise | counts |
+| `reference`: `Patient/ID`, alone or in a URL | counts only with `--patient-ids`, since an id is usually one server's own | counts |
+
+At least one name must count, and all that count must be the same. Otherwise the answer is 422. With `--any-system`, two hospitals' record numbers can clash.
+A search by `SYSTEM|VALUE` then leaves out resources that have the number only in another system, and warns of them.
+
+The identifier is printable ASCII with no blank. Case and leading zeros count. It may have 51 letters, digits and hyphens, and any other character takes three of those places or more.
+That is because **a resource's id holds its patient's identifier**, as in `9434765919.k7qh2m4xwz3b`. So treat ids and URLs as patient data.
+No update changes a resource's patient, and a dispense may not name another patient's order, unless the two are [linked](../../docs/use/fhir.md#merges).
+A contained order gets 422 unless its `subject` shows the same patient: by a name that counts, or by an identifier or a reference that the resource's own has too.
+
+### Conditions ([fhir.md](../../docs/use/fhir.md))
+
+An HL7 message, or an entry in another format, may be about any of the patient's orders. So it changes each one's ETag and `meta.versionId` in reads and searches:
+`2-5120` is version 2, with such an entry after it at position 5120. Another resource's write changes neither.
+An update with the ETag of a version or a resource that is not there yet gets 503, since a copy of it could land once that has come.
+
+A search's ETag is also its Bundle's `meta.versionId`. Its number is a [mark](../../docs/use/conditions.md), so one from `kestrel lookup` serves too, after `chart-`.
+It covers the whole patient, whatever the search chose. If you decide on several searches, give the first one's ETag.
+
+`If-None-Exist` and a conditional PUT take `identifier` or `_id`. They match any hospital's resource of the same patient that has ever had it.
+Percent-encode the criteria, in UTF-8. If the resource has identifiers, `If-None-Exist` must name one of them.
+So must a PUT that matches nothing, or it gets 503. One whose criteria miss its identifier by an unescaped plus gets 400.
+**If nothing matches, and the patient's history lacks its start, the answer is 503**: the resource may be an old one that was cancelled.
+That happens only with [a short index](../../docs/use/conditions.md#old-stretches). Then POST a new order with no criteria, or add `partial=true` to them.
+
+After a restore, new versions look like `1.3`, one with a later HL7 message like `2-1.5120`, and ETags of searches like `chart-1.5120`. A restore or a fork stops the bridge. After a restore, start it again.
+An update of an unknown id then gets 503 and not 404, since the resend of a lost resource has the same id.
+
+### Resends ([fhir.md](../../docs/use/fhir.md))
+
+- Before a write with an `Idempotency-Key` is appended, [a note](../../docs/use/hl7.md#notes) claims the key for its patient, for `--resend-window` entries. A second note, sent with it, shows whose the claim was once the log has discarded it: any other patient's write then gets 503, and needs a new key. So such a write takes three entries and two commits.
+- Another POST with the same identifiers as one of your hospital's resources gets 409, unless the two have different `id`s. So does one that repeats another hospital's resource, and is no resend.
+- Once a resource has been cancelled, stopped, completed, declined or entered in error, an update that leaves it open needs `If-Match`. So a late update cannot undo a cancellation.
+- A refusal that could outlast the entry in its way, or rests on none, is recorded in [a note](../../docs/use/hl7.md#notes). So every refusal holds for at least half of `--resend-window`, if the index covers that. A refused write whose note the log has discarded gets 503, and needs a new `Idempotency-Key`.
+- If the log cannot show the patient's entries over the last `--resend-window` entries, by default 10 billion, a create gets 503, as does an update with no `If-Match` of a resource that began before them. So does a read of a resource whose versions are all beyond [a short index](../../docs/use/conditions.md#old-stretches).
+- A create also gets 503 if its `authoredOn`, or the later of `whenPrepared` and `whenHandedOver`, is earlier than a short index reaches, since it may be a resend. If it is new, send it with a search's ETag. **A resend from beyond a short index that has no such time is stored again.**
+- To update a resource that is out of reach by its id, the bridge reads the log back to it. That can take many resends, each of which goes on from the last. A scoped key gets 503 if it meets an entry of the patient that it is not owed.
+
+### In the log ([fhir.md](../../docs/use/fhir.md))
+
+Each version is one entry. Its payload is the whole resource, with its `id`, `meta.versionId`, and a tag `urn:kestrel:request` by which a resend is known. A POST's own `id` is in the tag `urn:kestrel:sender-id`.
+A later version has the first one's request in `urn:kestrel:created-by`, unless its id ends with that.
+[Consumers](../../docs/use/consumers.md) can pass it on as it is.
+In an answer, `meta.lastUpdated` is the entry's time, and the tags `urn:kestrel:hospital` and `urn:kestrel:position` come from its receipt. Any hospital may update any resource.
+
+A payload that is appended by other means is a version only if its number is the resource's highest yet, and it would not reopen a resource that has ended in a later era than its own.
+Otherwise a search warns of it. So send an update that a restore has lost through the bridge, with the ETag of a new read.
+With no ETag such a payload gets 409 if the resource has been updated since the restore, unless it ends the resource.
+If the history lacks its start, and no bridge's version comes before it, that cannot be told: a search warns of it too, and a request for the resource gets 503.
+
+That no entry is left out is [two hospitals' word](../../docs/use/conditions.md#what-a-lookup-proves) for a read, and for a write that is answered with the current version. Whether to append rests on your own node's.
+
+### Security and limits ([fhir.md](../../docs/use/fhir.md))
+
+With a scoped key it keeps a read only while that is unfinished, and for the same user and purpose, so that a node records all that each reader is given.
+
+### Speed ([fhir.md](../../docs/use/fhir.md))
+
+The goal is 5,000 orders a second. **It was met only for patients whom the bridge has cached, and is missed by far for those whose history it must read.**
+All of each run shared three cores of an overloaded Xeon machine: the nodes, the bridge and the senders. Runs in which the machine's disk stalled were slower still, down to 1,200 orders of 1 KB a second.
+
+| Creates a second | Three acceptors | Seven acceptors |
+|---|--:|--:|
+| 1 KB, for 5,000 patients in turn | 6,300 to 6,600 | 3,400 to 3,800 |
+| 1 KB, each for a new patient | 3,500 to 3,600 | 2,100 to 2,300 |
+| 1 KB, each for an uncached patient with ten entries | | 57 and 169 |
+| 1 KB, all for one patient | | 130 to 240 |
+| 100 KB; 1 MB | | 300; 43 |
+
+These runs gave no `Idempotency-Key`, and made no lookup of notes. A write makes one if it has a search's ETag, or if the index is short.
+An order of 1 KB costs the bridge 0.24 ms of a core, or 0.37 ms with a new patient's lookup.
+With 5,000 entries in a history, a bridge's first search and first write took 2 to 3.5 s each, and later ones under 10 ms. A request that runs out of time gets 503, and its resend reads on from there.
+
+The last column is from `go test ./cmd/kestrel -run '^$' -bench NAME -benchtime Nx`, with `FHIRCreate/1KB` at 40000, `FHIRUncached` at 2000 and 1000, `FHIRHistory` at 5000,
+`FHIRCreate/100KB` at 2000 and `FHIRCreate/1MB` at 200. The sender for the other column is not in this repository. [The journal](fhir-bridge.md) has the reasons for the design.

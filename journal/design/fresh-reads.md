@@ -36,3 +36,16 @@ Past the budget a read waits for the trees, as before. A replica pings the accep
 
 A follower with a filter waited for every body of a block, so that none would be fetched twice. It now waits only for its own packs.
 The walk along the log's end leaves out a body that a reader has fetched. This was not measured by itself.
+
+## The rules in full, which the manual shortens
+
+### Fresh reads ([api.md](../../docs/use/api.md))
+
+A fresh read includes every append that was acknowledged before it began. It costs one trip through the log and relies
+on no clock, so a node without a quorum fails it. Other reads return a prefix of the log, as far as the node has got,
+and need no quorum. But a node that has just started, or a spare that was idle, makes its first read a fresh one. The first entries that a node gives also wait until an acceptor has a record of its start.
+So is a read from beyond the node's end, unless it follows. A gateway-only node ends no later page below a block that it has verified, whichever acceptor it asks.
+
+`"fresh": true` is the node's word. For proof, give `Head` a `nonce` of 32 random bytes, check that its commit [follows the
+nonce](../../docs/reference/formats.md#nonces), and read as far as that commit. Or give the `nonce` to `Read` or `ReadPage`: the first response then has that proof in `fresh`, and the read goes at least as far.
+A replica or a gateway-only node checks the proof before it passes it on, so a caller that checks nothing rests on its own node alone. The Go client and `kestrel` always use a nonce. Only a fork can then make the read stale.

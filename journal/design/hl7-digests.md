@@ -38,3 +38,12 @@ The processor time at the peak was not measured.
 
 A raced run on busy cores gave one `AR` after 38 s. The client asked for briefs only in its first choice of a node. If another hospital's node answered first, the own node was asked second for whole entries, which it could not read.
 It is now asked for briefs either way.
+
+## The rules in full, which the manual shortens
+
+### Digests ([conditions.md](../../docs/use/conditions.md))
+
+A node whose hospital runs [an HL7 bridge](../../docs/use/hl7.md#resends) keeps a second table, in `keys-digests/`, over the latest `index.retain_entries` entries. It begins when a bridge first asks, or soon after the node sees one's message.
+For each of the hospital's own messages it has hashes of the id, the text and the order numbers, and the message's times, in about 140 bytes. For other entries it has the origin and, if their bodies were on this disk, the type of an HL7 message and whether it cancels an order.
+With `OwnWord` and `Briefs`, a lookup gets these in place of the entries, and so reads no archive. They have no proof, so no node copies them.
+Where the table has none, as at a new node, a lookup's digests are made from the node's [charts](../../docs/use/conditions.md#charts).

@@ -59,3 +59,23 @@ Changing only the flag's default would have done more than that. A new consumer 
 So a consumer has one shard unless `--order patient` is named or `--connections` is given, as before. Until a message is refused, a listener sees no change. `TestByDefaultARefusedMessageHoldsUpOnlyItsPatient` shows the rest.
 
 With `--consumer`, [64 refused patients](../bugs/sink/bug-refused-entries-stop-a-consumer.md) still stop that shard. With a cursor file, 1,024 slow the feed to a message for each round of retries.
+
+## The rules in full, which the manual shortens
+
+### Security and limits ([hl7.md](../../docs/use/hl7.md))
+
+Whoever the bridge serves writes as your hospital. So its addresses must be loopback, unless you give `--insecure`, or `--tls-cert`, `--tls-key` and `--tls-ca`.
+On loopback it serves only processes of its own user, of root, and of those in `--local-user`, such as `--local-user mirth`. It hangs up on any other, and logs that user's number.
+Only Linux tells it the user. On other systems it serves every local caller, and warns of that.
+With TLS, each sender, the listener and Prometheus must show a certificate from that authority. It must be your own: the consortium's root is refused, since it has signed every hospital's keys.
+The bridge logs no part of a message, and no reason that a listener gives.
+
+A message may have 1 MiB, and 30 s to arrive. A listener has 30 s to answer. The bridge holds 1,024 connections, or half of its limit on open files if that is less.
+When it is full, it closes the longest idle connection of the machine that has the most, and logs that machine's address. It refuses a new one only if no machine with as many has one idle.
+With TLS those are only senders that have shown a certificate. Of up to as many again that have not, it closes the oldest.
+A message costs an append and, unless this bridge wrote its patient's last entry, a fresh lookup of your own hospital's entries for the patient.
+A batch of several patients costs a commit, and a lookup of each one's links. In a batch, a cancellation before another patient's new order costs one more. A condition costs a second lookup, as far as the first entry that fails it. A message that has a condition or places an order costs one more, for its notes.
+With no node of your own hospital in reach there are no digests, and archived entries can take longer to read than `--timeout`. The message then gets `AR`, and its resend to the same bridge goes on from there: the bridge keeps up to 128 MiB of slow lookups in memory.
+A node of your own hospital allows one certificate about 10,000 lookups a second, and any other about 5,000. For more, run more bridges, each with its own profile.
+[The figures](../../docs/reference/performance.md) have one bridge's rates, in and out.
+The journal has the reasons, for [resends](hl7-resends.md), for [delivery](hl7-delivery.md), for [the defaults](hl7-safe-defaults.md), for [character sets and line ends](hl7-text-forms.md), for [orphans](../bugs/hl7/bug-orphan-landed-after-its-cancellation.md), for [batches](hl7-batches.md), and for [merges](links-in-the-bridges.md).

@@ -32,3 +32,15 @@ UTF-16 and UTF-32 are refused by name, since their characters can hold the frami
 
 A byte order mark is dropped before the append. Stored, it would make an earlier release's bridge pass over the order as not HL7.
 If another writer stores one, the message is delivered without it, and still fails a delivered mark, since that mark may be from such a bridge.
+
+## The rules in full, which the manual shortens
+
+### Frames ([hl7.md](../../docs/use/hl7.md))
+
+A frame is 0x0B, the message, and 0x1C 0x0D. Blanks, control characters such as NUL, and byte order marks between frames are skipped, and so are MLLP release 2's commit blocks.
+Any other text between frames ends the connection. A frame of over 1 MiB gets `AE` at once, and the next frame is served.
+
+A stray 0x1C at the end of a segment looks like the end of the frame. Only the missing carriage return before it shows that the message is not whole, so the bridge requires one, as the standard does.
+**`mllp_send` and npm's `node-hl7-client` strip it.** Have such a sender end each message with a segment that it puts nowhere else, such as `ZEN|1`, and give the bridge `--ends-with ZEN`.
+A message with no last carriage return is then taken only if it ends so. If the sender cannot do that, give `--require-final-cr=false`: that bridge waits 50 ms for more, and refuses the whole message if more comes.
+If a sender stalls for longer at a stray byte, it takes the first part as the message. No bridge can tell a stall after a line that holds only 0x1C, which is exactly a frame's end.

@@ -44,3 +44,14 @@ By arithmetic, at the peak a full node that drops stretches reads 6 MB/s from tw
 
 `TestLookupsAndResendsAreWholeAtAnyAgeOfTheLog` runs real nodes with stretches of 4,096 positions, a scoped one among them, and both bridges.
 `internal/index/shelf_test.go` has an absent store, lost stretches and a lying relay. `TestAStoreIsNotStockedUntilItHasTheStretchesOfTheIndex` covers filling and dropping a store.
+
+## The rules in full, which the manual shortens
+
+### Old stretches ([conditions.md](../../docs/use/conditions.md))
+
+The index is cut into **stretches** of 268 million positions, which is 37 minutes of the peak and 5 GB. The log keeps a root for each. A stretch goes to every store when it ends.
+It leaves a full node's disk once it is beyond the retention, and that node has read it back from `copies` stores. While that fails the node keeps it, and logs why. A log whose stores are only backups, or that has none, keeps all of its index on the disks.
+
+So a lookup is whole at any age of the log. The key's [visits](../../docs/design/scale.md#the-sets-of-patients) say which stretches to search, and a new patient needs none. Each takes two ranged reads, of about 115 KB in all.
+A scoped node has full nodes read those for it. While every store is away, a lookup that needs one fails with a retryable error.
+A node whose visits do not yet cover a stretch searches it. If no store has a stretch that a lookup needs, the node makes it again from the outlines.

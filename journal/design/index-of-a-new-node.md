@@ -34,3 +34,17 @@ Acceptors are replaced daily and may keep no index, so the hospital's own node g
 
 A replica was started with an empty disk on a log of 72,000 entries, with no other node of its hospital and the archive away. After 31 s it answered a lookup, complete from position 40,769.
 Neither that nor the copy has been timed on an old log, and no full stretch of 5 GB has been copied.
+
+## The rules in full, which the manual shortens
+
+### A new node ([conditions.md](../../docs/use/conditions.md))
+
+A new index begins at the end of the log, whatever the log's age, and grows backwards. Marks and lookups within its reach work at once. `kestrel_index_from_position` shows that reach.
+
+- It copies the rest of its retention from another node of its own hospital, if one has an index, a stretch at a time and at up to 32 MiB/s. That needs no archive.
+  It uses a stretch only if all its rows have the log's root. If they do not, it logs an error and tries the next node.
+- Otherwise it reads the log's outlines, from peers and the archive. That can take many hours. It always does so for the entries from before protocol 9, which have no root.
+- It leaves the stretches beyond its retention to the stores, and reads none of their blocks.
+- A lookup from further back fails with a retryable error that names the reach, and the Go client asks other nodes. The Python client needs its own hospital's.
+- After 30 s, a lookup that sets `partial` is answered, with a later `complete_from`. `kestrel lookup` and the console set it. They first seek a node that reaches further, for 3 s, unless you name the node.
+- An older mark is refused as too old, and the HL7 bridge answers `AR` until some node's index has stopped growing, and covers its resend window.

@@ -128,3 +128,21 @@ Seeds 11 to 16, at `f0912ee`, added 13,987 races through 156 faults, with no vio
 - In a bucket crowded by many keys, a record has one row, and should cost what it did before buckets. That was not measured.
 - Nothing was measured beyond two stretches. Reasoning says that the default retention makes a cold lookup read some 75 buckets in place of two, so tens of milliseconds unless it gives `from`.
 - The index writes to the real file system, so a fault run's full disks do not reach it, and its power cuts only damage it. The package's own tests cover both.
+
+## The rules in full, which the manual shortens
+
+### The index ([conditions.md](../../docs/use/conditions.md))
+
+There is nothing to set up. A replica always keeps an index. So does each acceptor of a cluster with no replicas, and any node once it has been asked.
+The Go client asks an acceptor too, so give acceptors room for one.
+
+- It is a [Pebble](../../docs/use/https:/github.com/cockroachdb/pebble) database in `keys/` in the data folder, fed from the summaries of committed blocks. No append waits for it.
+- The disk has at least the latest `index.retain_entries` entries, by default 20 billion, at about 20 bytes each at the peak and 37 at low rates. That is besides `retain_bytes`. [Older rows are in the stores](../../docs/use/conditions.md#old-stretches).
+- The log commits to it, so a row that comes from another node or from a store is checked before it is used.
+- A power loss undoes at most its last ten seconds, which it reads again. If it is lost or damaged, or a recovery begins a new era, the node builds it again, newest entries first.
+- It holds hashes of keys, from which a patient's id can be guessed. Protect it as you do the log.
+- It notes where every sixteenth entry of each writer is, so that an old resend is found in a few reads.
+
+Acceptors judge a condition against the latest 1.2 million keys, which is ten seconds of the peak. For an older mark, your hospital's node moves the mark
+forward over positions where its index has no such key, or names the entry that it finds there. So a mark from days ago works at your own node, as long as its disk has the rows since then.
+Elsewhere, or while the index is being built, such a mark is refused as too old, and `Update` simply reads again. A corrupt node can make its own hospital's conditions pass or fail.

@@ -42,3 +42,33 @@ Order between two linked keys is not kept after the link. That would serialise t
 **A wrong guess.** The FHIR cache first started afresh only if a lookup began after position 0. A chart whose last entry is at 0 begins there too, and would have kept half a chart.
 
 **Tests.** `TestAnHL7MergeMakesOneChartUntilItIsUndone`, `TestAFHIRLinkMakesOneChartUntilItIsUndone`, `TestLinksAreDeliveredInTheirPlaceByEveryFeed`, `TestRacingBridgesNeverGiveALinkedChartTwoAnticoagulants`, `TestLinksKeepTheirOrderThroughRefusalsAndFailovers`.
+
+## The rules in full, which the manual shortens
+
+### Merges ([hl7.md](../../docs/use/hl7.md))
+
+Both identifiers must be of `--authority`. With `--any-authority` they must have one assigner. A merge of only your own record numbers gets `AE`, so have the engine keep those from the bridge.
+The link's user is EVN-5 and the sender, and its reason is the event and the control id. The patient's other hospitals are given both.
+
+| Answer | When |
+|---|---|
+| `AA` | every pair now stands as asked, or did already. MSA-3 gives the position, and **asks for a review**: the two charts may have orders that conflict |
+| `AE` | a pair was linked before and undone: that takes `kestrel link --again`. Or the system may not link, or has used its daily count; the chart would have over 8 keys; an A37 names no link, or is a resend from before the link that stands |
+| `AR` | it is not settled. Send it again: no pair changes twice |
+
+Each pair is tried, in order. So after an `AE`, **the other pairs stand**, and MSA-3 says which. `kestrel_hl7_merges_refused_total` counts each `AE`.
+
+While keys are linked, the bridge judges conditions, control ids, cancellations and a batch's order by the whole chart. So an order under one key may be cancelled under the other.
+A condition needs a mark from `kestrel lookup`, which then begins with `L`. After an undo each key is judged by its own entries again, and delivered marks serve again.
+A message with no condition that got `AE` while its patient was linked stays out after the undo, with `AR`. If it still stands, give it a new control id.
+
+### Merges ([fhir.md](../../docs/use/fhir.md))
+
+While identifiers are linked:
+
+- A search of either gives the resources of both, and its ETag looks like `W/"chart-L5120"`. Criteria and identifiers are matched in the whole chart.
+- Resources keep their ids and their `subject`, in updates too. A dispense may name the other identifier's order. One that got 422 for that may be sent again once they are linked.
+- A Patient has a `link` of type `seealso` to each other identifier. It has nothing else but the shared identifier, which is its id. One with no entry gets 404.
+
+A link or an undo fails every earlier ETag, of searches and of resources, and later pages of an earlier search get 410.
+A write with no condition that was refused while its patient was linked stays out after the undo, with 503. If it still stands, give it a new `Idempotency-Key`.

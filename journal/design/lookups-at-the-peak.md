@@ -93,3 +93,24 @@ The worst gap was the limit on strangers, which no setting could raise. New pati
 - The treating hospital's node has those entries in its charts. It was not asked, since a scoped node serves only its own hospital.
 - A linked chart with an entry that is not owed is passed on whole. So is every lookup at a node that has no index.
 - A client's lookups share one fresh head at a time, so each waits for one and a half. That was half of a lookup's time in the samples.
+
+## The rules in full, which the manual shortens
+
+### What a lookup proves ([conditions.md](../../docs/use/conditions.md))
+
+Each entry comes with its receipt. That none is *left out* is the nodes' word. The Go client asks two hospitals' nodes that are [known to be members](../../docs/use/api.md#which-nodes-a-client-uses), its own first,
+and joins their answers, which two liars together could still cut short. `sources` names them. A scoped key that has no answer from its own node needs most of the acceptors.
+Your own node asks the second hospital at the same time, and brings back the positions in that one's index, [signed](../../docs/reference/formats.md#positions-of-a-key). If they are late, or differ from the entries, the client asks that hospital itself.
+Positions include entries from before a hospital's care. For its present patient, the second node records the lookup as one in scope.
+A node that has all the lookups it can serve says so at once. The Go client asks its own node again for two seconds, and then fails with `ErrBusy`.
+One node's word is enough if the acceptors are all one hospital's, or if it is your own hospital's and you name it, the second does not cover those positions, or you set `OwnWord`, as the HL7 bridge does.
+Without `OwnWord`, a lookup waits while no other hospital's node answers.
+A gateway-only node has no word of its own, so the client passes it over. Any other caller gets from it the word of an acceptor of the caller's hospital, or of two hospitals.
+
+`complete_from` says where the answer starts. It is later than you asked if the index does not reach so far back, or if one of the key's entries has been discarded.
+If two other hospitals' nodes differ on it, the Go client asks a third. When it is later than you asked, `Update` fails, and so does `kestrel lookup`, which then gives no mark:
+repeat it with `--from` if the earlier entries cannot matter. JSON, gRPC and Python get `REASON_GONE` unless they set `partial`. A caller of Go's `Lookup` must check it before using the mark.
+Entries that are in neither the node's [charts](../../docs/use/conditions.md#charts) nor its blocks are fetched from the archive, for up to eight lookups at a time, and fewer while the store is slow. Others wait in line, and get `REASON_BUSY` at once while the first has waited a second.
+A node tells the Go client that it is working while its store answers, and the client asks another node only after a silence, or after 5 s.
+
+An index that is behind makes a lookup wait and then fail with a retryable error. So does [a new one](../../docs/use/conditions.md#a-new-node) that does not yet reach back far enough.

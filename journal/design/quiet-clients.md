@@ -73,3 +73,28 @@ The first five changes were not measured one by one. `TestQuietClients` gives wh
 - **Resuming TLS sessions.** Not built, and not measured. Tickets die with the node's process, which is when most clients come back, and a resumed session would present a certificate that has since been replaced.
 
 A quiet client whose hospital has no node at all still keeps a pack stream to every acceptor.
+
+## The rules in full, which the manual shortens
+
+### Many clients ([api.md](../../docs/use/api.md))
+
+A hospital's nodes have limits of their own, so its clients cannot keep them out. One key has room for 2,000 Go clients, with its hospital's node up or down.
+What a Go client costs follows from how often it is called. Many writers can share one client.
+
+| | Busy | Quiet |
+|---|---|---|
+| A client is so | at a call a second or more, while it has a read open, or with an operator's key | otherwise, from 2 s after `Dial` |
+| Connections while idle | one to each acceptor, and two to its node | one: its append stream. It opens that again only for an order |
+| Members and charters | it asks each second | its node sends them. With no such stream it asks every 1 to 2 minutes |
+| Takes its own node's word alone | for 15 s after another hospital's acceptor last listed it | the same, or after two signed that it is a member. The node sends those *endorsements* every 5 s |
+| Hears from an acceptor that its node hides a fork | within seconds | within 4 minutes, and a few seconds for each acceptor that is down |
+| Moves to another node of its hospital | after 0.1 s of silence, or 0.5 s with no answer | after 0.3 s, or 0.5 s |
+| Signs for itself if its nodes have failed | at once | at once, by way of two acceptors, and more while it waits |
+| … if they are silent | after 0.1 to 0.4 s | after 3 to 6 s |
+| … if they are alive, and answer nothing | after about a second | after 9 to 18 s for all of them together, or a quarter of `Options.Timeout` |
+
+So give a hospital two nodes if its quiet clients must not wait for a node that hangs.
+A stream gets this news by the header `Kestrel-News: 1`: see [`AppendStreamResponse`](../../docs/reference/api-reference.md#appendstreamresponse). A gateway-only node has none.
+
+A connection or a stream that has been idle for 2 s gives up its place to one that finds none. The Go client opens another by itself.
+A refusal begins with `busy:` and names the limit. In Go it is `client.ErrBusy`, once the timeout is up. The status names the key that was refused.

@@ -80,3 +80,18 @@ steady caller, and at 250,000/s with no cap the median delivery is 93 ms, agains
 
 Blocks' times never fall, so a node finds the start by bisecting its evidence. It sends the commit of the last earlier block. The client checks that this block is too
 early, starts at its end, and passes over any entry that is still too early. So a lying node can cost time, and cannot hide an entry.
+
+## The rules in full, which the manual shortens
+
+### Reads ([api.md](../../docs/use/api.md))
+
+A read starts at a position (`from`), some entries before the end (`last`), or a time (`since_unix_ms`, or `kestrel read --since`). Each entry
+comes with its block's time, which is the leader's clock and never falls. A node reads only the packs that hold the entries asked for.
+A page that follows from a time that has yet to come waits for 20 s, and is then unavailable. If such a stream breaks before its first entry, give the time again.
+
+The Go client verifies every entry, and where a read since a time starts. It prefers its own hospital's node. It moves when its node
+is being replaced, or has been silent or too slow for 0.3 s, and comes back when it can. While it is behind and its node is
+the limit, it reads from up to four nodes at once.
+
+An acceptor puts appends first. Its readers share what the appends leave of [its link](../../docs/operate/deployment.md#links), and a crowd of them 24 MB/s. Beyond that they wait, or are refused as
+busy. Read at your hospital's own replica, which has no such limit.

@@ -59,3 +59,21 @@ Go's lookups give the median and the most of nine. Those outside the scope were 
 The whole log took 9.3 MB from the own node, and 14.9 MB from two acceptors.
 
 A follower was then checked against the rule, over 400,000 more entries, while its node was paused and killed and an acceptor was restarted. It got exactly the 8,414 that were owed.
+
+## The rules in full, which the manual shortens
+
+### That none is left out ([scoped.md](../../docs/use/scoped.md))
+
+Unless you name your own node, Go and `kestrel` also check the outlines themselves. So no nodes, however many, can hide one of the hospital's own entries,
+or an entry that follows one on its key, within a day and in the same read. The client leaves a node that tries.
+Once the log has a light node, they check a signed list in place of the outlines, at any node but a scoped replica. A full node still sends outlines for a read with a filter, or while the acceptors are slow to sign.
+
+### Lookups ([scoped.md](../../docs/use/scoped.md))
+
+Each is 1 to 255 bytes, on one line. Kestrel records them as your system gives them, and cannot check them.
+The node that gives entries from outside the scope records that first. A scoped node passes such a lookup on to two acceptors, and keeps none of the entries.
+
+A refusal names the position of an entry, so **a refused lookup is recorded and limited too**. With `origin`, the scope is judged on all the key's entries, unless the origin is your own hospital.
+
+At each node, one key may look up 200 patients outside its scope at once, and then 2 a second, or [`patients_gained_per_hour`](../../docs/operate/runbook.md#shared-limits) if that is more. Further lookups of the same patient are free for up to an hour. A stranger whose key has [links](../../docs/use/links.md) counts too, even if only the hospital's own entries are asked for.
+Beyond that limit, a lookup of anyone who is not your hospital's patient is told *busy*, whether or not that person has entries.

@@ -40,3 +40,19 @@ The ghost attacks began again, up to twice, if their liar was deposed. `frame` h
 
 `gone-upstream` froze the honest acceptors for four seconds at a time, until the gateway happened to settle on the liar. Its hang was not reproduced. It now asks for
 a charter that only the liar claims to know, and takes two seconds.
+
+## The rules in full, which the manual shortens
+
+### Errors ([api.md](../../docs/use/api.md))
+
+The last four carry `Retry-After`. Some errors have no reason: JSON that does not parse (400), a right that the
+certificate lacks or a revoked key (403), an unknown call (404, or `unimplemented` in gRPC), and a receipt for a position that does not exist yet (400, `out_of_range`). After a timeout or a
+broken connection, the outcome is unknown. So it is if the key was revoked while the call was under way.
+
+
+They serve the same calls. Each signs its own hospital's entries, and has its answers from an acceptor. So a receipt can come before the
+replica has the entry: to read what you wrote, make the read fresh. The Go client sees to that by itself.
+They pass on a refusal, or a lookup's answer, only from an acceptor of the caller's hospital or when two hospitals agree.
+A gateway-only node finds the acceptors as the Go client does: from a verified charter, their own signed addresses, and two hospitals' word on revoked keys.
+It saves those, so it needs its seeds only with an empty disk, or if every acceptor and spare that it knew of has gone while it was down.
+While it reaches no acceptor it cannot tell who is revoked, so it then does not answer `Evidence`.
