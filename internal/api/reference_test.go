@@ -21,6 +21,7 @@ const (
 
 Generated from [the schema](../../proto/kestrel/v1/kestrel.proto) by ` + "`go generate ./internal/api`" + `. [api.md](../use/api.md) shows it in use.
 In JSON, bytes are in base64, 64-bit numbers come back as strings, and enumerations as their names.
+The calls that only nodes make are in the schema alone.
 `
 )
 
@@ -29,6 +30,9 @@ var (
 	callLine    = regexp.MustCompile(`^rpc (\w+)\((.*)\) returns \((.*)\);$`)
 	fieldLine   = regexp.MustCompile(`^(.*?) ?(\w+) = \d+;$`)
 	typeName    = regexp.MustCompile(`\b[A-Z]\w+`)
+
+	// A call's comment ends with who may make it.
+	nodesOnly = regexp.MustCompile(`\. A (scoped )?node( of the same hospital)?\.$`)
 )
 
 func TestReferenceIsUpToDate(t *testing.T) {
@@ -57,7 +61,7 @@ func reference(t *testing.T, schema string) string {
 		"message": "| Field | Type | |\n|---|---|---|\n",
 		"enum":    "| Value | |\n|---|---|\n",
 	}
-	text, comment, name := referenceHead, "", ""
+	text, omitted, comment, name := referenceHead, "", "", ""
 	for line := range strings.Lines(schema) {
 		line = strings.TrimSpace(line)
 		if more, ok := strings.CutPrefix(line, "//"); ok {
@@ -70,6 +74,8 @@ func reference(t *testing.T, schema string) string {
 		case opening != nil:
 			name = opening[2]
 			text += fmt.Sprintf("\n### %s\n\n%s", name, strings.TrimLeft(comment+"\n\n"+heads[opening[1]], "\n"))
+		case call != nil && nodesOnly.MatchString(comment):
+			omitted += linked(call[2]) + linked(call[3])
 		case call != nil:
 			text += fmt.Sprintf("| `/kestrel.v1.%s/%s` | %s | %s | %s |\n", name, call[1], linked(call[2]), linked(call[3]), comment)
 		case field != nil && field[1] == "":
@@ -80,6 +86,19 @@ func reference(t *testing.T, schema string) string {
 			t.Errorf("the reference would leave out: %s", line)
 		}
 		comment = ""
+	}
+	return withoutTypesOf(omitted, text)
+}
+
+// withoutTypesOf removes from text the section of each type that only the omitted text links to, directly or through another such type.
+func withoutTypesOf(omitted, text string) string {
+	const heading = "\n### "
+	for _, section := range strings.Split(text, heading)[1:] {
+		name, _, _ := strings.Cut(section, "\n")
+		link := "[" + name + "]"
+		if strings.Contains(omitted, link) && !strings.Contains(text, link) {
+			return withoutTypesOf(omitted+section, strings.Replace(text, heading+section, "", 1))
+		}
 	}
 	return text
 }
