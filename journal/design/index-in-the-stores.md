@@ -54,3 +54,14 @@ So a reader lists nothing, and checks what it reads. The slot is 0, unless a rot
 
 Every full node that keeps an index offers each stretch to every store. Before it drops one, it reads all of it from each, and puts what is lacking. Afterwards it reads one object a minute, and mends it from another store.
 The log records none of this, since a stretch can be made again from the outlines. The objects hold hashes of keys, as outlines do, and `expire=` does not apply to them.
+
+## The rules in full, which the manual shortens
+
+### Old stretches ([conditions.md](../../docs/use/conditions.md))
+
+The index is cut into **stretches** of 268 million positions, which is 37 minutes of the peak and 5 GB. The log keeps a root for each. A stretch goes to every store when it ends.
+It leaves a full node's disk once it is beyond the retention, and that node has read it back from `copies` stores. While that fails the node keeps it, and logs why. A log whose stores are only backups, or that has none, keeps all of its index on the disks.
+
+So a lookup is whole at any age of the log. The key's [visits](../../docs/design/scale.md#the-sets-of-patients) say which stretches to search, and a new patient needs none. Each takes two ranged reads, of about 115 KB in all.
+A scoped node has full nodes read those for it. While every store is away, a lookup that needs one fails with a retryable error.
+A node whose visits do not yet cover a stretch searches it. If no store has a stretch that a lookup needs, the node makes it again from the outlines.
