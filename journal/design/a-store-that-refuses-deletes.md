@@ -63,3 +63,7 @@ Rot after the last copy is dropped remains a limit: the store must be durable in
 
 Rewriting `node.toml` at `dev up` would miss a node that is started by hand, and the last release refuses a file with the new setting.
 So a development cluster is known by the name in its root certificate, and a file has the setting only if someone has set it.
+
+## The names that the policy allows
+
+Puts are allowed only under the names that Kestrel uses, since MinIO lists nothing in a folder once an object has that folder's name. The first pattern covers every folder, `index/` and `groups/` among them.

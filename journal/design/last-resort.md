@@ -49,3 +49,17 @@ The record now lives beside the node's key, which has to outlast the disk anyway
 
 A running client ends with an error that names the era, since its writers' acknowledged entries may be gone. A new process that merely inherits commits from
 before goes on, with a warning, and saves them. Failing once, as after a fork, would have stopped each hospital's first script after every restore.
+
+## What the commands decide by themselves
+
+The runbook gives the steps. These rules need nothing of an operator.
+
+- **The branch.** The era goes on along the branch that the folders end on. With the archive alone, it is the branch on which the archive gets to the latest round, and then the highest. Its last blocks may be ones that a corrupt leader had certified and then dropped. If a charter, an object or the evidence shows that, the era says that the log forked.
+- **Rot.** `consortium recover` reads back all the history that the log must keep, which takes long with no archive. A block that has rotted in every survivor is a hole. It reads around rot in an index, a certificate, or a charter that a journal still has, and rebuilds a lost `snapshot` from `chunks`. `node recover` reads its own history back too, and sets aside a folder with rot that can be read around.
+- **Evidence.** It counts all that the evidence proves, but for what is shown to be of the other branch. It always reads the registrar's `lineage`, and each folder's `kept` and `alarm`, and keeps any pending block that they prove committed.
+- **Running nodes.** It can tell that the old log runs only if it reaches the nodes, where they were enrolled or last known.
+- **Earlier eras.** If the survivors end too far below an earlier era's base to tell their branch, it says that any entry may be lost. An era that only `--evidence` shows counts too, but its revocations are not known. A better disk that turns up after the era has begun holds orphans.
+- **Clocks.** If a fast clock dated the last surviving block, `--give-up` counts from the last soundly dated one.
+- **Folders.** If `data_dir` is a symbolic link, its target is renamed. The new folder shares `packs` by hard links. A missed node with only pending blocks more saves them, warns, and follows the era.
+- **Orphans.** An entry at the same position in both eras is not listed. A receipt proves all earlier entries too. After `--declare-lost`, each receipt whose entry cannot be read is `unknown`, and positions with no receipt are named, with exit code 1. Without the earlier lists, every entry that could have been on one is marked `earlier`.
+- **Disowned eras.** An audit that is given such an era's evidence still reports the fork, and says that the era is disowned.

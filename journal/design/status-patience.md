@@ -30,3 +30,13 @@ So nodes refuse it when they report, if the member is a leaver's newcomer. For a
 
 A request is signed, and has two addresses, so it cannot carry more without a new format. `kestrel consortium hosts` keeps them in the registrar's folder, where every renewal finds them.
 A flag of `enrol` would have lost them at the next renewal by invitation.
+
+## The waits, and whose word counts
+
+A node that hears no leader says after 1.5 s that it has reached no quorum. One that hears a leader tries for 4 s. Long round trips stretch the waits, up to 8 s in all.
+Silent replicas and gateways cost `--wait` about 2 s in all.
+
+Each acceptor speaks for its own copy of the history, and each member for its own problems, whatever the leader says. On the leader's word alone the status says what to look at, and not to replace the member.
+For a newcomer, which no acceptor pings yet, the caller's own failure to reach it is the second word.
+`HEARD` (`heard` in JSON) gives the age of each member's line, and names the node that relayed it if the member did not answer for itself. Word of replicas comes through their parents, and has no exact age.
+One end of a cut link is not counted, since the next election may need that link. A node that has restarted counts again once it has its new seat.

@@ -24,3 +24,35 @@ Between 0.25 and 2 MB/s an append now pays for its holders' sync.
 At 470 entries a second on real processes, one run each, the leader's 52 Mbit/s became 25, and the seven acceptors' 2.29 cores became 2.55.
 
 The backlog after a lost quorum is still sent more than once: 1.86 times, with changes 1 and 2, against a bound of 1.4.
+
+## What each link carries
+
+Up to a few thousand entries a second, most bytes go by the pack and the block, and not by the entry. These are MB/s in and out, with seven acceptors, entries of 1 KB, a replica at each hospital and no archive.
+They were measured on [the virtual bed](../../compare/line/README.md), without the headers of TCP and IP.
+
+| Entries a second | Hospitals | The leader | Another acceptor | A hospital's node |
+|--:|--:|--:|--:|--:|
+| 100 | 16 | 0.4, 1.7 | 0.35, 0.33 | 0.18, 0.11 |
+| 500 | 16 | 1.2, 3.0 | 1.3, 1.0 | 0.9, 0.9 |
+| 1,500 | 16 | 2.6, 5.3 | 2.9, 1.9 | 2.2, 2.4 |
+| 1,500 | 60 | 3.0, 7.6 | 3.5, 3.0 | 2.6, 2.6 |
+| 10,000 | 16 | 11.7, 6.9 | 12.2, 6.5 | 10.9, 13.4 |
+
+If the leader's uplink is narrower, packs and blocks get fewer and larger, and appends wait longer. An uplink of 2.5 MB/s has carried 1,250 entries a second from sixteen hospitals.
+
+**For higher rates there are only sums, not measurements.** There are seven acceptors and an archive. The log grows by L a second, of which one hospital writes W.
+The peak is 120,000 entries a second that do not compress, so L is 132 MB/s, and W is 28 for the busiest hospital in [the benchmark's load](../../docs/develop/bench.md#the-traffic).
+
+| Node | Receives | Sends | At the peak, in and out, MB/s |
+|---|---|---|---|
+| a hospital's, for its appends | receipts' proofs | 5W, or W with `one_copy` | out: 140, or 28 |
+| … and as a replica | the whole log, less W | about L, to other replicas; [less the more it writes](../../docs/design/scale.md#fetching-bodies) | up to 132; 0 to 150 more |
+| … or as a scoped node | its patients' entries from other hospitals | its own on theirs, and L/20 to each of up to two children | about 1; 1 to 15 more |
+| … or as a light node | headers, and its patients' entries from other hospitals | nothing | about 1; 0 |
+| an acceptor that does not lead | 5L/6, or L while it fetches every pack | L/6 for each replica group that it feeds, so [L/2 with sixty replicas](../../docs/design/scale.md#replica-groups); 4L/6 more if all hospitals set `one_copy` | 110 to 132; 22 to 66, and 88 more |
+| the leader | summaries, L/20 | outlines to each other acceptor and newcomer, L/20 each | 7; 40 to 55 |
+
+Add L/20 of outlines to what each node but a light one receives, and three times that to what a replica with children sends. Add its readers, [its share of the archive's work](../../docs/design/storage.md#sizing-for-120000-appends-a-second), and room to catch up.
+With three acceptors down, each of the rest receives L. A Go client that signs for itself always sends five copies.
+
+Each store takes in the log once, and sends it once to be checked. What is left of its link goes to old reads and to filling another store. Links of 180 MB/s are too thin for the peak.

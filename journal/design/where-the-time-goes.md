@@ -179,3 +179,15 @@ The same machines and build then ran 110 s with `--light`. **That run failed.** 
 
 A hospital's node took 0.3 cores in place of 0.9, and 1 MB/s in place of 9. Its appends then bore theft far better: with over half of its machine stolen, one of the larger had a p99 of 176 ms, in five seconds, and not 311.
 So light nodes are the way to shorten the tail, once their sources can carry sixty.
+
+## The fields of a rehearsal's time
+
+The `time` of `kestrel-lab rehearse report` covers the run after its warm-up. Clocks are compared over UDP, on the first node's port.
+
+| Field | Meaning |
+|---|---|
+| `legs` | one append in 256 is followed through [the nodes' marks](../../docs/operate/monitoring.md), by way of the holder and the voter that completed each majority. Each leg has its mean for the tenth of them around the median, and for the slowest 1% |
+| `limit_these_hops_ms`, `limit_any_protocol_ms` | the median wait with the least round trips that were measured, the quickest syncs, and nothing else: by way of holders, leader and voters; and to a majority and back |
+| `slowest` | for the slowest 1%, the leg that lost most, and the machine at its busier end. That was a *slower machine* if a tenth of it was stolen, else short of *disk* if tasks waited for that half of the time, else had *more work* if it was three quarters busy or tasks waited for a processor half of the time, and else was *waiting for others* |
+| `phases` | when half, nine tenths and the last of the machines had passed each step of a replacement |
+| `machines` | each role's processors by what they did, and the time in which tasks waited for a processor or the disk |
