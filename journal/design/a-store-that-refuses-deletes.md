@@ -96,3 +96,7 @@ A false object is passed over, and so is one that the store will not give. If no
 An audit fails in the same way at such an object under `evidence/`, until an operator restores or removes it.
 A read with no cluster, and a restore, stop at an object that is named as of an era whose recovery they cannot find, since that era may have given up blocks. `--unlinked` and `--declare-lost` go on past it, and name it.
 A corrupt node can still fill the store, and slow reads with false objects until an operator removes them.
+
+## The names that the policy allows
+
+Puts are allowed only under the names that Kestrel uses, since MinIO lists nothing in a folder once an object has that folder's name. The first pattern covers every folder, `index/` and `groups/` among them.
