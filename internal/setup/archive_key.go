@@ -29,6 +29,8 @@ const (
 	ArchiveKeyFile = "archive-key.pem"
 	// firstArchiveKeyFile is the public half of the key with which a consortium was founded. Each node is issued it, signed.
 	firstArchiveKeyFile = "first-archive-key.json"
+	// mustSealFile is left by a recovery that gave up a seal. That era's log may not say that the archive is sealed, so later certificates do.
+	mustSealFile = "archive-must-be-sealed"
 
 	// maxUnrecordedKeys bounds the keys that a recovery carries and that its base does not record. Any node can plant such keys in a store.
 	maxUnrecordedKeys = 256
@@ -247,6 +249,19 @@ func undoesSeal(draft *recovery.Draft, later []*state.Membership) bool {
 	kept := &draft.Membership.Sealing
 	return !kept.IsSealed() && len(draft.Keys) > 0 ||
 		slices.ContainsFunc(later, func(m *state.Membership) bool { return len(m.Sealing.ArchiveKeys) > len(kept.ArchiveKeys) })
+}
+
+// mustSeal reports whether a full node that is enrolled now may store nothing in the clear, whatever the log records.
+func (c *Consortium) mustSeal() bool {
+	return exists(filepath.Join(c.dir, firstArchiveKeyFile)) || exists(filepath.Join(c.dir, mustSealFile))
+}
+
+// requireSealing makes mustSeal true for good.
+func (c *Consortium) requireSealing() error {
+	if c.mustSeal() {
+		return nil
+	}
+	return writeFiles(c.dir, file{mustSealFile, []byte("A recovery gave up a seal of the archive. Full nodes that are enrolled since store nothing in the clear.\n"), public})
 }
 
 // AddLogKeys adds some keys to those in a stopped full node's data folder. Any other node is given none.

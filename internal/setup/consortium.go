@@ -91,7 +91,7 @@ func (c *Consortium) Enrol(request *enrol.Request, hospital string, rights []str
 		return err
 	}
 	issue := c.authority.Issue
-	if id.Node && !id.Scoped && exists(filepath.Join(c.dir, firstArchiveKeyFile)) {
+	if id.Node && !id.Scoped && c.mustSeal() {
 		issue = c.authority.IssueSealed
 	}
 	grant, err := issue(id, hosts...)

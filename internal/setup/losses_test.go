@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"context"
 	"maps"
 	"os"
 	"path/filepath"
@@ -37,14 +38,17 @@ func lastReceipt(l *ledgertest.Log) (e recovery.Evidence) {
 
 // sign has a registrar that remembers no era recover a log from its archive, onto one new node.
 func sign(t *testing.T, l *ledgertest.Log, r Restoration) (*Restored, error) {
-	w := newWorld(t)
+	return newWorld(t).sign(t.Context(), l, r)
+}
+
+func (w *world) sign(ctx context.Context, l *ledgertest.Log, r Restoration) (*Restored, error) {
 	var err error
 	w.authority, err = enrol.NewAuthority("test", ledgertest.NewConsortium(1, 3, 0).Root)
 	w.must(err)
 	w.must(writeFiles(w.dir, jsonFile(GenesisFile, l.Genesis), file{RecoveryKeyFile, enrol.EncodeKey(l.RecoveryKey), secret}))
 	w.node("new", "mercy")
 	r.Stores, r.Profile, r.Nodes, r.Despite = []string{w.archived(l)}, new(client.Profile), []string{"new=0123456789abcdef"}, []string{"new", "n1", "n2", "n3"}
-	return w.Recover(t.Context(), r)
+	return w.Recover(ctx, r)
 }
 
 func wantRefusal(t *testing.T, err error, words string) {

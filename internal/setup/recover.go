@@ -211,6 +211,11 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 			return nil, err
 		}
 	}
+	if restored.UndoesSeal { // before the era is signed, so that none is ever without it
+		if err := c.requireSealing(); err != nil {
+			return nil, err
+		}
+	}
 	if err = c.saveGivenUp(ctx, genesis, eras, restored); err == nil {
 		err = c.saveDisowned(ctx, genesis, restored)
 	}
