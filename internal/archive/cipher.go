@@ -145,6 +145,9 @@ func (a *Archive) openHead(ctx context.Context, kind Kind, object []byte) (*seal
 // content returns what an object holds, whether it is sealed or not. It overwrites a sealed one.
 func (a *Archive) content(ctx context.Context, kind Kind, object []byte) ([]byte, error) {
 	if !a.isSealed(kind, object) {
+		if kind.isConfidential() && ctx.Value(refusesClearKey{}) != nil {
+			return nil, errInTheClear
+		}
 		return a.clearContent(kind, object)
 	}
 	head, err := a.openHead(ctx, kind, object)
@@ -159,6 +162,15 @@ func (a *Archive) content(ctx context.Context, kind Kind, object []byte) ([]byte
 }
 
 var errUnopened = fmt.Errorf("%w: it does not open under the key that it names", ErrDamaged)
+
+var errInTheClear = fmt.Errorf("%w: it is in the clear, and was stored after the archive was sealed", ErrDamaged)
+
+type refusesClearKey struct{}
+
+// refusingClear returns a context under which a confidential object that is not sealed counts as damaged.
+func refusingClear(ctx context.Context) context.Context {
+	return context.WithValue(ctx, refusesClearKey{}, true)
+}
 
 func (a *Archive) clearContent(kind Kind, object []byte) ([]byte, error) {
 	label := a.label()

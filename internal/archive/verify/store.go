@@ -32,9 +32,21 @@ type Store struct {
 
 func newStore(v *Verifier, name string) *Store {
 	s := &Store{name: name, verifier: v, config: &v.config, archive: v.config.Stores.Store(name), lineage: v.config.Lineage.Branch()}
-	s.whole = newFinder(v.chain, s.archive, s.lineage, v.chain.checkBranch, func(r *archive.Reader) { r.NeedsEvidence = true })
+	s.whole = newFinder(v.chain, s.archive, s.lineage, v.chain.checkBranch, func(r *archive.Reader) { r.NeedsEvidence, r.MustBeSealed = true, v.mustBeSealed })
 	s.salvaged = newFinder(v.chain, s.archive, s.lineage, v.chain.checkSalvaged, func(r *archive.Reader) { r.TakesBodiesAlone = true })
 	return s
+}
+
+// mustBeSealed reports whether a block is later than the one that recorded the log's first key, so that no honest node has stored it in the clear.
+// Only the whole finder asks. The salvaged one still takes such a segment, so the last copy is sealed and not lost.
+func (v *Verifier) mustBeSealed(b *ledger.Header) bool {
+	for _, key := range v.config.Status().Membership.Sealing.LogKeys {
+		if key.Height > 0 { // a reclaimed key has no block
+			// A segment of an earlier era may reach beyond the recovery's base, and so above the key's block.
+			return b.Height > key.Height && b.Round.Generation.Era() >= key.Era
+		}
+	}
+	return false
 }
 
 // A Result is what has been found of some blocks in one store. It holds even if it comes with an error.
