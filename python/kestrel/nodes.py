@@ -295,6 +295,7 @@ class Nodes:
                 return
             lists, witnesses = {}, []  # the first by the hospital that gave each
             waits, timed_out = [], False
+            oldest_at = math.inf  # when the first witness answered, since silent nodes may be waited for after that
             queue = self._ranked()
             while queue:
                 node = queue.pop(0)
@@ -322,13 +323,14 @@ class Nodes:
                     lists.setdefault(node.hospital, members)
                 if members.current:
                     witnesses.append(members)
+                    oldest_at = min(oldest_at, time.monotonic())
             if lists:
                 self._learn(list(lists.values()))
                 self.first_timeout = min(max(2 * min(waits), FIRST_TIMEOUT_SECONDS), MAX_FIRST_TIMEOUT_SECONDS)
             elif timed_out:
                 self.first_timeout = min(2 * self.first_timeout, MAX_FIRST_TIMEOUT_SECONDS)
             if {w.hospital for w in witnesses} - {self._profile.hospital} or not self._witnesses or (witnesses and self._lapsed):
-                self._witnesses, self._witnessed_at = witnesses, time.monotonic()
+                self._witnesses, self._witnessed_at = witnesses, min(oldest_at, time.monotonic())
             self._discovered_at = time.monotonic()
         finally:
             self._discovering.release()

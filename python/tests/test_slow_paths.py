@@ -1,11 +1,12 @@
 """Paths on which every answer takes long, with the nodes and the clock faked."""
 
+import math
 import unittest
 from types import SimpleNamespace
 from typing import Any
 from unittest import mock
 
-from kestrel.nodes import FIRST_TIMEOUT_SECONDS, Node, Nodes
+from kestrel.nodes import FIRST_TIMEOUT_SECONDS, WORD_SECONDS, Node, Nodes
 
 
 class SlowPathTest(unittest.TestCase):
@@ -43,6 +44,30 @@ class SlowPathTest(unittest.TestCase):
         self.sleep(60)
         self.ask("Append", 30)
         self.assertEqual(self.nodes.first_timeout, FIRST_TIMEOUT_SECONDS)
+
+    def test_silent_acceptors_do_not_lengthen_a_nodes_word(self) -> None:
+        hospitals = {"own:1": "north", "a1:1": "south", "a2:1": "east", "a3:1": "west"}
+        members = [{"name": address, "client_address": address, "hospital": hospital, "barred": False, "standing": "STANDING_SERVING",
+                    "acceptor": address != "own:1", "voting": address != "own:1", "replica": address == "own:1", "gateway_only": False}
+                   for address, hospital in hospitals.items()]
+        answered: list[str] = []
+
+        def call(node: Node, _method: str, _request: object, seconds: float) -> dict[str, Any]:
+            if len(answered) == 2:  # the own node, and whichever acceptor was asked first
+                self.sleep(seconds)
+                raise TimeoutError
+            answered.append(node.address)
+            node.name, node.hospital = node.address, hospitals[node.address]
+            return {"members": members, "leader": "a1:1"}
+
+        nodes: Any = Nodes(SimpleNamespace(remembered=list, addresses=list(hospitals), hospital="north", remember=lambda _: None), None)
+        nodes.call = call
+        nodes._ranked = lambda: [nodes._known[address] for address in hospitals]
+        nodes._discover(0, math.inf)  # the lists come at time 0
+        self.assertEqual(self.now, 2 * FIRST_TIMEOUT_SECONDS)
+        self.assertFalse(nodes._lapsed)
+        self.now = WORD_SECONDS + 1
+        self.assertTrue(nodes._lapsed)
 
     def test_a_gateway_on_a_thin_link_is_given_the_callers_time(self) -> None:
         self.takes = {"Members": 0.1, "Lookup": 20}
