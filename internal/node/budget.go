@@ -259,6 +259,16 @@ func (n *node) overdrawn(to ledger.Key) bool {
 	return over
 }
 
+// hasSeat reports whether the log seats a node. The network may ask before the disk has been read.
+func (n *node) hasSeat(key ledger.Key) bool {
+	status := n.Status()
+	if status == nil {
+		return false
+	}
+	m := status.Membership.Member(key)
+	return m != nil && m.Seated()
+}
+
 func (n *node) noteNoise(key ledger.Key, limit string) {
 	n.noisy.Note(key, "the node "+n.Status().Membership.NameOf(key), limit)
 }

@@ -25,6 +25,8 @@ const (
 type Noisy struct {
 	Logger *slog.Logger
 	Self   ledger.Key // is never named: a node may call itself, and cannot be shut out of itself
+	// Seated, if it is set, reports whether a key is that of a node with a seat. No node shuts such a key out, so that is not advised.
+	Seated func(ledger.Key) bool
 
 	mu   sync.Mutex
 	keys map[ledger.Key]*noise
@@ -40,6 +42,9 @@ type noise struct {
 func (n *Noisy) Note(key ledger.Key, who, limit string) {
 	n.note(key, func() string {
 		n.warn("holding back a key that is over its limit", key, who, limit)
+		if n.Seated != nil && n.Seated(key) {
+			return fmt.Sprintf("%.90s is over its limit on %s, and is slowed; it has a seat (key %x)", who, limit, key[:])
+		}
 		return fmt.Sprintf("%.90s is over its limit on %s; to stop it, run kestrel shut-out %x", who, limit, key[:])
 	})
 }
