@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """upgrade.py OLD NEW FOLDER [SECONDS]: the runbook's upgrade, on a busy cluster that the program OLD founds.
 
-After SECONDS of load it rolls each node to NEW, replaces a member while both run, rolls one node back and forward,
-gives the log a second store, switches to each later protocol version, and replaces another member. The clients are
+After SECONDS of load it rolls each node to NEW, replaces a member while both run, gives the log a second store,
+rolls one node back and forward, switches to each later protocol version, and replaces another member. The clients are
 OLD's. It checks promise 60, that drops go on, and that each store has the whole log. It exits with 1 if any is broken.
 """
 
@@ -169,16 +169,21 @@ def second_operator() -> Path:
     return folder / "profile.toml"
 
 
+def name_second_store(node: str) -> None:
+    with open(dev / node / "node.toml", "a") as settings:
+        settings.write(f'\n[history.stores]\nsecond = "{second_store}"\n')
+    restart(new, node)
+
+
 def add_second_store() -> None:
+    """Leaves out n2, which has yet to run the old program again. The other acceptors are enough for the switch."""
     refused = run(new, "upgrade", 9, must=False)
     require(refused.returncode != 0, "a log with one store was switched")
     require("history.stores" in refused.stderr, "the refusal does not name the step")
     say("with one store:", refused.stderr.strip())
     (home / "second-store").mkdir()
-    for node in ["n1", "n2", "n4", "n5", "n6", "n7", "n8"]:
-        with open(dev / node / "node.toml", "a") as settings:
-            settings.write(f'\n[history.stores]\nsecond = "{second_store}"\n')
-        restart(new, node)
+    for node in ["n1", "n4", "n5", "n6", "n7", "n8"]:
+        name_second_store(node)
 
 
 def upgrade() -> None:
@@ -192,13 +197,14 @@ def upgrade() -> None:
     await_drops("under both programs")
     for node in ["n4", "n8", "n9", "n5", "n7"]:
         restart(new, node)
+    add_second_store()
     restart(old, "n2")
     present = status()["protocol"]
     refused = run(new, "upgrade", present + 1, must=False)
     require(refused.returncode != 0, "the log was switched while an acceptor ran the old program")
+    require("have that version: n2." in refused.stderr, "the switch was not refused for n2's program")
     say("too early:", refused.stderr.strip())
-    restart(new, "n2")
-    add_second_store()
+    name_second_store("n2")
     profiles = dev / "profile.toml", second_operator()
     for version in range(present + 1, lines(run(new, "version", "--json").stdout)[0]["protocol"] + 1):
         for profile in profiles:
