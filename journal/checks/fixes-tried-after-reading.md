@@ -1,7 +1,7 @@
 # Tests and fixes for what earlier checks had only read
 
 The checks of [sealing](check-sealing.md), [endorsements](check-lookups-and-endorsements.md), [feeds](check-feeds.md) and [the promises](promise-check-15.md) left these with no test.
-No test here starts a process or waits on a real clock, so none of the fixes has been seen in a running cluster.
+No new test starts a process or waits on a real clock, so no fix has been seen to act in a running cluster. Four earlier tests of sealing on real processes were run once with the fixes, and passed.
 
 ## A restore that gives up a seal
 
@@ -46,13 +46,13 @@ The test's first form named the silent acceptors, and failed with the fix too: t
 
 | Option | Why not |
 |---|---|
-| Treat a released leaver as a revoked one | Roots from before the release rightly rest on leavers, and an epoch's end does so for good. A client that refuses a list asks for outlines for a minute, which a log with `outlines off` does not give. So ordinary replacements could stop reads |
+| Treat a released leaver as a revoked one | Roots from before the release rightly rest on leavers, and an epoch's end does so for good. A client that refuses a list blames its honest source, leaves its light node, and reads outlines from a full node for a minute. No answer would be wrong, but ordinary replacements would then cause that, at a cost that has not been measured. It would also miss a client that has yet to hear two acceptors |
 | Leave it out from the height of the lists that show it gone | No honest root is refused. But a new client's lists are of the present, and the liar chooses an earlier block |
 | Each list gives the block of each recent release | It is sound on two hospitals' word, and is the signers' own rule. It needs a field in the API, and brief lists now leave released members out |
 
 ## Advice to shut out an acceptor
 
-No node shuts out a member that has a seat, and the command refuses one. Yet the status advised it for any key over a limit. For such a member it now says only that the key is slowed: `TestShuttingOutANodeWithASeatIsNotAdvised`.
+No node shuts out a member that has a seat, and the command refuses one. Yet the status advised it for any key over a limit. For such a member it now says only that the key is slowed: `TestShuttingOutANodeWithASeatIsNotAdvised`, which was written with the fix.
 Why an honest acceptor went over the newcomer's limit was not looked into.
 
 ## The upgrade's early switch
