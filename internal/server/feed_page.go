@@ -12,7 +12,7 @@ import (
 // Each page then costs a fetch, so a feed keeps up only if a page covers more of the log than a fetch lasts.
 
 const (
-	// widePageBytes is the packs that one page may open. With their outlines, that is about a second of the peak.
+	// widePageBytes is the packs that one page may open. It leaves room for a whole span, which is a quarter of a second of the peak.
 	widePageBytes = 64 << 20
 	// Streams within nearLag of the newest root share their reading. Any other holds its packs alone, so only a few have wide pages at once.
 	nearLag      = 10 * time.Second

@@ -174,7 +174,7 @@ The same machines and build then ran 110 s with `--light`. **That run failed.** 
 - The nodes said 200 times that their feeds lagged, and passed their reads on to the acceptors. They changed sources 462 times, and 40 times began their stores again. Delivery's p99 was 41 s.
 - 48 readers ended behind, some because they reached entries that the stores had expired after 40 s. So 6.8 million appends went unchecked.
 - The judge counted 13,281 cases as wrong. In every one a hospital was given more than the judge thought it was owed, and never fewer. It learns what is owed from each writer's own reader, so readers that ended early would explain that.
-  That was not shown case by case. No reader found a fault by itself.
+  [A recount bore that out](light-nodes-at-the-peak.md), and that page has the later runs.
 - The five full replicas, which are the sources, were 15% idle, and one gave 18% of its time to feeds. An acceptor gave 9% to the reads that were passed on, and the median append rose to 83 ms.
 
 A hospital's node took 0.3 cores in place of 0.9, and 1 MB/s in place of 9. Its appends then bore theft far better: with over half of its machine stolen, one of the larger had a p99 of 176 ms, in five seconds, and not 311.
