@@ -1,15 +1,20 @@
 package main
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/kestrel/internal/dev"
 )
+
+// documentTimeout only ends a script that hangs. The runbook's is a score of drills in a row, and mostly waits.
+const documentTimeout = 5 * time.Minute
 
 var shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")
 
@@ -35,7 +40,9 @@ func runDocument(t *testing.T, path, cluster string, shows ...string) {
 			check(t, c.Down())
 		}
 	})
-	cmd := exec.CommandContext(deadline(t), "bash", "-c", strings.ReplaceAll(script, cluster, filepath.Base(cluster)))
+	ctx, cancel := context.WithTimeout(t.Context(), documentTimeout)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, "bash", "-c", strings.ReplaceAll(script, cluster, filepath.Base(cluster)))
 	cmd.Env = append(os.Environ(), asProgram+"=1", "GORACE=atexit_sleep_ms=0", "no_proxy=*", "PATH="+filepath.Join(dir, "bin")+":"+os.Getenv("PATH"))
 	cmd.Dir = dir
 	out, err := cmd.CombinedOutput()
