@@ -13,14 +13,15 @@ import (
 	"example.com/kestrel/internal/dev"
 )
 
-// documentTimeout only ends a script that hangs. The runbook's is a score of drills in a row, and mostly waits.
-const documentTimeout = 5 * time.Minute
-
 var shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")
 
 // runDocument runs a document's shell blocks as one script, in which cluster is a dev
 // cluster's folder. Lines that start with go or sudo are left out: kestrel is this program.
 func runDocument(t *testing.T, path, cluster string, shows ...string) {
+	runDocumentWithin(t, 2*time.Minute, path, cluster, shows...)
+}
+
+func runDocumentWithin(t *testing.T, limit time.Duration, path, cluster string, shows ...string) {
 	t.Parallel()
 	text, err := os.ReadFile(filepath.Join("../..", path))
 	check(t, err)
@@ -40,7 +41,7 @@ func runDocument(t *testing.T, path, cluster string, shows ...string) {
 			check(t, c.Down())
 		}
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), documentTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, "bash", "-c", strings.ReplaceAll(script, cluster, filepath.Base(cluster)))
 	cmd.Env = append(os.Environ(), asProgram+"=1", "GORACE=atexit_sleep_ms=0", "no_proxy=*", "PATH="+filepath.Join(dir, "bin")+":"+os.Getenv("PATH"))
@@ -87,7 +88,8 @@ func TestCurlExamples(t *testing.T) {
 }
 
 func TestRunbook(t *testing.T) {
-	runDocument(t, "docs/operate/runbook.md", "drill", "kestrel member replace n1=n", "kestrel vouch n2 n3 n4 n5", "Vouched for n2, n3, n4, n5.", "\nfirst\nsecond\nthird\n",
+	// Its drills come one after another, and mostly wait.
+	runDocumentWithin(t, 3*time.Minute, "docs/operate/runbook.md", "drill", "kestrel member replace n1=n", "kestrel vouch n2 n3 n4 n5", "Vouched for n2, n3, n4, n5.", "\nfirst\nsecond\nthird\n",
 		"FROM POSITION 1 ON MAY BE LOST", "OVERRIDDEN", "\nkept\nsent again\nfrom the archive\n", "Anchored round")
 }
 

@@ -235,6 +235,9 @@ func (f forked) recover(keep string) (honest, aside []string, length int) {
 	sign := []string{"consortium", "recover", "--json", "--dir", filepath.Join(filepath.Dir(f.GenesisPath()), "consortium"), "--keep", f.node(keep).DataDir}
 	// Nodes that forked the log from old disks are still running. They may have committed a block after the kept node halted.
 	if f.Offence == ledger.LostState {
+		for _, name := range f.Liars {
+			f.awaitAlarm(name)
+		}
 		sign = append(sign, "--despite", strings.Join(f.Liars, ","))
 	}
 	if f.Offence.Lie() {

@@ -205,7 +205,7 @@ func TestANewcomerTakesNoFalseCopy(t *testing.T) {
 					}
 				}))
 				w.replace(w.nodes[0], heir)
-				w.await("it has been lied to", func() bool { return lies.Load() >= 2 })
+				w.await("it has been lied to", func() bool { return lies.Load() >= 6 })
 				all.Store(false)
 				w.grow(5)
 				w.wantAllFeeds(0)
