@@ -122,3 +122,11 @@ The cores were over nine tenths busy in most samples, so a shorter run needs les
 
 The first run on the merged changes failed, for three real faults: the program did not build for Windows, a released use of `read --hospital` was refused, and a planted bug no longer applied.
 No job failed by chance in it, though an independent check of the promises ran beside it. It was stopped once only the simulator and the two jobs that run alone were left.
+
+## On a host that takes two fifths
+
+One run met a host that took 35 to 41% of the processors. `go test ./...` took 1,337 s in place of about 500, and three tests ran into their limits on time:
+`TestALongReadKeepsLittle`, `TestRunbook` and the fifty replacements. The runbook's script takes 60 s without the race detector, and had 74 s with it before it gained the drill of a drain. It now has three minutes in place of two. The other two keep their limits.
+
+`TestRecovery/lost-state` failed for another reason. The two nodes that had forked from old disks committed one more block after the kept node halted, so `recover` rightly refused.
+The test now requires that both halt, and passes over them with `--despite`. An independent reading asked for the first of those.

@@ -100,7 +100,7 @@ So both targets were met before any change here. The 26 s of `55d34d04` did not 
 
 ## The table again
 
-The build is `cfa305d9`, which also has the feeds' pass, a sealed archive and cheaper charts. The plan is as before, on other hosts, which took 13% of the hospitals' processors and not 8%.
+The build is `cfa305d9`, which also has the feeds' pass and cheaper charts. Its archive was not sealed. The plan is as before, on other hosts, which took 13% of the hospitals' processors and not 8%.
 All 27.6 million appends were acknowledged, and none was wrong. **It is the worse run.** The median was 68.6 ms, which is 3.8 times its limit of 17.9, and the p99 313.
 
 | An append, ms | Typical | Slowest 1% |
@@ -157,7 +157,7 @@ A hospital's wait follows what its own host takes, so the two runs are best comp
 | … after | 92 | 108 | 163 |
 
 The busiest hospital bears theft better, by those few seconds, and its copies are 21% of the slowest appends where they were 56%. **Every hospital is 10 to 15 ms slower with nothing stolen from it.**
-The acceptors lost 11% in place of 9%, and their nodes took 22% in place of 19%. How much of that is the hosts, the feeds, the sealing or the acceptors' share of the uploads was not measured.
+The acceptors lost 11% in place of 9%, and their nodes took 22% in place of 19%. How much of that is the hosts, the feeds or the acceptors' share of the uploads was not measured.
 
 ## What stands in the way
 
