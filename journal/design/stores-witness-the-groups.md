@@ -90,3 +90,8 @@ Only a start of most seats together needs old seats, so only that waits for a st
 
 A store is dropped only once its heirs have the present round. It is still given each round for as long as the leader has its address, since old disks believe it.
 If enrolled nodes have certified a later round whose earlier charters are missing, the node waits for a vouch, or until that object is removed. [The threat model](../../docs/design/threat-model.md#limits) has what a witness cannot stop.
+
+## A planted bug that the seeds had caught by luck
+
+A release that waits for one store of two was caught at seed 25 of 30. Later changes moved every history, and 150 seeds then missed it, though releases took the same 0.4 to 1.1 s in both builds. Why the seeds so seldom catch it was not traced.
+`TestImagesMeetTheStoreThatWasAwayForAReplacement` tells that story directly, and now catches the bug in its place.

@@ -33,7 +33,7 @@ func TestTheImagesCatchPlantedBugs(t *testing.T) {
 		{"only the candidate reads", "consensus/paxos/recall.go", "seat == v.seat || v.mayRecall()", "seat == v.seat || v.mayRecall() || candidate != v.seat.Node",
 			"TestImagesDoNotSeatALeaderThatWasPaused"},
 		{"a release waits for one store of two", "consensus/state/stores_groups.go", "len(r.StoresHoldingReleases(charter)) > 0", "len(r.StoresHoldingReleases(charter)) > 1",
-			"TestExploreImages"},
+			"TestImagesMeetTheStoreThatWasAwayForAReplacement"},
 		{"silence clears a disk", "custody/recall.go", "case !r.log.Membership.HasWitness():", "default:", "TestExploreImages"},
 		{"a store with no round witnesses", "custody/recall.go", " && (found.Found || !owesRound)", "", "TestExploreImages"},
 		{"a first start reads no store", "custody/recall.go", "some(func(q *inquiry) bool { return q.answered }) && heardAll(strangerGrace)", "true", "TestExploreImages"},
@@ -100,6 +100,22 @@ func TestImagesAreToldThatTheyAreOldAndTakeNoVouch(t *testing.T) {
 	s.every(200*time.Millisecond, func() { s.Vouch(founders...) })
 	s.wantNoRound()
 	s.wantSaid("is old: a store of the archive has the later round")
+}
+
+// The images start at the moment of a release, beside only the store that was the last to be given the new round.
+func TestImagesMeetTheStoreThatWasAwayForAReplacement(t *testing.T) {
+	s := tellWithStores(t, 3)
+	image, leaver := s.TakeImage(), s.followers()[0]
+	slow, quick := s.stores[0], s.stores[1]
+	released := func() bool { return s.Released(leaver) }
+	slow.Away = true
+	s.Replace(leaver)
+	s.Await(20*time.Second, released)
+	slow.Away = false
+	s.await("released", released)
+	quick.Away = true
+	s.StartImage(image)
+	s.wantNoRound()
 }
 
 // The leader still has its seat, and needs no election to give the images theirs.
