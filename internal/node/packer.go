@@ -33,7 +33,11 @@ func (n *node) packerConfig() packer.Config {
 		Milestone:   n.index.Milestone,
 	}
 	if n.config.Replica { // it would otherwise fetch its own packs back
-		config.Made = func(p *ledger.Pack) { n.packs.Put(p, nil) }
+		config.Made = func(p *ledger.Pack) {
+			if n.gauge.TakeNew(len(p.Body)) { // otherwise it is fetched like any other, once there is room
+				n.packs.Put(p, nil)
+			}
+		}
 	}
 	return config
 }
