@@ -66,6 +66,10 @@ const (
 	Escrowed  Fact = 22 // the witness was issued this archive key, which the root key has signed
 	Keyed     Fact = 23 // the leader drew the log key with this id after the block At; the witness has synced it, and enough stores have its wrap
 	Reclaimed Fact = 24 // the witness has this log key from a recovery, which may have given up the block that recorded it
+
+	// Only in the block that begins an era, on the recovery key's word.
+	Rekeyed Fact = 25 // blocks that are given up put this archive key in force; At is their ClearUntil
+	Doubted Fact = 26 // such blocks may have put another in force
 )
 
 // A Finding is a fact about a run of blocks.
@@ -97,7 +101,9 @@ func (own Findings) Cover(f Finding) bool {
 
 // IsNews reports whether the log could record a finding, and would gain by it.
 func (r *Membership) IsNews(f Finding) bool {
-	if f.Fact.ofSealing() {
+	if f.Fact == Rekeyed || f.Fact == Doubted {
+		return false
+	} else if f.Fact.ofSealing() {
 		return r.isNewsOfSealing(f)
 	} else if f.Fact.ofStores() {
 		return r.isNewsOfStores(f)

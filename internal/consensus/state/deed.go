@@ -104,6 +104,9 @@ func (r *Membership) perform(change *Change, at Place) error {
 	if change.IsWriteOff(at) {
 		return r.DeclareLost(change.Finding.Blocks, at)
 	}
+	if change.CarriesSeal() {
+		return r.carrySeal(change.Finding, at)
+	}
 	if change.Kind == Trim && at.beginsEra() { // the recovery key has declared entries lost, so no node or archive owes any before them
 		r.KeepFrom = max(r.KeepFrom, change.KeepFrom)
 		if r.Archive != (ledger.Hash{}) {

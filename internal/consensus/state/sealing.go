@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 
@@ -30,6 +31,10 @@ type Sealing struct {
 	LogKeys []LogKey
 	// DueAt is the last block that called for a new log key.
 	DueAt ledger.Height
+	// StaleUntil is the last block that began an era after the archive key may have been replaced. No earlier log key seals, since a former archive key opens those.
+	StaleUntil ledger.Height
+	// InDoubt says that such an era does not know the archive key. Nothing is wrapped or stored until two hospitals name one.
+	InDoubt bool
 }
 
 // A LogKey is the record of a key that seals objects.
@@ -40,8 +45,11 @@ type LogKey struct {
 	Era    uint64
 }
 
-// IsSealed reports whether the archive takes no more patient data in the clear.
-func (s *Sealing) IsSealed() bool { return len(s.ArchiveKeys) > 0 }
+// IsSealed reports whether an archive key is in force.
+func (s *Sealing) IsSealed() bool { return len(s.ArchiveKeys) > 0 && !s.InDoubt }
+
+// ForbidsClear reports whether the archive takes no more patient data in the clear.
+func (s *Sealing) ForbidsClear() bool { return s.IsSealed() || s.InDoubt }
 
 // ArchiveKey returns the public key to which log keys are wrapped, or zero.
 func (s *Sealing) ArchiveKey() ledger.Hash {
@@ -51,9 +59,9 @@ func (s *Sealing) ArchiveKey() ledger.Hash {
 	return s.ArchiveKeys[len(s.ArchiveKeys)-1]
 }
 
-// Present returns the key that seals new objects. It is zero until the log has recorded one. A key that was [Reclaimed] never seals.
+// Present returns the key that seals new objects. It is zero until the log has recorded one that is not stale. A key that was [Reclaimed] never seals.
 func (s *Sealing) Present() LogKey {
-	if n := len(s.LogKeys); n > 0 && s.LogKeys[n-1].Height > 0 {
+	if n := len(s.LogKeys); n > 0 && s.LogKeys[n-1].Height > s.StaleUntil {
 		return s.LogKeys[n-1]
 	}
 	return LogKey{}
@@ -73,13 +81,49 @@ func (s *Sealing) DrawFrom() ledger.Height { return max(s.DueAt, s.Present().Hei
 // ofSealing reports whether the fact is of the archive's keys.
 func (f Fact) ofSealing() bool { return f == Escrowed || f == Keyed || f == Reclaimed }
 
+// CarriesSeal reports whether the change is one by which a recovery keeps the archive's key, or says that it cannot.
+func (change *Change) CarriesSeal() bool {
+	return change.Kind == Attest && (change.Finding.Fact == Rekeyed || change.Finding.Fact == Doubted)
+}
+
+// carrySeal makes such a change. Like each of a recovery's, it may be made twice.
+func (r *Membership) carrySeal(f Finding, at Place) error {
+	s := &r.Sealing
+	switch {
+	case r.Protocol < ledger.Protocol9, !at.beginsEra():
+		return errors.New("only a recovery at protocol version 9 may carry the archive's key over")
+	case f.Fact == Doubted:
+		s.InDoubt = true
+	case slices.Contains(s.ArchiveKeys, f.Marker):
+	case len(s.ArchiveKeys) == maxArchiveKeys:
+		s.InDoubt = true
+	default:
+		s.addArchiveKey(f.Marker, min(f.At, at.Height))
+	}
+	s.StaleUntil, s.DueAt = at.Height, at.Height
+	return nil
+}
+
+// addArchiveKey makes a key the present one. The height counts only if the key is the first.
+func (s *Sealing) addArchiveKey(key ledger.Hash, clearUntil ledger.Height) {
+	if len(s.ArchiveKeys) == 0 {
+		s.ClearUntil = clearUntil
+	}
+	s.ArchiveKeys = append(slices.Clip(s.ArchiveKeys), key)
+}
+
+// isLast reports whether a key is the latest that the log knows of, even if that is in doubt.
+func (s *Sealing) isLast(key ledger.Hash) bool {
+	return len(s.ArchiveKeys) > 0 && s.ArchiveKeys[len(s.ArchiveKeys)-1] == key
+}
+
 // isNewsOfSealing is [Membership.IsNews] for such a fact.
 func (r *Membership) isNewsOfSealing(f Finding) bool {
 	switch s := &r.Sealing; {
 	case r.Protocol < ledger.Protocol9, f.Marker == ledger.Hash{}, f.Store != "":
 		return false
 	case f.Fact == Escrowed:
-		return !s.IsSealed()
+		return !s.ForbidsClear()
 	case !s.IsSealed(), r.ReadsBack(), s.Records(f.Marker), f.At < s.DueAt:
 		return false
 	case f.Fact == Reclaimed: // anyone who can write to a store can plant such keys, so they may not use up the list
@@ -150,6 +194,7 @@ func checkSigned(order Order, at Place) Refusal {
 // check refuses an order that is not yet in force, if the log cannot take it.
 func (s *Sealing) check(order Order) Refusal {
 	switch {
+	case order.Verb == ledger.VerbSeal && s.isLast(order.ArchiveKey.Public): // it ends a doubt
 	case order.Verb == ledger.VerbSeal && (slices.Contains(s.ArchiveKeys, order.ArchiveKey.Public) || order.ArchiveKey.Public == ledger.Hash{}):
 		return refuse(formerKey, "")
 	case len(s.LogKeys) == MaxLogKeys, order.Verb == ledger.VerbSeal && len(s.ArchiveKeys) == maxArchiveKeys:
@@ -166,10 +211,10 @@ func (s *Sealing) check(order Order) Refusal {
 // obey carries out an order that two hospitals have given. Whoever holds a former archive key can open no later log key.
 func (s *Sealing) obey(order Order, at ledger.Height) {
 	if order.Verb == ledger.VerbSeal {
-		if !s.IsSealed() {
-			s.ClearUntil = at
+		if !s.isLast(order.ArchiveKey.Public) {
+			s.addArchiveKey(order.ArchiveKey.Public, at)
 		}
-		s.ArchiveKeys = append(slices.Clip(s.ArchiveKeys), order.ArchiveKey.Public)
+		s.InDoubt = false
 	}
 	s.DueAt = at
 }
@@ -195,6 +240,8 @@ func (s *Sealing) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &s.ClearUntil)
 	ledger.List(c, &s.LogKeys)
 	ledger.Uint64(c, &s.DueAt)
+	ledger.Uint64(c, &s.StaleUntil)
+	c.Bool(&s.InDoubt)
 	if len(s.ArchiveKeys) > maxArchiveKeys || len(s.LogKeys) > MaxLogKeys {
 		c.Reject("the archive has too many keys")
 	}
