@@ -141,3 +141,28 @@ func TestARestoreThatGivesUpTheSealStoresNothingInTheClear(t *testing.T) {
 	d.mustNotLeak(main, second)
 	d.mustOpen(second, "--shares", dealt)
 }
+
+// No node and no source has a log key or the seal's block. Only the consortium's folder knows that there was an archive key.
+func TestNodesWithNoLogKeyStoreNothingInTheClearAfterARestoreGivesUpTheSeal(t *testing.T) {
+	d, main, second := startSealing(t, dev.Options{})
+	d.awaitWhole()
+	check(t, d.Stop("n2"))
+	dealt := t.TempDir()
+	d.consortium("archive-key", "--out", dealt).exits(cli.ExitDone)
+	seal := []string{"archive", "seal", filepath.Join(dealt, logkey.PublicFile)}
+	d.agree(seal...)
+	check(t, d.Kill("n1", "n3"))
+	d.strike("n2")
+
+	d.consortium("recover", "--keep", d.node("n2").DataDir, "--nodes", "n1,n2,n3", "--give-up", "10m", "--give-up-pending").exits(cli.ExitDone)
+	d.recoverNodes("recovery-1")
+	d.startNodes()
+	d.run(plantedDrug+"\n", "append --timeout 1m --key "+plantedPatient).exits(cli.ExitDone)
+	d.orders = append(d.orders, plantedDrug+"\n")
+	d.awaitAdvice("kestrel archive seal", main, second)
+	d.agree(seal...)
+	d.awaitKey(1)
+	d.awaitWhole()
+	d.mustNotLeak(main, second)
+	d.mustOpen(second, "--shares", dealt)
+}

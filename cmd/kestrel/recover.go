@@ -143,9 +143,10 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		text += fmt.Sprintf("\nThe survivors end too far below the base of era %d to show that they are of the branch that it kept. "+
 			"If the log ever forked, have the hospitals check their receipts.", r.Unlinked)
 	}
-	if r.UndoesSeal {
-		text += "\nTHE ARCHIVE WAS SEALED, OR ITS KEY REPLACED, IN A BLOCK THAT IS GIVEN UP. Have two hospitals run `kestrel archive seal` again. " +
-			"Until then the archive takes no entries, or a former archive key opens them."
+	if r.SealInDoubt != "" {
+		text += "\nTHE ARCHIVE WILL TAKE NO ENTRIES UNTIL TWO HOSPITALS RUN `kestrel archive seal` with the key that should be in force: " + r.SealInDoubt + "."
+	} else if r.ArchiveKey != (ledger.Hash{}) {
+		text += fmt.Sprintf("\nA block that is given up put the archive key %v in force. It stays in force.", r.ArchiveKey)
 	}
 	if r.ArchiveLeftOut {
 		text += "\nTHE LOG HAS AN ARCHIVE, AND IT WAS NOT GIVEN. Any later entries in it are given up and not saved: give its URL to `kestrel orphans`, which lists them. " +
@@ -193,7 +194,7 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 	result["start_would_keep_more"] = r.Startable
 	result["archive_on_other_branch"] = r.Rival != nil
 	result["archive_left_out"] = r.ArchiveLeftOut
-	result["undoes_seal"] = r.UndoesSeal
+	result["undoes_seal"] = r.SealInDoubt != ""
 	result["stores_left_out"] = r.StoresLeftOut
 	result["declared_lost_through_height"] = lostThrough
 	result["declared_lost_heights"] = heightPairs(r.Lost)

@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"example.com/kestrel/internal/logkey"
 	"example.com/kestrel/ledger"
@@ -35,4 +37,21 @@ func (a *Archive) PutWrap(ctx context.Context, to ledger.Hash, keys []logkey.Key
 func (a *Archive) CheckWrap(ctx context.Context, n Name) error {
 	_, err := a.getBytes(ctx, wraps, n)
 	return err
+}
+
+// WrappedToAfter returns the archive keys to which log keys were wrapped after a block. Any node can store a false wrap, so that is only a sign.
+func (a *Archive) WrappedToAfter(ctx context.Context, block *ledger.Header) (keys []ledger.Hash, err error) {
+	listErr := a.each(ctx, wraps, block.Height+1, func(n Name) bool {
+		if !(Object{wraps, n}).IsLaterThan(block) {
+			return true
+		}
+		var stored storedWrap
+		if err = a.get(ctx, wraps, n, &stored); Unusable(err) { // a majority of the acceptors have each stored a wrap
+			err = nil
+		} else if err == nil && !slices.Contains(keys, stored.to) {
+			keys = append(keys, stored.to)
+		}
+		return err == nil
+	})
+	return keys, cmp.Or(err, listErr)
 }

@@ -214,7 +214,7 @@ func (k *keyring) problems() (sentences []string) {
 	if k.failure != nil {
 		sentences = append(sentences, fmt.Sprintf("a log key of the archive cannot be saved: %v", k.failure))
 	}
-	if k.config.MustSeal && k.now > k.sealedAt+keysOverdue {
+	if (k.config.MustSeal || k.sealing().InDoubt) && k.now > k.sealedAt+keysOverdue {
 		sentences = append(sentences, "the archive must be sealed, and waits for its key: after a restore, run kestrel archive seal again; "+
 			"in a new consortium, give each acceptor its "+logkey.PublicFile)
 	}

@@ -44,10 +44,11 @@ type Draft struct {
 	Lost       blockstore.Ranges // the blocks that are declared lost
 	Forgotten  blockstore.Ranges // those whose outlines are lost too, so that the era forgets every writer, and whatever those blocks decided
 	Damage     Damage
-	Forked     bool          // the survivors or the evidence show a second branch, or the search for one was cut short
-	Proved     ledger.Header // the furthest block that the evidence proves committed, or the base
-	Startable  bool          // pending entries follow the base, and a plain start of the folders would commit them
-	AtCeiling  bool          // the base is the highest block that may be kept
+	Forked     bool           // the survivors or the evidence show a second branch, or the search for one was cut short
+	Proved     ledger.Header  // the furthest block that the evidence proves committed, or the base
+	Startable  bool           // pending entries follow the base, and a plain start of the folders would commit them
+	AtCeiling  bool           // the base is the highest block that may be kept
+	Seal       []state.Change // those by which the era carries the archive's key over
 	lineage    *ledger.Lineage
 	eras       []uint64 // that the folders have been in
 	disowned   []uint64
@@ -107,6 +108,9 @@ func (s *Survivors) Draft(ctx context.Context, declareLost bool) (*Draft, error)
 	return d, nil
 }
 
+// Root returns the root key of the base's era.
+func (d *Draft) Root() ledger.Key { return d.lineage.Root(d.Base().Round.Generation.Era()) }
+
 // History returns the folders that one node of the era must be given, so that it has all that the plan and the archive lack.
 func (p *Plan) History(damage Damage) []string {
 	if p.Holder == "" || slices.Contains(damage.OnlyIn, p.Holder) {
@@ -164,7 +168,7 @@ func (d *Draft) Sign(key ed25519.PrivateKey, choice Choice) (*Plan, error) {
 		return nil, err
 	}
 	r.Proof = d.proofToCarry(choice.Verdict)
-	changes = append(changes, d.writeOffs()...)
+	changes = slices.Concat(changes, d.writeOffs(), d.Seal)
 	if len(d.Forgotten) > 0 {
 		changes = append(changes, state.Forgetting(d.Snapshot))
 		p.Snapshot = d.Snapshot.SignedBy(changes)

@@ -16,7 +16,6 @@ import (
 	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/logkey"
 	"example.com/kestrel/internal/node/config"
-	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/shares"
 	"example.com/kestrel/internal/store/disk"
 	"example.com/kestrel/internal/store/disk/vfs"
@@ -61,17 +60,25 @@ func (c *Consortium) signedArchiveKey(genesis *ledger.Genesis, half ledger.Hash)
 	return jsonFile(logkey.PublicFile, signed), err
 }
 
-// firstArchiveKey returns what a full node is issued if the consortium was founded sealed, and otherwise nothing.
-func (c *Consortium) firstArchiveKey(genesis *ledger.Genesis) ([]file, error) {
+// foundingArchiveKey returns the public half of the key with which the consortium was founded, or zero.
+func (c *Consortium) foundingArchiveKey() (half ledger.Hash, _ error) {
 	data, err := textfile.Read(filepath.Join(c.dir, firstArchiveKeyFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return half, nil
 	} else if err != nil {
-		return nil, err
+		return half, err
 	}
-	var half ledger.Hash
 	if err := json.Unmarshal(data, &half); err != nil {
-		return nil, fmt.Errorf("%s: %w", firstArchiveKeyFile, err)
+		return half, fmt.Errorf("%s: %w", firstArchiveKeyFile, err)
+	}
+	return half, nil
+}
+
+// firstArchiveKey returns what a full node is issued if the consortium was founded sealed, and otherwise nothing.
+func (c *Consortium) firstArchiveKey(genesis *ledger.Genesis) ([]file, error) {
+	half, err := c.foundingArchiveKey()
+	if err != nil || half == (ledger.Hash{}) {
+		return nil, err
 	}
 	signed, err := c.signedArchiveKey(genesis, half)
 	return []file{signed}, err
@@ -104,6 +111,9 @@ func (c *Consortium) NewArchiveKey(custody Custody, out string) error {
 		return err
 	}
 	if _, err := joinArchiveKey([]string{out}); err != nil { // no public half may be used whose shares do not open
+		return err
+	}
+	if err := c.noteArchiveKey(key.Public()); err != nil { // first, so that no key is in force without its note
 		return err
 	}
 	return writeFiles(out, signed)
@@ -242,13 +252,6 @@ func keysForEra(ctx context.Context, sealing *state.Sealing) ([]logkey.Key, erro
 		}
 	}
 	return ring.Keys(ids), nil
-}
-
-// undoesSeal reports whether an era gives up the block in which the archive was sealed, or its key was replaced.
-func undoesSeal(draft *recovery.Draft, later []*state.Membership) bool {
-	kept := &draft.Membership.Sealing
-	return !kept.IsSealed() && len(draft.Keys) > 0 ||
-		slices.ContainsFunc(later, func(m *state.Membership) bool { return len(m.Sealing.ArchiveKeys) > len(kept.ArchiveKeys) })
 }
 
 // mustSeal reports whether a full node that is enrolled now may store nothing in the clear, whatever the log records.

@@ -87,7 +87,9 @@ type Restored struct {
 	DisownedSaved   string
 	DisownedEntries uint64
 
-	UndoesSeal     bool // the block of a `kestrel archive seal` is shown to be given up
+	ArchiveKey  ledger.Hash // the one that the era takes over from blocks that it gives up, or zero
+	SealInDoubt string      // why the archive will wait for `kestrel archive seal`, or empty
+
 	ArchiveLeftOut bool // the log has an archive, which was not looked at
 	StoresLeftOut  int  // if it was, by how many stores the log lists more than were given
 
@@ -181,7 +183,10 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	}
 	r.Verdict = eras.passOnForks(draft, r.Verdict)
 	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost, Damage: draft.Damage}
-	restored.Outlineless, restored.UndoesSeal = draft.Forgotten, undoesSeal(draft, later)
+	restored.Outlineless = draft.Forgotten
+	if err := c.carrySeal(ctx, genesis, draft, eras, later, restored); err != nil {
+		return nil, err
+	}
 	restored.Forgotten = forgotten.inForce(r.Disown).after(draft.Base())
 	restored.weigh(draft)
 	if restored.Revoked, err = c.findRevoked(eras.lineage(genesis, latest), &r, draft.Membership, later); err != nil {
@@ -211,7 +216,7 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 			return nil, err
 		}
 	}
-	if restored.UndoesSeal { // before the era is signed, so that none is ever without it
+	if restored.SealInDoubt != "" { // before the era is signed, so that none is ever without it
 		if err := c.requireSealing(); err != nil {
 			return nil, err
 		}

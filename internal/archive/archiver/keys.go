@@ -65,7 +65,7 @@ func (k *keys) save(added []logkey.Key) error {
 	return nil
 }
 
-func (k *keys) Expected() bool { return k.mustSeal || k.status().Membership.Sealing.IsSealed() }
+func (k *keys) Expected() bool { return k.mustSeal || k.status().Membership.Sealing.ForbidsClear() }
 
 func (k *keys) Sealing(ctx context.Context) (*logkey.Key, error) {
 	if !k.Expected() {
@@ -78,7 +78,7 @@ func (k *keys) Sealing(ctx context.Context) (*logkey.Key, error) {
 		} else if time.Since(began) < awaitKeyFor && await.Sleep(ctx, lookForKeyEach) {
 			continue
 		} else if present == (ledger.Hash{}) {
-			return nil, fmt.Errorf("%w: the log has yet to record its first, which takes most acceptors with %s, and enough stores", archive.ErrNoKey, logkey.PublicFile)
+			return nil, fmt.Errorf("%w: the log has yet to record one, which takes most acceptors with %s, and enough stores", archive.ErrNoKey, logkey.PublicFile)
 		}
 		return nil, fmt.Errorf("%w: this node has yet to be given %v", archive.ErrNoKey, present)
 	}
@@ -92,7 +92,7 @@ func (k *keys) Opening(ctx context.Context, _ *archive.Archive, id ledger.Hash) 
 			return held.Key, nil
 		}
 		// Until an era has a key of its own, the log may yet record those of its recovery.
-		judges := status.Following && (!sealing.IsSealed() || sealing.Present().Era == status.Committed.Round.Generation.Era())
+		judges := status.Following && (!sealing.ForbidsClear() || sealing.Present().Era == status.Committed.Round.Generation.Era())
 		switch waited := k.since(id); {
 		case waited > strayAfter && judges && !sealing.Records(id):
 			return logkey.Key{}, fmt.Errorf("%w in a form that opens: the log has never recorded its key %v", archive.ErrWithheld, id)

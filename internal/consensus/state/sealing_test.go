@@ -76,3 +76,25 @@ func TestALogKeyIsDrawnAfterWhatCalledForIt(t *testing.T) {
 	check(t, c.recordKey(state.Keyed, 3, c.Head().Height))
 	c.wantKeys(3, 4, false)
 }
+
+func TestAfterADoubtNothingSealsUntilTwoHospitalsNameAKeyAndANewLogKeyIsDrawn(t *testing.T) {
+	c := newClerk(t, 3, 0)
+	check(t, c.configure(1, "main"))
+	check(t, c.recordKey(state.Escrowed, 7, 0))
+	check(t, c.recordKey(state.Keyed, 1, c.Head().Height))
+	c.wantRefused(c.recordKey(state.Doubted, 0, 0), "only a recovery")
+	c.wantRefused(c.recordKey(state.Rekeyed, 8, 0), "only a recovery")
+
+	era := state.Place{Lineage: c.Lineage, Charter: &ledger.Charter{Recovery: new(ledger.Recovery)}, Height: c.Head().Height}
+	era.Charter.Base.Height = era.Height - 1
+	doubting, err := c.membership().With(&state.Change{Kind: state.Attest, Finding: state.Finding{Fact: state.Doubted}}, era)
+	check(t, err)
+	c.State.Membership = doubting
+	c.wantKeys(0, 1, false)
+	c.wantRefused(c.recordKey(state.Escrowed, 7, 0), "adds nothing")
+	c.wantRefused(c.recordKey(state.Keyed, 2, c.Head().Height), "adds nothing")
+	c.agree(c.sealingTo(7))
+	c.wantKeys(0, 1, true)
+	check(t, c.recordKey(state.Keyed, 2, c.Head().Height))
+	c.wantKeys(2, 2, false)
+}
