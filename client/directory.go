@@ -90,6 +90,7 @@ type directory struct {
 	seeds     []string                  // addresses at which to look for members, and for nothing else
 	trouble   await.Signal              // a call finds no node, so the members may have changed
 	lapsed    await.Signal              // a call would have taken its own node's word, had that been endorsed lately
+	undated   chan *node                // one that has passed on endorsements whose age the client cannot tell
 	seedsFrom atomic.Int64              // where the next survey begins among them
 	busy      atomic.Pointer[busyNode]  // the latest
 	fullAt    atomic.Pointer[time.Time] // when a node last said that the disks are full
@@ -101,6 +102,7 @@ type directory struct {
 	enough  int              // hospitals, for their word to be believed
 	lists   []list           // the latest few, each from another node
 	barred  map[ledger.Key]map[string]bool
+	clocks  map[ledger.Key]clockReading // of the acceptors
 
 	seatNames     map[string]bool // of the charter's acceptors
 	seatHospitals map[ledger.Key]string
@@ -109,6 +111,7 @@ type directory struct {
 func newDirectory(c *core, profile *Profile) *directory {
 	d := &directory{
 		client: c, madeAt: time.Now(), cacheFile: profile.CacheFile, seeds: profile.addresses(), trouble: await.NewSignal(), lapsed: await.NewSignal(),
+		undated: make(chan *node, 1), clocks: map[ledger.Key]clockReading{},
 		nodes: map[ledger.Key]*node{}, aliases: map[string]*node{}, barred: map[ledger.Key]map[string]bool{},
 	}
 	for _, f := range profile.Genesis.Founders {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -18,11 +19,16 @@ import (
 //   - the list of an acceptor that the client has chosen, and asked itself;
 //   - signed endorsements, which the node passes on with its news and its lists. The node chooses their signers, so those must be of two hospitals.
 //
+// The client dates endorsements by two hospitals' acceptors' clocks, and never by its own. If it has not read those itself, it has them sign a nonce.
+//
 // A node that passes on none loses its say. Its client then goes by two hospitals, and asks an acceptor itself.
 // See journal/design/endorsed-nodes.md.
 
 // maxEndorsements bounds the signatures that one response has the client check.
 const maxEndorsements = 4
+
+// readingLasts is how long a reading of an acceptor's clock counts. Two clocks drift apart by under a second in that time.
+const readingLasts = time.Hour
 
 // renewalPatience is how long a call waits for its node's word, if its answer would be the poorer without.
 const renewalPatience = attemptTimeout
@@ -103,50 +109,103 @@ func (d *directory) endorserToAsk() *node {
 
 // takeEndorsements takes those that a node has passed on about itself. A false one is only of no use.
 func (c *core) takeEndorsements(member ledger.Key, encoded [][]byte) {
-	var signed []ledger.Endorsement
+	if signed := c.verifyEndorsements(member, encoded, ledger.Nonce{}); len(signed) > 0 {
+		c.nodes.hearEndorsements(member, signed)
+	}
+}
+
+func (c *core) verifyEndorsements(member ledger.Key, encoded [][]byte, nonce ledger.Nonce) (signed []ledger.Endorsement) {
 	for _, e := range encoded[:min(len(encoded), maxEndorsements)] {
 		var a ledger.Endorsement
-		if ledger.Unmarshal(e, &a) == nil && a.Member == member && a.Verify(c.verifier.lineage.ID()) == nil {
+		if ledger.Unmarshal(e, &a) == nil && a.Member == member && a.Verify(c.verifier.lineage.ID(), nonce) == nil {
 			signed = append(signed, a)
 		}
 	}
-	if len(signed) > 0 {
-		c.nodes.hearEndorsements(member, signed)
+	return signed
+}
+
+// challenge has a node fetch endorsements that cover a nonce. They are then later than the question, so they are readings of their signers' clocks.
+func (c *core) challenge(n *node) {
+	ctx, cancel := context.WithTimeout(c.ctx, api.EndorsementLasts)
+	defer cancel()
+	var nonce ledger.Nonce
+	cryptorand.Read(nonce[:])
+	askedAt := time.Now()
+	if res, err := n.link().Members(ctx, &api.MembersRequest{Brief: true, Nonce: nonce[:]}); err == nil { // or else the word lapses
+		c.takeAnswer(n.info.Enrolment.Key, res.GetEndorsements(), nonce, askedAt)
 	}
+}
+
+// takeAnswer takes the answer to a challenge.
+func (c *core) takeAnswer(member ledger.Key, encoded [][]byte, nonce ledger.Nonce, askedAt time.Time) {
+	signed, d := c.verifyEndorsements(member, encoded, nonce), c.nodes
+	d.mu.Lock()
+	for _, a := range signed {
+		if d.votes(a.Signer) {
+			d.readClock(a.Signer, a.Time, askedAt)
+		}
+	}
+	d.mu.Unlock()
+	d.hearEndorsements(member, signed)
 }
 
 func (d *directory) hearEndorsements(member ledger.Key, signed []ledger.Endorsement) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	endorsers := d.endorsers(member)
-	if len(endorsers) == 0 {
-		return
-	}
-	now := d.acceptorsTime(endorsers)
-	ages := map[string]time.Duration{} // by hospital
+	n, endorsers := d.nodes[member], d.endorsers(member)
+	needed := min(2, len(slices.Compact(slices.Sorted(maps.Values(endorsers)))))
+	dates := map[string]time.Time{} // by hospital
 	for _, a := range signed {
-		// One that is dated far ahead would last that much longer.
-		if age := now.Sub(time.UnixMilli(int64(a.Time))); endorsers[a.Signer] != "" && age > -api.EndorseEvery {
-			ages[endorsers[a.Signer]] = max(age, 0)
+		if hospital := endorsers[a.Signer]; hospital != "" {
+			dates[hospital] = time.UnixMilli(int64(a.Time))
 		}
 	}
-	hospitals := slices.Compact(slices.Sorted(maps.Values(endorsers)))
-	if needed := min(2, len(hospitals)); len(ages) >= needed {
-		d.nodes[member].endorse(time.Now().Add(-slices.Sorted(maps.Values(ages))[needed-1]))
+	if needed == 0 || len(dates) < needed {
+		return
+	}
+	now, hospitals := d.acceptorsTime(endorsers)
+	if hospitals < needed {
+		if !n.endorsedWithin(api.EndorsementLasts / 2) { // so a client that ends soon, or asks acceptors itself, never challenges
+			select {
+			case d.undated <- n:
+			default:
+			}
+		}
+		return
+	}
+	var ages []time.Duration
+	for _, date := range dates {
+		if age := now.Sub(date); age > -api.EndorseEvery { // one that is dated far ahead would last that much longer
+			ages = append(ages, max(age, 0))
+		}
+	}
+	if slices.Sort(ages); len(ages) >= needed {
+		n.endorse(time.Now().Add(-ages[needed-1]))
 	}
 }
 
-// acceptorsTime returns the time by the foremost clock that the client has read itself, so its own need not be right.
-// A client that reaches only its own node has read none, and goes by its own. An error ahead only makes endorsements lapse early. It needs the lock.
-func (d *directory) acceptorsTime(endorsers map[ledger.Key]string) time.Time {
-	now, known := time.Now(), false
-	for _, l := range d.lists {
-		if endorsers[l.from.Key] == "" || l.askedAt.IsZero() || l.GetTime() == 0 {
-			continue
-		}
-		if theirs := time.UnixMilli(int64(l.GetTime())).Add(elapsed(l.askedAt)); !known || theirs.After(now) {
-			now, known = theirs, true
+// A clockReading is a time that an acceptor's clock showed after the client had asked.
+type clockReading struct{ theirs, askedAt time.Time }
+
+// readClock takes a time in Unix milliseconds, unless that is 0 or came unasked. It needs the lock.
+func (d *directory) readClock(acceptor ledger.Key, millis uint64, askedAt time.Time) {
+	if millis > 0 && !askedAt.IsZero() {
+		d.clocks[acceptor] = clockReading{time.UnixMilli(int64(millis)), askedAt}
+	}
+	maps.DeleteFunc(d.clocks, func(key ledger.Key, _ clockReading) bool { return !d.votes(key) })
+}
+
+// acceptorsTime returns the time by the foremost of the endorsers' clocks, and of how many hospitals it has read one. The client's own clock only measures
+// the time since. An error ahead only makes endorsements lapse early. It needs the lock.
+func (d *directory) acceptorsTime(endorsers map[ledger.Key]string) (now time.Time, hospitals int) {
+	read := map[string]bool{}
+	for key, r := range d.clocks {
+		if since := elapsed(r.askedAt); endorsers[key] != "" && since < readingLasts {
+			read[endorsers[key]] = true
+			if theirs := r.theirs.Add(since); theirs.After(now) {
+				now = theirs
+			}
 		}
 	}
-	return now
+	return now, len(read)
 }

@@ -18,7 +18,7 @@ func TestOnlyFreshEndorsementsOfTwoOtherHospitalsKeepANodesWord(t *testing.T) {
 	founders := log.Genesis.Founders
 	own := founders[0].Enrolment
 	sign := func(by int, of ledger.Key, age time.Duration) []byte {
-		return ledger.Marshal(ledger.Endorse(log.ID, of, uint64(time.Now().Add(skew-age).UnixMilli()), log.Nodes[by].Private))
+		return ledger.Marshal(ledger.Endorse(log.ID, of, uint64(time.Now().Add(skew-age).UnixMilli()), ledger.Nonce{}, log.Nodes[by].Private))
 	}
 	withSecond := func(second func() []byte) func() [][]byte {
 		return func() [][]byte { return [][]byte{sign(1, own.Key, 0), second()} }
@@ -42,9 +42,10 @@ func TestOnlyFreshEndorsementsOfTwoOtherHospitalsKeepANodesWord(t *testing.T) {
 				client := &core{verifier: newVerifier(log.Genesis), credentials: new(enrol.Credentials), tls: new(tls.Config)}
 				client.credentials.Hospital = own.Hospital
 				client.nodes = newDirectory(client, &Profile{Genesis: log.Genesis})
-				other := founders[1].Enrolment
 				listed := &api.MembersResponse{Time: uint64(time.Now().Add(skew).UnixMilli()), Members: []*api.Member{{Key: own.Key[:]}}}
-				client.nodes.adopt(list{enrol.Identity{Key: other.Key, Hospital: other.Hospital}, listed, time.Now()})
+				for _, other := range founders[1:3] {
+					client.nodes.adopt(list{enrol.Identity{Key: other.Enrolment.Key, Hospital: other.Enrolment.Hospital}, listed, time.Now()})
+				}
 				n := client.nodes.nodes[own.Key]
 				if !client.believesAlone(n) {
 					t.Fatal("a node that an acceptor has just listed has no word")

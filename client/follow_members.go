@@ -33,6 +33,8 @@ type memberFollower struct {
 	surveyAt time.Time                   // the earliest for the next
 	surveys  pace.Backoff[time.Duration]
 	renewAt  time.Time // the earliest for the next renewEndorsement
+
+	challengeAt time.Time // likewise for challenge
 }
 
 func newMemberFollower(d *discovery, evidence *evidenceKeeper) *memberFollower {
@@ -86,6 +88,11 @@ func (f *memberFollower) awaitTurn() bool {
 			f.troubled = true
 		case <-f.nodes.lapsed:
 			f.renewEndorsement()
+		case n := <-f.nodes.undated:
+			if now := time.Now(); !now.Before(f.challengeAt) {
+				f.challengeAt = now.Add(refreshEvery)
+				f.running.Go(func() { f.challenge(n) })
+			}
 		case <-f.verifier.newRound:
 			f.changed.Raise()
 			if f.tempo.busy() || !f.hasNews() {

@@ -40,6 +40,8 @@ type hearsay struct {
 	ownWord uint64          // the height of its own last list
 	goneBy  map[string]bool // the hospitals whose last lists have it released, or lack it
 
+	releases api.Releases // in its own last list
+
 	listedBy map[ledger.Key]bool // for each other node that has given a list: whether the last has it as a member
 }
 
@@ -145,6 +147,18 @@ func (d *directory) isBarred(key ledger.Key) bool {
 	return len(d.barred[key]) >= d.enough
 }
 
+// releasedBy reports whether an acceptor, or a node of the client's hospital, says that a leaver was released by the block at a height.
+func (d *directory) releasedBy(leaver ledger.Key, h ledger.Height) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for key, n := range d.nodes {
+		if n.releases.By(leaver, h) && n.member.Load() && (d.votes(key) || n.info.Enrolment.Hospital == d.client.credentials.Hospital) {
+			return true
+		}
+	}
+	return false
+}
+
 // adopt takes what it may from a list. It reports whether the list newly bars a node in use, or drops one of the client's hospital.
 func (d *directory) adopt(l list) (accuses bool) {
 	d.mu.Lock()
@@ -169,6 +183,10 @@ func (d *directory) adopt(l list) (accuses bool) {
 	sender := d.nodes[l.from.Key]
 	followsLog := sender != nil && sender.member.Load() && !sender.info.GatewayOnly
 	witness := d.votes(l.from.Key) || l.from.Hospital == d.client.credentials.Hospital && followsLog
+	if sender != nil {
+		sender.releases = api.ReleasesIn(l.MembersResponse)
+	}
+	d.readClock(l.from.Key, l.GetTime(), l.askedAt)
 	for key, n := range d.nodes {
 		wasListed := n.listedBy[l.from.Key]
 		d.hear(n, l, listed[key], witness)

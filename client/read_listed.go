@@ -42,10 +42,12 @@ func (v *verifier) checkList(ctx context.Context, from link, hospital string, en
 	return list, nil
 }
 
-// checkSigned gives no voice to a leaver that is barred. It may have signed before it was, and every node may then have only that root.
+// checkSigned gives no voice to a leaver that is barred, or was released by the list's block. It may have signed before it was barred, and every node may then have only that root.
 // So reads ask for outlines for a while.
 func (v *verifier) checkSigned(list *owed.List, hospital string) error {
-	err := list.Check(v.lineage, hospital, v.nodes.isBarred)
+	err := list.Check(v.lineage, hospital, func(leaver ledger.Key) bool {
+		return v.nodes.isBarred(leaver) || v.nodes.releasedBy(leaver, list.Root.Height)
+	})
 	if errors.Is(err, ledger.ErrFeedSigners) {
 		v.noListsUntil.Store(new(time.Now().Add(outlinesFor)))
 	}

@@ -8,7 +8,8 @@ import (
 
 const (
 	// FeedLeaverMillis is for how much of the log's time a leaver's signature can count, from the round that unseated it.
-	// Headers and charters do not show a release, so this bounds what an old key can do. A newcomer has its table in minutes.
+	// Headers and charters do not show a release, so this bounds what an old key can do to a reader that has not heard of that.
+	// A newcomer has its table in minutes.
 	FeedLeaverMillis = 60 * 60 * 1000
 	// maxFeedCharters bounds the charters that are searched for leavers.
 	maxFeedCharters = 256

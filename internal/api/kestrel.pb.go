@@ -5252,7 +5252,9 @@ type MembersRequest struct {
 	// With brief: the name of one more member to list.
 	Also string `protobuf:"bytes,2,opt,name=also,proto3" json:"also,omitempty"`
 	// For a node: ask for `endorsement` in place of the list.
-	Endorse       bool `protobuf:"varint,3,opt,name=endorse,proto3" json:"endorse,omitempty"`
+	Endorse bool `protobuf:"varint,3,opt,name=endorse,proto3" json:"endorse,omitempty"`
+	// 32 random bytes, which the endorsements are to cover. From a client of the node's hospital, it asks for new `endorsements` in place of the list.
+	Nonce         []byte `protobuf:"bytes,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5308,6 +5310,13 @@ func (x *MembersRequest) GetEndorse() bool {
 	return false
 }
 
+func (x *MembersRequest) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
 type MembersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of the node that answered.
@@ -5327,6 +5336,8 @@ type MembersResponse struct {
 	Endorsement []byte `protobuf:"bytes,8,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
 	// For a caller of the node's own hospital: the latest of those in AppendStreamResponse.
 	Endorsements [][]byte `protobuf:"bytes,9,rep,name=endorsements,proto3" json:"endorsements,omitempty"`
+	// The members that were released after they left a seat. No signature of theirs counts for a later block's feeds.
+	Releases []*Release `protobuf:"bytes,10,rep,name=releases,proto3" json:"releases,omitempty"`
 	// To a scoped node: the keys, other than members', that the log has revoked for its hospital's systems.
 	Revoked       [][]byte `protobuf:"bytes,30,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5426,11 +5437,71 @@ func (x *MembersResponse) GetEndorsements() [][]byte {
 	return nil
 }
 
+func (x *MembersResponse) GetReleases() []*Release {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
+
 func (x *MembersResponse) GetRevoked() [][]byte {
 	if x != nil {
 		return x.Revoked
 	}
 	return nil
+}
+
+type Release struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Of the block that released it.
+	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Release) Reset() {
+	*x = Release{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Release) ProtoMessage() {}
+
+func (x *Release) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Release.ProtoReflect.Descriptor instead.
+func (*Release) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *Release) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Release) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
 }
 
 type Member struct {
@@ -5474,7 +5545,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5486,7 +5557,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5499,7 +5570,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Member) GetName() string {
@@ -5652,7 +5723,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5664,7 +5735,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5677,7 +5748,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StatusRequest) GetOwn() bool {
@@ -5767,7 +5838,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5779,7 +5850,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5792,7 +5863,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -6072,7 +6143,7 @@ type HospitalRemoval struct {
 
 func (x *HospitalRemoval) Reset() {
 	*x = HospitalRemoval{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6084,7 +6155,7 @@ func (x *HospitalRemoval) String() string {
 func (*HospitalRemoval) ProtoMessage() {}
 
 func (x *HospitalRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6097,7 +6168,7 @@ func (x *HospitalRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HospitalRemoval.ProtoReflect.Descriptor instead.
 func (*HospitalRemoval) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *HospitalRemoval) GetHospital() string {
@@ -6127,7 +6198,7 @@ type SharedLimit struct {
 
 func (x *SharedLimit) Reset() {
 	*x = SharedLimit{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6139,7 +6210,7 @@ func (x *SharedLimit) String() string {
 func (*SharedLimit) ProtoMessage() {}
 
 func (x *SharedLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6152,7 +6223,7 @@ func (x *SharedLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedLimit.ProtoReflect.Descriptor instead.
 func (*SharedLimit) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SharedLimit) GetName() string {
@@ -6189,7 +6260,7 @@ type MemberTrouble struct {
 
 func (x *MemberTrouble) Reset() {
 	*x = MemberTrouble{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6201,7 +6272,7 @@ func (x *MemberTrouble) String() string {
 func (*MemberTrouble) ProtoMessage() {}
 
 func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6214,7 +6285,7 @@ func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTrouble.ProtoReflect.Descriptor instead.
 func (*MemberTrouble) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *MemberTrouble) GetName() string {
@@ -6272,7 +6343,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6284,7 +6355,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6297,7 +6368,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -6433,7 +6504,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6445,7 +6516,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6458,7 +6529,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *StoreStatus) GetName() string {
@@ -6549,7 +6620,7 @@ type StoreAsk struct {
 
 func (x *StoreAsk) Reset() {
 	*x = StoreAsk{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6561,7 +6632,7 @@ func (x *StoreAsk) String() string {
 func (*StoreAsk) ProtoMessage() {}
 
 func (x *StoreAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6574,7 +6645,7 @@ func (x *StoreAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
 func (*StoreAsk) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *StoreAsk) GetHospital() string {
@@ -6613,7 +6684,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6625,7 +6696,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6638,7 +6709,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Peer) GetName() string {
@@ -6717,7 +6788,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6729,7 +6800,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6742,7 +6813,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -6770,7 +6841,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6782,7 +6853,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6795,7 +6866,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Seat) GetName() string {
@@ -6824,7 +6895,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6836,7 +6907,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6849,7 +6920,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -6875,7 +6946,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6887,7 +6958,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6900,7 +6971,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -6934,7 +7005,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6946,7 +7017,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6959,7 +7030,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -6977,7 +7048,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6989,7 +7060,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7002,7 +7073,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
 }
 
 type ShutOutRequest struct {
@@ -7017,7 +7088,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7029,7 +7100,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7042,7 +7113,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -7069,7 +7140,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7081,7 +7152,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7094,7 +7165,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -7112,7 +7183,7 @@ type LinkersRequest struct {
 
 func (x *LinkersRequest) Reset() {
 	*x = LinkersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7124,7 +7195,7 @@ func (x *LinkersRequest) String() string {
 func (*LinkersRequest) ProtoMessage() {}
 
 func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7137,7 +7208,7 @@ func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersRequest.ProtoReflect.Descriptor instead.
 func (*LinkersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{84}
 }
 
 type LinkersResponse struct {
@@ -7156,7 +7227,7 @@ type LinkersResponse struct {
 
 func (x *LinkersResponse) Reset() {
 	*x = LinkersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7168,7 +7239,7 @@ func (x *LinkersResponse) String() string {
 func (*LinkersResponse) ProtoMessage() {}
 
 func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7181,7 +7252,7 @@ func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersResponse.ProtoReflect.Descriptor instead.
 func (*LinkersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{84}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *LinkersResponse) GetAllowed() []*Linker {
@@ -7226,7 +7297,7 @@ type Linker struct {
 
 func (x *Linker) Reset() {
 	*x = Linker{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7238,7 +7309,7 @@ func (x *Linker) String() string {
 func (*Linker) ProtoMessage() {}
 
 func (x *Linker) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7251,7 +7322,7 @@ func (x *Linker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Linker.ProtoReflect.Descriptor instead.
 func (*Linker) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{85}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Linker) GetName() string {
@@ -7287,7 +7358,7 @@ type PlainLookup struct {
 
 func (x *PlainLookup) Reset() {
 	*x = PlainLookup{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7299,7 +7370,7 @@ func (x *PlainLookup) String() string {
 func (*PlainLookup) ProtoMessage() {}
 
 func (x *PlainLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7312,7 +7383,7 @@ func (x *PlainLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlainLookup.ProtoReflect.Descriptor instead.
 func (*PlainLookup) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{86}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *PlainLookup) GetName() string {
@@ -7340,7 +7411,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7352,7 +7423,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7365,7 +7436,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{87}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -7393,7 +7464,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7405,7 +7476,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7418,7 +7489,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{88}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -7467,7 +7538,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[89]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7479,7 +7550,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[89]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7492,7 +7563,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{89}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -7921,11 +7992,12 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04high\x18\x02 \x01(\x04R\x04high\"D\n" +
 	"\x10EvidenceResponse\x12\x16\n" +
 	"\x06bundle\x18\x01 \x01(\fR\x06bundle\x12\x18\n" +
-	"\apartial\x18\x02 \x01(\bR\apartial\"T\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\"j\n" +
 	"\x0eMembersRequest\x12\x14\n" +
 	"\x05brief\x18\x01 \x01(\bR\x05brief\x12\x12\n" +
 	"\x04also\x18\x02 \x01(\tR\x04also\x12\x18\n" +
-	"\aendorse\x18\x03 \x01(\bR\aendorse\"\xa3\x02\n" +
+	"\aendorse\x18\x03 \x01(\bR\aendorse\x12\x14\n" +
+	"\x05nonce\x18\x04 \x01(\fR\x05nonce\"\xd4\x02\n" +
 	"\x0fMembersResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x10\n" +
 	"\x03log\x18\x02 \x01(\fR\x03log\x12\x16\n" +
@@ -7935,8 +8007,13 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\acharter\x18\x06 \x01(\fR\acharter\x12\x12\n" +
 	"\x04time\x18\a \x01(\x04R\x04time\x12 \n" +
 	"\vendorsement\x18\b \x01(\fR\vendorsement\x12\"\n" +
-	"\fendorsements\x18\t \x03(\fR\fendorsements\x12\x18\n" +
-	"\arevoked\x18\x1e \x03(\fR\arevoked\"\xcc\x04\n" +
+	"\fendorsements\x18\t \x03(\fR\fendorsements\x12/\n" +
+	"\breleases\x18\n" +
+	" \x03(\v2\x13.kestrel.v1.ReleaseR\breleases\x12\x18\n" +
+	"\arevoked\x18\x1e \x03(\fR\arevoked\"3\n" +
+	"\aRelease\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"\xcc\x04\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +
@@ -8206,7 +8283,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                  // 0: kestrel.v1.Reason
 	(Briefs)(0),                  // 1: kestrel.v1.Briefs
@@ -8278,32 +8355,33 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*EvidenceResponse)(nil),     // 67: kestrel.v1.EvidenceResponse
 	(*MembersRequest)(nil),       // 68: kestrel.v1.MembersRequest
 	(*MembersResponse)(nil),      // 69: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 70: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 71: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 72: kestrel.v1.StatusResponse
-	(*HospitalRemoval)(nil),      // 73: kestrel.v1.HospitalRemoval
-	(*SharedLimit)(nil),          // 74: kestrel.v1.SharedLimit
-	(*MemberTrouble)(nil),        // 75: kestrel.v1.MemberTrouble
-	(*ArchiveStatus)(nil),        // 76: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),          // 77: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),             // 78: kestrel.v1.StoreAsk
-	(*Peer)(nil),                 // 79: kestrel.v1.Peer
-	(*Campaign)(nil),             // 80: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 81: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 82: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 83: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 84: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 85: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 86: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 87: kestrel.v1.ShutOutResponse
-	(*LinkersRequest)(nil),       // 88: kestrel.v1.LinkersRequest
-	(*LinkersResponse)(nil),      // 89: kestrel.v1.LinkersResponse
-	(*Linker)(nil),               // 90: kestrel.v1.Linker
-	(*PlainLookup)(nil),          // 91: kestrel.v1.PlainLookup
-	(*ActionsRequest)(nil),       // 92: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 93: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 94: kestrel.v1.Action
-	nil,                          // 95: kestrel.v1.TraceResponse.OthersEntry
+	(*Release)(nil),              // 70: kestrel.v1.Release
+	(*Member)(nil),               // 71: kestrel.v1.Member
+	(*StatusRequest)(nil),        // 72: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),       // 73: kestrel.v1.StatusResponse
+	(*HospitalRemoval)(nil),      // 74: kestrel.v1.HospitalRemoval
+	(*SharedLimit)(nil),          // 75: kestrel.v1.SharedLimit
+	(*MemberTrouble)(nil),        // 76: kestrel.v1.MemberTrouble
+	(*ArchiveStatus)(nil),        // 77: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),          // 78: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),             // 79: kestrel.v1.StoreAsk
+	(*Peer)(nil),                 // 80: kestrel.v1.Peer
+	(*Campaign)(nil),             // 81: kestrel.v1.Campaign
+	(*Seat)(nil),                 // 82: kestrel.v1.Seat
+	(*SubmitRequest)(nil),        // 83: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 84: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),         // 85: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),        // 86: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),       // 87: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),      // 88: kestrel.v1.ShutOutResponse
+	(*LinkersRequest)(nil),       // 89: kestrel.v1.LinkersRequest
+	(*LinkersResponse)(nil),      // 90: kestrel.v1.LinkersResponse
+	(*Linker)(nil),               // 91: kestrel.v1.Linker
+	(*PlainLookup)(nil),          // 92: kestrel.v1.PlainLookup
+	(*ActionsRequest)(nil),       // 93: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),      // 94: kestrel.v1.ActionsResponse
+	(*Action)(nil),               // 95: kestrel.v1.Action
+	nil,                          // 96: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -8323,7 +8401,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 14: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 15: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 16: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	95, // 17: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	96, // 17: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 18: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	38, // 19: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 20: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -8346,86 +8424,87 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	61, // 37: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
 	65, // 38: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
 	66, // 39: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	70, // 40: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 41: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	70, // 42: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	79, // 43: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	80, // 44: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	76, // 45: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	75, // 46: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
-	74, // 47: kestrel.v1.StatusResponse.limits:type_name -> kestrel.v1.SharedLimit
-	73, // 48: kestrel.v1.StatusResponse.removals:type_name -> kestrel.v1.HospitalRemoval
-	77, // 49: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	78, // 50: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	81, // 51: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 52: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	90, // 53: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
-	90, // 54: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
-	91, // 55: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
-	94, // 56: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 57: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 58: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 59: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 60: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 61: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 62: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 63: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	39, // 64: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	34, // 65: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	30, // 66: kestrel.v1.Log.Feed:input_type -> kestrel.v1.FeedRequest
-	32, // 67: kestrel.v1.Log.CompareFeeds:input_type -> kestrel.v1.CompareFeedsRequest
-	44, // 68: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	46, // 69: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
-	48, // 70: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
-	50, // 71: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	52, // 72: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	59, // 73: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
-	55, // 74: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	57, // 75: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	62, // 76: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	64, // 77: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	68, // 78: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	71, // 79: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	82, // 80: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	82, // 81: kestrel.v1.Admin.SubmitOwnDrain:input_type -> kestrel.v1.SubmitRequest
-	84, // 82: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	86, // 83: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	92, // 84: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	88, // 85: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	8,  // 86: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 87: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 88: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 89: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 90: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 91: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 92: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	43, // 93: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	36, // 94: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	31, // 95: kestrel.v1.Log.Feed:output_type -> kestrel.v1.FeedResponse
-	33, // 96: kestrel.v1.Log.CompareFeeds:output_type -> kestrel.v1.CompareFeedsResponse
-	45, // 97: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	47, // 98: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
-	49, // 99: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	51, // 100: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	53, // 101: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	60, // 102: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	56, // 103: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	58, // 104: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	63, // 105: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	67, // 106: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	69, // 107: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	72, // 108: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	83, // 109: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	83, // 110: kestrel.v1.Admin.SubmitOwnDrain:output_type -> kestrel.v1.SubmitResponse
-	85, // 111: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	87, // 112: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	93, // 113: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	89, // 114: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	86, // [86:115] is the sub-list for method output_type
-	57, // [57:86] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	71, // 40: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	70, // 41: kestrel.v1.MembersResponse.releases:type_name -> kestrel.v1.Release
+	3,  // 42: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	71, // 43: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	80, // 44: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	81, // 45: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	77, // 46: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	76, // 47: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
+	75, // 48: kestrel.v1.StatusResponse.limits:type_name -> kestrel.v1.SharedLimit
+	74, // 49: kestrel.v1.StatusResponse.removals:type_name -> kestrel.v1.HospitalRemoval
+	78, // 50: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	79, // 51: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	82, // 52: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 53: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	91, // 54: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	91, // 55: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	92, // 56: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	95, // 57: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 58: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 59: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 60: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 61: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 62: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 63: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 64: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	39, // 65: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	34, // 66: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	30, // 67: kestrel.v1.Log.Feed:input_type -> kestrel.v1.FeedRequest
+	32, // 68: kestrel.v1.Log.CompareFeeds:input_type -> kestrel.v1.CompareFeedsRequest
+	44, // 69: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	46, // 70: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
+	48, // 71: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
+	50, // 72: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	52, // 73: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	59, // 74: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	55, // 75: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	57, // 76: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	62, // 77: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	64, // 78: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	68, // 79: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	72, // 80: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	83, // 81: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	83, // 82: kestrel.v1.Admin.SubmitOwnDrain:input_type -> kestrel.v1.SubmitRequest
+	85, // 83: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	87, // 84: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	93, // 85: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	89, // 86: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	8,  // 87: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 88: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 89: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 90: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 91: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 92: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 93: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	43, // 94: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	36, // 95: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	31, // 96: kestrel.v1.Log.Feed:output_type -> kestrel.v1.FeedResponse
+	33, // 97: kestrel.v1.Log.CompareFeeds:output_type -> kestrel.v1.CompareFeedsResponse
+	45, // 98: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	47, // 99: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
+	49, // 100: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	51, // 101: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	53, // 102: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	60, // 103: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	56, // 104: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	58, // 105: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	63, // 106: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	67, // 107: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	69, // 108: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	73, // 109: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	84, // 110: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	84, // 111: kestrel.v1.Admin.SubmitOwnDrain:output_type -> kestrel.v1.SubmitResponse
+	86, // 112: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	88, // 113: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	94, // 114: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	90, // 115: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	87, // [87:116] is the sub-list for method output_type
+	58, // [58:87] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -8438,16 +8517,16 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[25].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[67].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[69].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[71].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[68].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[70].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[72].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   91,
+			NumMessages:   92,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

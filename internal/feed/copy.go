@@ -173,9 +173,12 @@ func (c *copier) fetchEpoch(ctx context.Context, question letter) (e *epoch, err
 		} else if e.tick == nil || e.piece || question.subject == ofEpoch && (e.number() != question.number || !e.over()) {
 			return errors.New("a signer gave other lists than were asked for")
 		}
+		out := func(node ledger.Key) bool {
+			return c.Membership().IsRevoked(node) || c.Membership().ReleasedBy(node, e.last.Height)
+		}
 		if own, err := c.header(ctx, e.last.Height); err != nil {
 			return err
-		} else if err := c.Lineage.CheckFeed(own, &e.tick.WitnessedFeed, c.Membership().IsRevoked); err != nil {
+		} else if err := c.Lineage.CheckFeed(own, &e.tick.WitnessedFeed, out); err != nil {
 			return err
 		}
 		e.witnessed = true

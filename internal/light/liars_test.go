@@ -128,13 +128,22 @@ func TestTheStoreBeginsAgainOnceTheSignersTalliesHave(t *testing.T) {
 }
 
 func TestAnEpochsEndThatNeedsARevokedLeaverTakesMostAcceptorsWord(t *testing.T) {
+	testALeaverWithNoVoice(t, func(r *rig, leaver ledger.Key) { r.revoked = leaver })
+}
+
+func TestAReleasedLeaverCannotHideAnEntryFromALightNode(t *testing.T) {
+	testALeaverWithNoVoice(t, func(r *rig, leaver ledger.Key) { r.released = api.Releases{leaver: 1} })
+}
+
+func testALeaverWithNoVoice(t *testing.T, silence func(*rig, ledger.Key)) {
 	r := newRig(t)
 	r.serve(nil)
 	r.stop()
 	log := ledgertest.New(1, 3, 1)
 	n := log.Nodes
 	log.Open(log.ByYield(n[2].Seat, ledger.NewGroup(n[3].Seat, n[1].Seat, n[2].Seat)))
-	r.branch, r.node.Lineage, r.revoked = newBranch(log, nil), log.Lineage, n[0].Enrolment.Key // which signs each root, with one acceptor
+	r.branch, r.node.Lineage = newBranch(log, nil), log.Lineage
+	silence(r, n[0].Enrolment.Key) // which signs each root, with one acceptor
 	for len(r.owes) < ledger.FeedEpoch-1 {
 		r.add("", "", false)
 	}
@@ -148,7 +157,7 @@ func TestAnEpochsEndThatNeedsARevokedLeaverTakesMostAcceptorsWord(t *testing.T) 
 	r.start()
 	r.await("an end of the first stream", func() bool { f := r.node.Figures(); return f.Moves > 0 || f.Height > 0 })
 	if r.node.Figures().Height > 0 {
-		t.Fatal("one acceptor and a revoked key have hidden an entry")
+		t.Fatal("one acceptor and a leaver have hidden an entry")
 	}
 	r.serve(r.branch)
 	r.awaitBlock(end)

@@ -66,6 +66,8 @@ type Cluster interface {
 	Forked(...*ledger.Commit)
 	// Barred reports whether a node's key is known to be revoked or convicted.
 	Barred(ledger.Key) bool
+	// ReleasedBy reports whether a leaver is said to have been released by the block at a height.
+	ReleasedBy(ledger.Key, ledger.Height) bool
 }
 
 // A Node is safe for concurrent use.

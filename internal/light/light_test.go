@@ -143,13 +143,14 @@ func (s *source) CompareFeeds(context.Context, *api.CompareFeedsRequest) (*api.C
 type rig struct {
 	*testing.T
 	*branch
-	node    *Node
-	stop    func()
-	sources [3]source
-	reach   []Source
-	forks   atomic.Int64
-	excess  atomic.Int64
-	revoked ledger.Key
+	node     *Node
+	stop     func()
+	sources  [3]source
+	reach    []Source
+	forks    atomic.Int64
+	excess   atomic.Int64
+	revoked  ledger.Key
+	released api.Releases
 }
 
 func newRig(t *testing.T) *rig {
@@ -185,9 +186,11 @@ func (r *rig) serve(b *branch) {
 	}
 }
 
-func (r *rig) Acceptors() []Source        { return slices.Clone(r.reach) }
-func (*rig) Replicas([][]byte) []Source   { return nil }
-func (r *rig) Forked(...*ledger.Commit)   { r.forks.Add(1) }
+func (r *rig) Acceptors() []Source                             { return slices.Clone(r.reach) }
+func (*rig) Replicas([][]byte) []Source                        { return nil }
+func (r *rig) Forked(...*ledger.Commit)                        { r.forks.Add(1) }
+func (r *rig) ReleasedBy(key ledger.Key, h ledger.Height) bool { return r.released.By(key, h) }
+
 func (r *rig) Barred(key ledger.Key) bool { return key == r.revoked && key != ledger.Key{} }
 
 func (r *rig) Judge(_ context.Context, _ api.LogClient, c *ledger.Commit) error {

@@ -92,7 +92,9 @@ func (t *taker) checkList(ctx context.Context, encoded []byte, page *chartstore.
 			return nil, err
 		}
 	}
-	err := list.Check(t.Lineage, t.Hospital, t.cluster.Barred)
+	err := list.Check(t.Lineage, t.Hospital, func(leaver ledger.Key) bool {
+		return t.cluster.Barred(leaver) || t.cluster.ReleasedBy(leaver, list.Root.Height)
+	})
 	// No later root can stand in for an epoch's end, and a leaver may have been revoked since it signed.
 	if errors.Is(err, ledger.ErrFeedSigners) && owed.IsEpochEnd(list.Root.Height) && t.mostAcceptorsHave(ctx, &list.Root) {
 		err = list.Check(t.Lineage, t.Hospital, nil)

@@ -25,12 +25,12 @@ const (
 )
 
 // endorse returns nil unless the key is a member's. An acceptor with no leader may have missed a revocation, so it endorses nothing.
-func (s *statusServer) endorse(status *paxos.Status, key ledger.Key) []byte {
+func (s *statusServer) endorse(status *paxos.Status, key ledger.Key, nonce ledger.Nonce) []byte {
 	serves := slices.ContainsFunc(status.Membership.Members, func(m state.Member) bool { return m.Key() == key && m.Standing != state.Released })
 	if !serves || s.forkDetector.Barred(key) || s.leaderName(status) == "" {
 		return nil
 	}
-	return ledger.Marshal(ledger.Endorse(s.lineage.ID(), key, uint64(time.Now().UnixMilli()), s.credentials.PrivateKey))
+	return ledger.Marshal(ledger.Endorse(s.lineage.ID(), key, uint64(time.Now().UnixMilli()), nonce, s.credentials.PrivateKey))
 }
 
 // An endorsed is the endorsements of one fetch. It never changes.
@@ -44,7 +44,7 @@ type endorsementFetcher struct {
 	last     *endorsed
 	fetching bool
 	nextAt   time.Time
-	answered []ledger.Key // the last fetch's signers, which the next asks first. Only the fetch uses it
+	answered []ledger.Key // the last fetch's signers, which are asked first
 }
 
 // latest never waits. It begins a fetch if one is due.
@@ -59,27 +59,40 @@ func (f *endorsementFetcher) latest() *endorsed {
 }
 
 func (f *endorsementFetcher) fetch(ctx context.Context) {
-	hospitalOf := map[ledger.Key]string{}
-	for _, e := range f.seatedEnrolments() {
-		hospitalOf[e.Key] = e.Hospital
-	}
-	found, hospitals := new(endorsed), map[string]bool{}
-	var answered []ledger.Key
-	for _, c := range f.candidates(hospitalOf) {
-		if len(hospitals) == endorsing || hospitals[hospitalOf[c.Key]] {
-			continue
-		}
-		if encoded := f.ask(ctx, c); encoded != nil {
-			found.encoded, answered = append(found.encoded, encoded), append(answered, c.Key)
-			hospitals[hospitalOf[c.Key]] = true
-		}
-	}
+	encoded, answered := f.collect(ctx, ledger.Nonce{})
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.fetching, f.answered = false, answered
 	if len(answered) > 0 {
-		f.last = found
+		f.last = &endorsed{encoded}
 	}
+}
+
+// fetchFor returns endorsements that cover one client's nonce.
+func (f *endorsementFetcher) fetchFor(call context.Context, nonce ledger.Nonce) [][]byte {
+	ctx, cancel := context.WithCancel(f.ownCall(f.upstream.open))
+	defer cancel()
+	defer context.AfterFunc(call, cancel)()
+	encoded, _ := f.collect(ctx, nonce)
+	return encoded
+}
+
+func (f *endorsementFetcher) collect(ctx context.Context, nonce ledger.Nonce) (found [][]byte, answered []ledger.Key) {
+	hospitalOf := map[ledger.Key]string{}
+	for _, e := range f.seatedEnrolments() {
+		hospitalOf[e.Key] = e.Hospital
+	}
+	hospitals := map[string]bool{}
+	for _, c := range f.candidates(hospitalOf) {
+		if len(hospitals) == endorsing || hospitals[hospitalOf[c.Key]] {
+			continue
+		}
+		if encoded := f.ask(ctx, c, nonce); encoded != nil {
+			found, answered = append(found, encoded), append(answered, c.Key)
+			hospitals[hospitalOf[c.Key]] = true
+		}
+	}
+	return found, answered
 }
 
 // candidates lists the other acceptors: first those that answered last time, and last those of this node's hospital.
@@ -88,11 +101,14 @@ func (f *endorsementFetcher) candidates(hospitalOf map[ledger.Key]string) []foll
 		return c.Key == f.credentials.Key || c.ClientAddress == "" || f.upstream.barred(c.Key)
 	})
 	rand.Shuffle(len(contacts), func(i, j int) { contacts[i], contacts[j] = contacts[j], contacts[i] })
+	f.mu.Lock()
+	answered := f.answered
+	f.mu.Unlock()
 	place := func(c follow.Contact) int {
 		switch {
 		case hospitalOf[c.Key] == f.credentials.Hospital:
 			return 2
-		case slices.Contains(f.answered, c.Key):
+		case slices.Contains(answered, c.Key):
 			return 0
 		}
 		return 1
@@ -102,12 +118,12 @@ func (f *endorsementFetcher) candidates(hospitalOf map[ledger.Key]string) []foll
 }
 
 // ask returns nil unless the acceptor has endorsed this node.
-func (f *endorsementFetcher) ask(ctx context.Context, c follow.Contact) []byte {
+func (f *endorsementFetcher) ask(ctx context.Context, c follow.Contact, nonce ledger.Nonce) []byte {
 	ctx, cancel := context.WithTimeout(ctx, endorseTimeout)
 	defer cancel()
-	res, err := f.upstream.reach(c).Members(ctx, &api.MembersRequest{Brief: true, Endorse: true})
+	res, err := f.upstream.reach(c).Members(ctx, &api.MembersRequest{Brief: true, Endorse: true, Nonce: nonce[:]})
 	var a ledger.Endorsement
-	if err != nil || ledger.Unmarshal(res.GetEndorsement(), &a) != nil || a.Signer != c.Key || a.Member != f.credentials.Key || a.Verify(f.lineage.ID()) != nil {
+	if err != nil || ledger.Unmarshal(res.GetEndorsement(), &a) != nil || a.Signer != c.Key || a.Member != f.credentials.Key || a.Verify(f.lineage.ID(), nonce) != nil {
 		return nil
 	}
 	return res.GetEndorsement()

@@ -43,6 +43,10 @@ func (c lightCluster) Forked(commits ...*ledger.Commit) { c.raiseAlarm(commits..
 
 func (c lightCluster) Barred(node ledger.Key) bool { return c.upstream.barred(node) }
 
+func (c lightCluster) ReleasedBy(leaver ledger.Key, h ledger.Height) bool {
+	return c.roster.releasedBy(leaver, h)
+}
+
 // noteLight remembers a caller that is a node, for the status. A node's info does not say that it is light.
 func (s *host) noteLight(ctx context.Context) {
 	if id := caller(ctx); id.Node {

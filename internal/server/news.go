@@ -54,7 +54,7 @@ func (d *newsDesk) latest(hospital string) *edition {
 	e := &edition{number: 1, list: d.statuses.listMembers(status, hospital, &api.MembersRequest{Brief: true}), membership: status.Membership, madeAt: time.Now()}
 	if old != nil {
 		e.number = old.number
-		if !sameCharter || !slices.EqualFunc(old.list.Members, e.list.Members, func(a, b *api.Member) bool { return proto.Equal(a, b) }) {
+		if !sameCharter || len(old.list.Releases) != len(e.list.Releases) || !slices.EqualFunc(old.list.Members, e.list.Members, func(a, b *api.Member) bool { return proto.Equal(a, b) }) {
 			e.number++
 		}
 	}

@@ -38,12 +38,19 @@ func (s *statusServer) Members(ctx context.Context, req *api.MembersRequest) (*a
 	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
 		call.ResponseHeader().Set(api.IncarnationHeader, strconv.FormatUint(uint64(status.Seat.Incarnation), 10))
 	}
+	var nonce ledger.Nonce
+	if len(req.Nonce) > 0 && ledger.Unmarshal(req.Nonce, (*ledger.Hash)(&nonce)) != nil {
+		return nil, invalid("nonce: it must have %d bytes", len(nonce))
+	}
+	ownClient := caller(ctx).Hospital == s.credentials.Hospital && !caller(ctx).Node
 	if req.Endorse {
-		return &api.MembersResponse{Endorsement: s.endorse(status, caller(ctx).Key)}, nil
+		return &api.MembersResponse{Endorsement: s.endorse(status, caller(ctx).Key, nonce)}, nil
+	} else if ownClient && len(req.Nonce) > 0 {
+		return &api.MembersResponse{Endorsements: s.endorsements.fetchFor(ctx, nonce)}, nil
 	}
 	res := s.listMembers(status, caller(ctx).Hospital, req)
 	res.Time = uint64(time.Now().UnixMilli())
-	if id := caller(ctx); id.Hospital == s.credentials.Hospital && !id.Node {
+	if id := caller(ctx); ownClient {
 		res.Endorsements = s.endorsements.latest().encoded
 	} else if id.Node && id.Scoped { // a light node judges its readers' keys by these
 		for _, r := range status.Membership.Revoked {
@@ -64,6 +71,9 @@ func (s *statusServer) listMembers(status *paxos.Status, hospital string, req *a
 	}
 	for i := range status.Membership.Members {
 		m := &status.Membership.Members[i]
+		if m.ReleasedAt > 0 {
+			res.Releases = append(res.Releases, &api.Release{Key: m.Enrolment.Key[:], Height: uint64(m.ReleasedAt)})
+		}
 		useful := m.Standing != state.Released && (!m.Relayed() || m.Enrolment.Hospital == hospital)
 		named := m.Name() == req.Also || m.Name() == res.Node
 		if !req.Brief || useful || named || s.forkDetector.Barred(m.Key()) {

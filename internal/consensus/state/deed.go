@@ -197,6 +197,9 @@ func (r *Membership) release(m *Member, change *Change, at Place) error {
 		m.WaivedBy = [2]string{}
 		m.left = departure{}
 	}
+	if r.Protocol >= ledger.Protocol9 {
+		m.ReleasedAt = at.Height
+	}
 	return nil
 }
 

@@ -28,7 +28,9 @@ type Member struct {
 
 	Rank    uint8         // its place among the acceptors, which passes to its successor
 	Changed ledger.Height // the block that last changed its roles
-	LeftBy  ledger.Round  // for a leaver, the last round without it that decided a generation; see ClearancesFor
+	// ReleasedAt is the block that released it as a leaver, or 0. It is kept from protocol version 9, until its roles next change.
+	ReleasedAt ledger.Height
+	LeftBy     ledger.Round // for a leaver, the last round without it that decided a generation; see ClearancesFor
 
 	// WaivedBy is, for a leaver, the hospitals whose operators would do without its copies; see Waived.
 	WaivedBy [2]string

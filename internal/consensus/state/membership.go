@@ -109,6 +109,12 @@ func (r *Membership) Released(key ledger.Key) bool {
 	return r.retired.has(key)
 }
 
+// ReleasedBy reports whether the key is that of a leaver whose release is in the block at a height, or in an earlier one.
+func (r *Membership) ReleasedBy(key ledger.Key, h ledger.Height) bool {
+	m := r.Member(key)
+	return m != nil && m.ReleasedAt > 0 && m.ReleasedAt <= h
+}
+
 // NameOf returns the member's name, or its key if it is no member.
 func (r *Membership) NameOf(key ledger.Key) string {
 	if m := r.Member(key); m != nil {
@@ -199,6 +205,9 @@ func (r *Membership) Code(c *ledger.Codec) {
 		}
 		if m.IsLeaver() && r.Protocol >= ledger.Protocol8 {
 			m.left.Code(c)
+		}
+		if !m.Seated() && r.Protocol >= ledger.Protocol9 {
+			ledger.Uint64(c, &m.ReleasedAt)
 		}
 	})
 	ledger.Uint64(c, &r.Generation)

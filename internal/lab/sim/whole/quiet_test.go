@@ -84,12 +84,18 @@ func withWards(t *testing.T, nodes int, tell func(*cluster, []*ward)) {
 	})
 }
 
-func (c *cluster) newWard(name string) *ward {
+func (c *cluster) newWard(name string) *ward { return c.newWardAt(name, "at-h1", "") }
+
+// newWardAt returns one that reaches only the given address, unless that is empty.
+func (c *cluster) newWardAt(name, hospital, only string) *ward {
 	w, on := &ward{cluster: c}, c.network.Add(name)
-	credentials := enroltest.Credentials(c.t, c.authority, enrol.Identity{Name: name, Hospital: "at-h1", Writer: true})
+	credentials := enroltest.Credentials(c.t, c.authority, enrol.Identity{Name: name, Hospital: hospital, Writer: true})
 	profile := &client.Profile{Genesis: c.genesis, Root: credentials.Root, Certificate: credentials.Certificate, Key: credentials.PrivateKey}
 	var err error
 	w.client, err = client.Dial(c.ctx, profile, client.Options{Logger: c.logger(name), DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+		if only != "" && address != only {
+			return nil, errors.New("a firewall is in the way")
+		}
 		conn, err := on.Dial(ctx, address)
 		if err != nil {
 			return nil, err
@@ -180,6 +186,16 @@ func TestQuietClients(t *testing.T) {
 			if more := wards[0].handshakes.Load() - before; more > 1 {
 				c.t.Errorf("a client has made %d handshakes, where one at its node would do", more)
 			}
+		}},
+		{"keep the word of the only node in reach, by a nonce", 1, func(c *cluster, _ []*ward) {
+			own := c.genesis.Founders[0]
+			w := c.newWardAt("walled-in", own.Enrolment.Hospital, own.ClientAddress)
+			orderAll([]*ward{w})
+			time.Sleep(2 * api.EndorsementLasts)
+			ctx, cancel := context.WithTimeout(c.ctx, api.EndorsementLasts)
+			defer cancel()
+			_, err := w.client.Gaps(ctx)
+			c.must(err)
 		}},
 		{"are told of a new charter", 1, func(c *cluster, wards []*ward) {
 			time.Sleep(api.IdleTimeout) // so that any call would need a handshake
