@@ -132,7 +132,11 @@ func spread(ctx context.Context, stores []shelfStore, p IndexPart, object func()
 	for _, store := range stores {
 		var found []byte
 		answered := with(store, func(ctx context.Context) (err error) {
-			if found, err = store.GetIndexPart(ctx, p); Unusable(err) {
+			found, err = store.GetIndexPart(store.ownCopy(ctx), p)
+			if errors.Is(err, errInTheClear) && sound == nil { // it may be the only copy
+				sound, err = store.GetIndexPart(ctx, p)
+			}
+			if Unusable(err) {
 				return nil
 			}
 			return err

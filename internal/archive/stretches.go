@@ -121,6 +121,9 @@ func (a *Archive) getIndexObject(ctx context.Context, p IndexPart, name string) 
 	defer end()
 	a.heads.forget(name) // a store that is filled again has another object under the name
 	err = a.getSound(ctx, name, sealedSize(stretch.MaxObjectBytes), func(stored []byte) (err error) {
+		if a.keysIn(ctx).Expected() && !a.isSealed(Index, stored) && p.CheckObject(p.Part, stored) == nil { // and not merely rotten
+			a.noteClear(Object{Kind: Index}, name)
+		}
 		if object, err = a.content(ctx, Index, stored); err != nil {
 			return err
 		}
@@ -135,7 +138,7 @@ func (a *Archive) getIndexObject(ctx context.Context, p IndexPart, name string) 
 // PutIndexPart sees to it that the store gives a sound copy of a part, and stores the object if it must. The caller checks the marker.
 func (a *Archive) PutIndexPart(ctx context.Context, p IndexPart, object []byte) error {
 	for tried := -1; ; {
-		_, free, err := a.getIndexPart(ctx, p)
+		_, free, err := a.getIndexPart(a.ownCopy(ctx), p)
 		if !Unusable(err) || free == tried || free == maxSlots {
 			return err
 		}
