@@ -6,11 +6,11 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | Verdict | Meaning | Losses and wrong answers | All |
 |---|---|--:|--:|
 | tried, and failed | Code was written or run against what the row describes, and was not kept | 0 | 5 |
-| partly fixed | A fix in the product closed part of the bug, and the row is what it left | 10 | 30 |
+| partly fixed | A fix in the product closed part of the bug, and the row is what it left | 10 | 29 |
 | no fix is possible, as shown | The journal argues that no fix exists, under the assumptions that it states. No machine has checked the argument | 0 | 1 |
-| only reasoned about | Cures were weighed, and none was built | 3 | 33 |
+| only reasoned about | Cures were weighed, and none was built | 1 | 30 |
 | not tried | The journal records no attempt, and at most names a cure | 0 | 26 |
-| **In all** | | 13 | 95 |
+| **In all** | | 11 | 91 |
 
 "Partly fixed" does not mean that the rest was attempted. Each such row says whether it was.
 
@@ -28,9 +28,7 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | An accepted copy of the sets is unchecked | partly fixed | [Fixed since this count](scopes/bug-accepted-copy-was-unchecked.md) |
 | A quiet client believes a revoked node for minutes | only reasoned about | [Fixed since this count](../design/endorsed-nodes.md) |
 | `orphans` misses a loss at protocol 6 | partly fixed | [Fixed since this count](recovery/bug-orphans-silent-on-a-declared-loss.md#a-loss-at-protocol-6-passed-for-a-discard) |
-| A restore can put a former archive key in force | only reasoned about | [A carried key could be a thief's](../checks/fixes-tried-after-reading.md#a-restore-that-gives-up-a-seal) |
-| After a restore, a node with no log key uploads in the clear | partly fixed | [Fixed for a node that is enrolled afterwards](../checks/fixes-tried-after-reading.md#a-restore-that-gives-up-a-seal). The rest was not tried |
-| A slow clock can keep a revoked node's word alive | only reasoned about | [Three options](../checks/fixes-tried-after-reading.md#old-endorsements) |
+| After a restore, a node with no log key uploads in the clear | partly fixed | [Fixed unless the restore goes back below protocol 9](recovery/bug-restore-undid-the-seal.md#what-is-left). The rest was not tried |
 
 ## One key can do too much
 
@@ -52,8 +50,6 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | A scoped key learns a stranger's chart | not tried | [Fixed since this count](scopes/bug-own-lookups-told-strangers-charts.md) |
 | Off Linux, a local caller acts as the hospital | partly fixed | [Fixed on Linux](fhir/bug-any-caller-cancels-any-order.md). The rest was not tried |
 | A copied scope lasts twelve hours longer | not tried | [Only noted](../design/countersigned-sets.md#what-is-left) |
-| A released leaver has a voice in the feeds | only reasoned about | [Readers lack the block of a release](../checks/fixes-tried-after-reading.md#a-released-leavers-voice) |
-| A corrupt node can store objects in the clear | partly fixed | [Fixed for segments](../checks/fixes-tried-after-reading.md#objects-in-the-clear). The rest was not tried |
 | A writer can hold off a link | not tried | [Only noted](../design/links.md#what-it-costs-and-what-is-left) |
 
 ## The log, a replacement or a client can wait

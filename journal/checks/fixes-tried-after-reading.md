@@ -2,6 +2,7 @@
 
 The checks of [sealing](check-sealing.md), [endorsements](check-lookups-and-endorsements.md), [feeds](check-feeds.md) and [the promises](promise-check-15.md) left these with no test.
 No new test starts a process or waits on a real clock, so no fix has been seen to act in a running cluster. Four earlier tests of sealing on real processes were run once with the fixes, and passed.
+Fixes came later for [the seal](../bugs/recovery/bug-restore-undid-the-seal.md), [objects in the clear](../bugs/archive/bug-objects-in-the-clear.md), [the slow clock](../bugs/client/bug-slow-clock-kept-a-word-alive.md) and [the leaver](../bugs/scopes/bug-released-leaver-had-a-voice.md).
 
 ## A restore that gives up a seal
 

@@ -24,7 +24,9 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | [More hospitals](more-hospitals.md) | no field: a larger bound, and a rule for settling few rows |
 | Signed positions of a key | the signed kind 29, which no block holds. See [lookups at the peak](lookups-at-the-peak.md) |
 | [Sealing](sealed-archive.md) | `Membership.Sealing`, the facts 22 to 24, two commands, the signed kind 27, the custody reports 8 to 10, objects of version 4, `keys/`, keys at the end of a recovery's plan, and a name in full nodes' certificates |
-| [Endorsements](endorsed-nodes.md) | the signed kind 28, which no block holds |
+| [Endorsements](endorsed-nodes.md) | the signed kind 28, which no block holds, and which covers a nonce |
+| [A seal over a restore](../bugs/recovery/bug-restore-undid-the-seal.md) | the facts 25 and 26, and `Sealing.StaleUntil` and `InDoubt` |
+| [A leaver's release](../bugs/scopes/bug-released-leaver-had-a-voice.md) | `Member.ReleasedAt`, for each member with no seat |
 | The lift | a block of a log below 8 may name 8. See [the floor](the-floor.md) |
 | [Sites](drains.md#sites) | no field: a rule on each member's node info, and one more refusal |
 | [Drains](drains.md#drains) | `Membership.Drains`, the deeds `Grant` and `Expire`, two commands that a node may sign for itself, three refusals, and two tagged fields of a heartbeat |

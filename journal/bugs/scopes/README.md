@@ -54,3 +54,4 @@ Scoped keys, and records of access. These causes recur:
 - [A slow clock had a node's records of access dropped early](bug-slow-clock-dropped-records.md)
 - [Lookups of a hospital's own entries told it strangers' charts, with no limit](bug-own-lookups-told-strangers-charts.md)
 - [`kestrel scope accept` took a copy that nothing had checked](bug-accepted-copy-was-unchecked.md)
+- [A released leaver had a voice in the feeds](bug-released-leaver-had-a-voice.md)
