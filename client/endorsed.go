@@ -179,7 +179,8 @@ func (d *directory) hearEndorsements(member ledger.Key, signed []ledger.Endorsem
 			ages = append(ages, max(age, 0))
 		}
 	}
-	if slices.Sort(ages); len(ages) >= needed {
+	slices.Sort(ages)
+	if len(ages) >= needed {
 		n.endorse(time.Now().Add(-ages[needed-1]))
 	}
 }
