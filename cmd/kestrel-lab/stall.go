@@ -91,16 +91,17 @@ func (s *swap) killMinority(ctx context.Context) error {
 	return err
 }
 
-func (s *swap) stallMajority(ctx context.Context) error {
+// chooseMajority runs before the load, since a busy cluster's status can take so long that the freeze would miss it.
+func (s *swap) chooseMajority(ctx context.Context) error {
 	leader, others, err := s.followers(ctx)
 	if err != nil {
 		return err
 	}
-	majority := others[:swapAcceptors/2+1]
+	s.majority = others[:swapAcceptors/2+1]
 	if s.stallLeader {
-		majority[0] = leader
+		s.majority[0] = leader
 	}
-	return s.freeze(ctx, s.stall, majority...)
+	return nil
 }
 
 // pauseVoter freezes one acceptor, and then looks out for its vote.
