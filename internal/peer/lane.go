@@ -25,8 +25,9 @@ const (
 	Attestations Topic = 10 // signatures for what is in the archive
 	FeedRoots    Topic = 11 // signatures on the feeds' roots, from protocol version 9
 	FeedCopies   Topic = 12 // the feeds' saved table and lists, likewise
+	Excerpts     Topic = 13 // some entries of packs, and asks for them, likewise
 
-	topicCount = 13
+	topicCount = 14
 )
 
 // A Lane is a connection to a peer. A frame waits behind the frames of its own lane, and never behind those of another.
@@ -66,6 +67,7 @@ var topics = [topicCount]struct {
 	Attestations: {"attestations", backgroundLane},
 	FeedRoots:    {"feed roots", outlinesLane},
 	FeedCopies:   {"feed copies", backgroundLane},
+	Excerpts:     {"excerpts", outlinesLane},
 }
 
 const (
