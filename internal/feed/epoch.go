@@ -114,13 +114,20 @@ func (l list) shares() iter.Seq2[uint64, runs] {
 	}
 }
 
-// shared returns the positions that are in more than one hospital's runs.
-func (l list) shared() []ledger.Position {
-	var all []ledger.Position
-	for _, runs := range l.shares() {
-		all = runs.positions(all)
+// shared returns the positions that are in more than one hospital's runs, one of them chosen.
+func (l list) shared(chosen func(number uint64) bool) []ledger.Position {
+	var all, wanted []ledger.Position
+	for number, runs := range l.shares() {
+		from := len(all)
+		if all = runs.positions(all); chosen(number) {
+			wanted = append(wanted, all[from:]...)
+		}
 	}
-	return Repeated(all)
+	slices.Sort(wanted)
+	return slices.DeleteFunc(Repeated(all), func(p ledger.Position) bool {
+		_, found := slices.BinarySearch(wanted, p)
+		return !found
+	})
 }
 
 // Repeated sorts some positions, and returns those that occur more than once.

@@ -34,11 +34,13 @@ type Source interface {
 	// Next waits for a witnessed tick above a height. That is the last block of the epoch of after+1 if the epoch is over, and else the newest.
 	// So no step crosses the end of an epoch. It returns [ErrNotHeld] if the node lacks the list of block after+1.
 	Next(ctx context.Context, after ledger.Height) (*Tick, error)
+	// Milestone returns a witnessed tick of the epoch of after+1 that is soon after that block, if the newest is over a second later. It may return nil.
+	Milestone(after ledger.Height) *Tick
 	// Owed returns what a hospital is owed of the blocks above after, up to through, which is at most a tick's height.
 	// That has its own entries too. Blocks that owe it nothing are left out, and so are those up to the After of their epoch's roots.
 	Owed(hospital string, after, through ledger.Height) ([]Owed, error)
-	// Shared returns the positions of a block that more than one hospital is owed, in order. It returns none if the node lacks the block's list.
-	Shared(height ledger.Height) []ledger.Position
+	// Shared returns the positions of a block that more than one hospital is owed, one of them chosen, in order. It returns none if the node lacks the block's list.
+	Shared(height ledger.Height, chosen func(hospital string) bool) []ledger.Position
 	// Awake reports whether the feeds run on this node. It wakes nothing.
 	Awake() bool
 	// Own returns the root that this node has worked out for a recent tick, or for the last block of an epoch, whether or not it is witnessed.

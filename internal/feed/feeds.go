@@ -232,6 +232,9 @@ func (f *Feeds) Next(ctx context.Context, after ledger.Height) (*Tick, error) {
 	}
 }
 
+// Milestone is that of [Source].
+func (f *Feeds) Milestone(after ledger.Height) *Tick { return f.witness.milestoneAfter(after) }
+
 // Owed is that of [Source].
 func (f *Feeds) Owed(hospital string, after, through ledger.Height) (owed []Owed, _ error) {
 	for ; after < through; after = EpochEnd(after + 1) {
@@ -245,9 +248,9 @@ func (f *Feeds) Owed(hospital string, after, through ledger.Height) (owed []Owed
 }
 
 // Shared is that of [Source].
-func (f *Feeds) Shared(height ledger.Height) []ledger.Position {
+func (f *Feeds) Shared(height ledger.Height, chosen func(hospital string) bool) []ledger.Position {
 	if e := f.shelf.get(ledger.FeedEpochOf(height)); e != nil && e.after < height && height <= e.last.Height {
-		return e.lists[height-e.after-1].shared()
+		return e.lists[height-e.after-1].shared(func(number uint64) bool { return number < uint64(len(e.names)) && chosen(e.names[number]) })
 	}
 	return nil
 }

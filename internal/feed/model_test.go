@@ -145,8 +145,14 @@ func (n *node) wantFeeds(m *model, after ledger.Height) {
 					all = append(all, o.Positions...)
 				}
 			}
-			if got, want := n.feeds().Shared(height), Repeated(all); !reflect.DeepEqual(got, want) {
+			if got, want := n.feeds().Shared(height, func(string) bool { return true }), Repeated(all); !reflect.DeepEqual(got, want) {
 				n.Fatalf("%s says that block %d shares %v, and the rule says %v", n.Enrolment.Name, height, got, want)
+			}
+			ofFirst := slices.DeleteFunc(Repeated(all), func(p ledger.Position) bool {
+				return !slices.ContainsFunc(m.between(hospitals[0], height-1, height), func(o Owed) bool { return slices.Contains(o.Positions, p) })
+			})
+			if got := n.feeds().Shared(height, func(h string) bool { return h == hospitals[0] }); !slices.Equal(got, ofFirst) {
+				n.Fatalf("%s says that block %d shares %v with %s, and the rule says %v", n.Enrolment.Name, height, got, hospitals[0], ofFirst)
 			}
 		}
 		for _, hospital := range append([]string{"stranger"}, hospitals...) {

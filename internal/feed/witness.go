@@ -18,6 +18,8 @@ const (
 	heardFor = 5 * time.Second
 	// chaseFor is for how long the signatures of an epoch's end are asked for. A reader that needs them starts that again.
 	chaseFor = time.Minute
+	// A witnessed tick is kept for each milestoneMillis of the log's time, for about an epoch of the peak.
+	milestoneMillis, mostMilestones = 500, 64
 )
 
 // A vote is a root with one node's signature, which has yet to be checked.
@@ -80,6 +82,8 @@ type witness struct {
 	newest  *Tick
 	moved   chan struct{}
 
+	milestones []*Tick // witnessed, in order
+
 	doubt       doubt
 	differences uint64
 	differedAt  time.Time
@@ -97,6 +101,7 @@ func (w *witness) reset() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.own, w.latest, w.pending, w.newest, w.doubt = record{}, nil, nil, nil, doubt{}
+	w.milestones = nil
 	w.move()
 }
 
@@ -109,6 +114,28 @@ func (w *witness) newestTick() (*Tick, <-chan struct{}) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.newest, w.moved
+}
+
+// milestoneAfter returns the nearest kept tick above a height, in the next block's epoch, or nil.
+// Each signer is still seated, so a light node can count them all.
+func (w *witness) milestoneAfter(after ledger.Height) *Tick {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, t := range w.milestones {
+		if t.Root.Height <= after {
+			continue
+		} else if t.Root.Height > EpochEnd(after+1) || t.Root.Era != w.newest.Root.Era || t.Header.Time+2*milestoneMillis > w.newest.Header.Time {
+			return nil
+		}
+		membership := w.Membership()
+		if !slices.ContainsFunc(t.Signatures, func(s ledger.FeedSignature) bool {
+			m := membership.Member(s.Node)
+			return m == nil || !m.Seated() || membership.IsRevoked(s.Node)
+		}) {
+			return t
+		}
+	}
+	return nil
 }
 
 // signersOf leaves out the leavers that were released before the block, or are revoked.
@@ -278,6 +305,9 @@ func (w *witness) unlockAndPublish(t *Tick) {
 	}
 	if w.newest == nil || w.newest.Header.Height < t.Header.Height {
 		w.newest = t
+		if n := len(w.milestones); n == 0 || t.Header.Time >= w.milestones[n-1].Header.Time+milestoneMillis {
+			w.milestones = append(slices.Delete(w.milestones, 0, max(0, n+1-mostMilestones)), t)
+		}
 	}
 	w.move()
 }

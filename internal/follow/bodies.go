@@ -83,6 +83,9 @@ type BodyFetcher struct {
 	shedder   *shedder
 	writers   writers
 	survey    survey
+
+	excerptAsker  *excerptAsker
+	excerptServer *excerptServer
 }
 
 // NewBodyFetcher returns a BodyFetcher that takes the blocks committed so far for history.
@@ -93,6 +96,8 @@ func NewBodyFetcher(config FetchConfig) *BodyFetcher {
 	g.watcher = newWatcher(g)
 	g.walker = newWalker(g)
 	g.shedder = newShedder(g)
+	g.excerptAsker = newExcerptAsker(g)
+	g.excerptServer = newExcerptServer(g)
 	return g
 }
 
@@ -105,6 +110,7 @@ func (g *BodyFetcher) Run(ctx context.Context) {
 	tasks.Wait()
 	close(g.stopped)
 	g.server.stop()
+	g.excerptServer.stop()
 }
 
 // Commit tells of a newly committed block, which View and Outline must already show. It never blocks.

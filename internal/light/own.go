@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/pack"
 	"example.com/kestrel/internal/store/chartstore"
 	"example.com/kestrel/ledger"
@@ -15,7 +16,7 @@ import (
 const (
 	// maxOwnPacks bounds the packs that wait for the feed. Later ones go unchecked until it has caught up.
 	maxOwnPacks = 1 << 14
-	// maxMadeBytes is two seconds of the busiest hospital's packs at the peak. The feed brings back any that the node has had to forget.
+	// maxMadeBytes bounds the bodies in memory, if the disk does not take them. The feed brings back any that the node has had to forget.
 	maxMadeBytes = 64 << 20
 )
 
@@ -31,33 +32,85 @@ type ownPacks struct {
 	mu      sync.Mutex
 	waiting []ownPack
 
-	made      map[ledger.Hash]*ledger.Pack // by id, until the store has them
-	order     []ledger.Hash                // oldest first; some may have left made
-	madeBytes int
+	made         map[ledger.Hash]*madePack // by id, until the store has them
+	order        []*madePack               // oldest first; some may have left made
+	madeBytes    int                       // of the bodies in memory
+	spilledBytes int
+	full         await.Signal // raised when madeBytes is over spillFromBytes
+}
+
+// A madePack has its body in memory, or else in a file.
+type madePack struct {
+	ledger.PackHeader
+	id     ledger.Hash
+	size   int
+	body   []byte
+	file   *spillFile
+	offset int64
 }
 
 // NoteMade keeps a pack that this node has signed, so that the feed need not bring it back. It does not block.
 func (n *Node) NoteMade(p *ledger.Pack) {
-	o, id := &n.own, p.ID()
+	o, made := &n.own, &madePack{PackHeader: p.PackHeader, id: p.ID(), size: len(p.Body), body: p.Body}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.made == nil {
-		o.made = map[ledger.Hash]*ledger.Pack{}
-	}
-	o.forget(id)
-	o.made[id], o.order, o.madeBytes = new(*p), append(o.order, id), o.madeBytes+len(p.Body)
-	for len(o.order) > maxOwnPacks || o.madeBytes > maxMadeBytes || o.made[o.order[0]] == nil {
-		o.forget(o.order[0])
-		o.order = o.order[1:]
+	o.forget(o.made[made.id])
+	o.made[made.id], o.order, o.madeBytes = made, append(o.order, made), o.madeBytes+made.size
+	o.forgetWhile(func(*madePack) bool {
+		return len(o.order) > maxOwnPacks || o.madeBytes > maxMadeBytes || o.spilledBytes > maxSpilledBytes
+	})
+	if o.madeBytes > spillFromBytes {
+		o.full.Raise()
 	}
 }
 
-// forget needs the lock.
-func (o *ownPacks) forget(id ledger.Hash) {
-	if p := o.made[id]; p != nil {
-		o.madeBytes -= len(p.Body)
-		delete(o.made, id)
+// forgetWhile forgets the oldest pack for as long as it is due. It needs the lock, as forget does.
+func (o *ownPacks) forgetWhile(due func(*madePack) bool) {
+	for len(o.order) > 0 && (o.made[o.order[0].id] != o.order[0] || due(o.order[0])) {
+		o.forget(o.order[0])
+		o.order[0], o.order = nil, o.order[1:]
 	}
+}
+
+func (o *ownPacks) forget(p *madePack) {
+	if p == nil || o.made[p.id] != p {
+		return
+	}
+	delete(o.made, p.id)
+	if p.file == nil {
+		o.madeBytes -= p.size
+		p.body = nil
+		return
+	}
+	o.spilledBytes -= p.size
+	if p.file.packs--; p.file.packs == 0 {
+		_ = p.file.Close() // nothing more is read from it
+	}
+}
+
+func (o *ownPacks) forgetAll() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.forgetWhile(func(*madePack) bool { return true })
+}
+
+// take returns a pack and forgets it. The body is unchecked, and may be missing.
+func (o *ownPacks) take(id ledger.Hash) (p ledger.Pack) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	made := o.made[id]
+	if made == nil {
+		return p
+	}
+	defer o.forget(made)
+	p = ledger.Pack{PackHeader: made.PackHeader, Body: made.body}
+	if file := made.file; file != nil {
+		p.Body = make([]byte, made.size)
+		o.mu.Unlock()                           // the packer must not wait for the disk
+		_, _ = file.ReadAt(p.Body, made.offset) // the root shows any failure
+		o.mu.Lock()
+	}
+	return p
 }
 
 var errLacksOwn = errors.New("this node no longer has a pack of its own")
@@ -73,15 +126,10 @@ func (o *ownPacks) open(commit *ledger.Commit, placed *api.SelectedPack) (receip
 	if err != nil {
 		return nil, falseError{err}
 	}
-	id := placement.ID()
-	o.mu.Lock()
-	p := o.made[id]
-	o.forget(id)
-	o.mu.Unlock()
-	if p == nil {
+	entries, tree, err := pack.Open(new(o.take(placement.ID())))
+	if err != nil {
 		return nil, errLacksOwn
 	}
-	entries, tree, err := pack.Open(p)
 	for i := 0; i < len(entries) && err == nil; i++ {
 		if offset, skip := placement.Skips.Find(uint64(i)); skip == nil {
 			r := ledger.Receipt{Position: first + ledger.Position(offset), Index: uint64(i), Path: tree.Path(i), Pack: placement, Commit: rest}
@@ -125,5 +173,6 @@ func (o *ownPacks) check(page *chartstore.Page) error {
 		}
 	}
 	o.waiting = slices.DeleteFunc(o.waiting, func(own ownPack) bool { return own.height <= last })
+	o.forgetWhile(func(p *madePack) bool { return p.Last <= last }) // no later block can list it
 	return nil
 }

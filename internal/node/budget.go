@@ -204,7 +204,7 @@ func (n *node) holdBack(from ledger.Key, topic peer.Topic) {
 	}
 	n.unseated.backlogs.Heard(from)
 	switch topic { //nolint:exhaustive // the rest may ask for blocks
-	case peer.Asks, peer.Bodies, peer.OldBodies: // the body fetcher has a budget of its own
+	case peer.Asks, peer.Bodies, peer.OldBodies, peer.Excerpts: // the body fetcher has a budget of its own
 	case peer.Relay, peer.FeedRoots:
 		n.chargeFrame(n.unseated.relayFrames, from)
 	case peer.Gossip, peer.Attestations:

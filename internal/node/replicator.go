@@ -77,7 +77,7 @@ func (r *replicator) Nearest() []ledger.Key { return r.BodyFetcher.Answered() }
 
 // forReplicator reports whether a topic's frames are for the replicator.
 func forReplicator(topic peer.Topic) bool {
-	return topic == peer.Relay || topic == peer.History || topic == peer.Asks || topic == peer.Bodies || topic == peer.OldBodies
+	return topic == peer.Relay || topic == peer.History || topic == peer.Asks || topic == peer.Bodies || topic == peer.OldBodies || topic == peer.Excerpts
 }
 
 // Receive takes a frame of such a topic, and keeps it. It hashes what it is given, and holds back
@@ -88,6 +88,8 @@ func (r *replicator) Receive(from ledger.Key, topic peer.Topic, frame []byte) er
 		return r.Relay.Receive(from, frame)
 	case peer.History:
 		return r.History.Receive(from, frame)
+	case peer.Excerpts:
+		return r.BodyFetcher.ReceiveExcerpts(from, frame)
 	default:
 		return r.BodyFetcher.Receive(from, frame)
 	}

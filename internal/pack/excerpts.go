@@ -2,7 +2,6 @@ package pack
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -31,7 +30,8 @@ type Excerpts struct {
 	Shared func(ledger.Height) []ledger.Position
 
 	mu     sync.Mutex
-	blocks []*excerpted // in order of height; the lowest go first, so a stream that is far behind takes no other's room
+	blocks map[ledger.Height]*excerpted
+	queue  []*excerpted // the earliest made go first, so streams that are far behind share their reading too
 	bytes  int
 }
 
@@ -62,11 +62,10 @@ func (x *Excerpts) Tree(b *ledger.Block) *ledger.PackTree { return x.block(b).tr
 func (x *Excerpts) block(b *ledger.Block) *excerpted {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	i, found := slices.BinarySearchFunc(x.blocks, b.Height, func(e *excerpted, h ledger.Height) int { return cmp.Compare(e.header.Height, h) })
-	if found && x.blocks[i].header == b.Header && time.Since(x.blocks[i].made) < excerptsLast {
-		return x.blocks[i]
-	} else if found {
-		x.drop(i)
+	if e := x.blocks[b.Height]; e != nil && e.header == b.Header && time.Since(e.made) < excerptsLast {
+		return e
+	} else if x.blocks == nil {
+		x.blocks = map[ledger.Height]*excerpted{}
 	}
 	listings := make([]ledger.Listing, len(b.Packs)) // with no summary or body, which would stay in memory
 	for j := range listings {
@@ -75,29 +74,26 @@ func (x *Excerpts) block(b *ledger.Block) *excerpted {
 	e := &excerpted{header: b.Header, made: time.Now(), packs: make([]*excerpt, len(listings))}
 	e.shared = sync.OnceValue(func() []ledger.Position { return x.Shared(e.header.Height) })
 	e.tree = sync.OnceValue(func() *ledger.PackTree { return ledger.NewPackTree(listings) })
-	x.blocks = slices.Insert(x.blocks, i, e)
-	for time.Since(x.blocks[len(x.blocks)-1].made) >= excerptsLast { // of a branch that a restore has given up
-		x.drop(len(x.blocks) - 1)
-	}
+	x.blocks[b.Height], x.queue = e, append(x.queue, e)
 	x.grow(e, (1+len(listings))*itemBytes+int(b.Count)) //nolint:gosec // a byte for each entry stands for the shared positions
 	return e
 }
 
-// grow needs the lock, as drop does.
+// grow needs the lock.
 func (x *Excerpts) grow(e *excerpted, size int) {
 	if !e.dropped {
 		e.bytes += size
 		x.bytes += size
 	}
-	for len(x.blocks) > 0 && (x.bytes > maxExcerptBytes || time.Since(x.blocks[0].made) >= excerptsLast) {
-		x.drop(0)
+	for len(x.queue) > 0 && (x.bytes > maxExcerptBytes || time.Since(x.queue[0].made) >= excerptsLast) {
+		oldest := x.queue[0]
+		x.queue[0], x.queue = nil, x.queue[1:]
+		oldest.dropped = true
+		x.bytes -= oldest.bytes
+		if x.blocks[oldest.header.Height] == oldest {
+			delete(x.blocks, oldest.header.Height)
+		}
 	}
-}
-
-func (x *Excerpts) drop(i int) {
-	x.blocks[i].dropped = true
-	x.bytes -= x.blocks[i].bytes
-	x.blocks = slices.Delete(x.blocks, i, i+1)
 }
 
 // Read is a [Reader]. It reads with another what no stream has read yet.

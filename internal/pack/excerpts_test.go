@@ -159,7 +159,7 @@ func TestExcerptsOfAnotherBranchAreNotGiven(t *testing.T) {
 	restored.check(t, x, l.shared[0])
 }
 
-func TestExcerptsDropTheirLowestBlocksForRoom(t *testing.T) {
+func TestExcerptsDropTheirEarliestMadeBlocksForRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x := new(Excerpts)
 		for _, height := range []ledger.Height{5, 6, 7, 1} {
@@ -167,8 +167,8 @@ func TestExcerptsDropTheirLowestBlocksForRoom(t *testing.T) {
 			b.Height, b.Count = height, maxExcerptBytes*2/5
 			x.Tree(b)
 		}
-		if len(x.blocks) != 2 || x.blocks[0].header.Height != 6 || x.bytes > maxExcerptBytes {
-			t.Errorf("it keeps %d blocks from %d, in %d bytes", len(x.blocks), x.blocks[0].header.Height, x.bytes)
+		if len(x.blocks) != 2 || x.blocks[7] == nil || x.blocks[1] == nil || x.bytes > maxExcerptBytes {
+			t.Errorf("it keeps %d blocks from %d, in %d bytes", len(x.blocks), x.queue[0].header.Height, x.bytes)
 		}
 	})
 }

@@ -95,10 +95,11 @@ type opened struct {
 
 // Open is [Open], but does not look at the body of a pack that it has kept.
 func (pr *Prover) Open(p *ledger.Pack) ([][]byte, ledger.Tree, error) {
-	return pr.open(&p.PackHeader, func(*ledger.PackHeader) ([]byte, error) { return p.Body, nil })
+	return pr.OpenFrom(&p.PackHeader, func(*ledger.PackHeader) ([]byte, error) { return p.Body, nil })
 }
 
-func (pr *Prover) open(h *ledger.PackHeader, read func(*ledger.PackHeader) ([]byte, error)) ([][]byte, ledger.Tree, error) {
+// OpenFrom is [Prover.Open] for a header. It reads the body only if it needs to.
+func (pr *Prover) OpenFrom(h *ledger.PackHeader, read func(*ledger.PackHeader) ([]byte, error)) ([][]byte, ledger.Tree, error) {
 	id := contentID{h.Root, h.Count}
 	if o, ok := pr.recent.get(id); ok {
 		return o.entries, o.tree, nil
@@ -129,5 +130,5 @@ func (pr *Prover) Prove(b *ledger.Block, positions []ledger.Position) ([]Proved,
 
 // ProveFrom is [Prove] for an outline. It reads the bodies that it needs.
 func (pr *Prover) ProveFrom(outline *ledger.Block, positions []ledger.Position, read func(*ledger.PackHeader) ([]byte, error)) ([]Proved, error) {
-	return prove(outline, positions, func(p *ledger.Pack) ([][]byte, ledger.Tree, error) { return pr.open(&p.PackHeader, read) })
+	return prove(outline, positions, func(p *ledger.Pack) ([][]byte, ledger.Tree, error) { return pr.OpenFrom(&p.PackHeader, read) })
 }

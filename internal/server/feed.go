@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -89,9 +90,10 @@ type feeder struct {
 	sent ledger.Height
 	list *owed.List // nil once the stream has reached its root
 
-	near   bool // its last page was under nearLag behind the newest root
-	strain strain
-	shed   bool // the stream ends after the page that is made
+	passed     atomic.Uint64 // sent, for other streams to read
+	byExcerpts bool          // its last page with entries fetched no body for them
+	strain     strain
+	shed       bool // the stream ends after the page that is made
 }
 
 // Feed holds none of the places of reads: a full node serves hundreds for as long as they run.
@@ -131,7 +133,10 @@ func (f forwarder) Feed(ctx context.Context, req *api.FeedRequest, client *conne
 
 // run sends pages until ctx ends. If the node cannot go on from there, its last page says from where it could.
 func (f *feeder) run(ctx context.Context, pages chan<- *api.FeedResponse) error {
+	f.feeders.Store(f, true)
+	defer f.feeders.Delete(f)
 	for {
+		f.passed.Store(uint64(f.sent))
 		page, err := f.next(ctx)
 		if gone, isGone := errors.AsType[*history.GoneError](err); isGone {
 			page, err = f.offer(ctx, max(f.sent+1, gone.Blocks.High))
@@ -155,10 +160,12 @@ func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 	res := new(api.FeedResponse)
 	if f.list == nil {
 		tick, err := f.feeds.Next(ctx, f.sent)
-		if err == nil {
-			f.list, err = f.listAfter(ctx, f.sent, tick)
-		}
 		if err != nil {
+			return nil, err
+		} else if near := f.feeds.Milestone(f.sent); near != nil && near.Root.After == tick.Root.After {
+			tick = near // a light node shows its readers nothing until it reaches a root
+		}
+		if f.list, err = f.listAfter(ctx, f.sent, tick); err != nil {
 			return nil, err
 		}
 		res.Owed = ledger.Marshal(f.list)
@@ -166,8 +173,7 @@ func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
-	width, done := f.width()
-	defer done()
+	width := f.width()
 	span, err := f.blocks.Outlines(ctx, f.sent+1, width/outlineShare)
 	if err != nil {
 		return nil, err
@@ -182,7 +188,8 @@ func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 	if positions, count, err = f.admitted(ctx, span.Blocks[:count], positions); err != nil {
 		return nil, err
 	}
-	entries, count, err := readGranted(ctx, sharedLog{fullLog{f.reads, 2 * width}}, span, count, positions, choice{stop: math.MaxUint64})
+	f.byExcerpts = f.byExcerpts || len(positions) > 0
+	entries, count, err := readGranted(ctx, sharedLog{f.reads, &f.byExcerpts}, span, count, positions, choice{stop: math.MaxUint64})
 	if err != nil {
 		return nil, err
 	}
@@ -205,7 +212,7 @@ func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 	}
 	if newest, _ := f.feeds.Newest(); newest != nil {
 		lag := time.Duration(newest.Header.Time-last.Time) * time.Millisecond
-		f.near, f.shed = lag < nearLag, f.strain.sheds(time.Now(), time.Since(began), lag)
+		f.shed = f.strain.sheds(time.Now(), time.Since(began), lag)
 	}
 	return res, cmp.Or(err, f.reads.activity.checkBranch(ctx))
 }

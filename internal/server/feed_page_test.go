@@ -36,16 +36,13 @@ func TestAFeedsPageEndsAtTheBlockThatFillsIt(t *testing.T) {
 	}
 }
 
-func TestOnlyAFewFeedsThatAreFarBehindHaveWidePages(t *testing.T) {
-	behind := &feeder{lister: lister{host: new(host)}}
-	var done func()
-	for range maxWidePages {
-		_, done = behind.width()
-	}
-	narrow, _ := behind.width()
-	near, _ := (&feeder{lister: behind.lister, near: true}).width()
-	done()
-	if freed, _ := behind.width(); narrow != filteredPageBytes || near != widePageBytes || freed != widePageBytes {
-		t.Errorf("the widths are %d, %d near the root, and %d once a page is made", narrow, near, freed)
+func TestAFeedHasWidePagesUnlessItsBodiesComeFromTheArchive(t *testing.T) {
+	f := &feeder{lister: lister{host: &host{isFar: func(h ledger.Height) bool { return h < 5 }}}}
+	far := f.width()
+	f.byExcerpts = true
+	held := f.width()
+	f.byExcerpts, f.sent = false, 4
+	if near := f.width(); far != filteredPageBytes || held != widePageBytes || near != widePageBytes {
+		t.Errorf("the widths are %d, %d while holders give the entries, and %d of blocks that are not trimmed", far, held, near)
 	}
 }

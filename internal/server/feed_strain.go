@@ -10,7 +10,7 @@ const (
 	strainWindow = time.Second
 	// A stream is shed only from this lag up to nearLag. Every replica's bodies come a second late at times,
 	// and a stream that is further behind is catching up, which no node does faster for a move.
-	leastShedLag = 2 * time.Second
+	leastShedLag, nearLag = 2 * time.Second, 10 * time.Second
 )
 
 var errSheds = fmt.Errorf("%w: this node cannot make the feed as fast as the log grows: take it from another", errBusy)

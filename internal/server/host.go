@@ -37,7 +37,8 @@ type host struct {
 	light        *light.Node
 	prover       pack.Prover
 	excerpts     pack.Excerpts
-	widePages    atomic.Int32 // being made, for feeds that are not near the newest root
+	readExcerpts ExcerptReader
+	feeders      sync.Map // each open feed's *feeder
 	node         Node
 	forkDetector ForkDetector
 	upstream     *upstream
@@ -62,7 +63,7 @@ func newHost(config *Config) *host {
 		held:         config.Held,
 		charts:       config.Charts,
 		feeds:        config.Feeds,
-		excerpts:     pack.Excerpts{Shared: func(height ledger.Height) []ledger.Position { return config.Feeds.Shared(height) }},
+		readExcerpts: config.Excerpts,
 		light:        config.Light,
 		isFar:        config.IsFar,
 		node:         config.Node,
@@ -77,6 +78,7 @@ func newHost(config *Config) *host {
 		logger:       config.Logger,
 		logs:         rate.Sometimes{First: firstLogLines, Interval: logEvery},
 	}
+	h.excerpts.Shared = h.sharedByFeeds
 	h.upstream.oneWordWillDo = h.oneHospitalVotes
 	return h
 }

@@ -93,17 +93,23 @@ func (m *Memory) Owed(hospital string, after, through ledger.Height) ([]feed.Owe
 }
 
 // Shared is that of [feed.Source].
-func (m *Memory) Shared(height ledger.Height) []ledger.Position {
+func (m *Memory) Shared(height ledger.Height, chosen func(hospital string) bool) []ledger.Position {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	var all []ledger.Position
-	for _, blocks := range m.owed {
+	var all, wanted []ledger.Position
+	for hospital, blocks := range m.owed {
 		if i := slices.IndexFunc(blocks, func(o feed.Owed) bool { return o.Height == height }); i >= 0 {
 			all = append(all, blocks[i].Positions...)
+			if chosen(hospital) {
+				wanted = append(wanted, blocks[i].Positions...)
+			}
 		}
 	}
-	return feed.Repeated(all)
+	return slices.DeleteFunc(feed.Repeated(all), func(p ledger.Position) bool { return !slices.Contains(wanted, p) })
 }
+
+// Milestone is that of [feed.Source].
+func (m *Memory) Milestone(ledger.Height) *feed.Tick { return nil }
 
 // Awake is that of [feed.Source].
 func (m *Memory) Awake() bool { return true }
