@@ -20,7 +20,7 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | The index's roots | a commitment at the end of the state's head, and its chunks after the links'. See [the roots](index-roots.md) |
 | Late records of access | version 2 of a batch. See [the records](../bugs/scopes/bug-records-were-dropped-for-room.md) |
 | Countersigned sets of patients | `Membership.SwitchedAt`, and the signed kind 25, which no block holds. See [the design](countersigned-sets.md) |
-| [Feeds](the-pass.md) | `Scopes.ByDaysFrom`, and the day of each period; the signed root, which no block holds, with a hash of where its epoch's blocks begin; the peer topics 11 and 12 |
+| [Feeds](the-pass.md) | `Scopes.ByDaysFrom`, and the day of each period; the signed root, which no block holds, with a hash of where its epoch's blocks begin; the peer topics 11 to 13 |
 | [More hospitals](more-hospitals.md) | no field: a larger bound, and a rule for settling few rows |
 | Signed positions of a key | the signed kind 29, which no block holds. See [lookups at the peak](lookups-at-the-peak.md) |
 | [Sealing](sealed-archive.md) | `Membership.Sealing`, the facts 22 to 24, two commands, the signed kind 27, the custody reports 8 to 10, objects of version 4, `keys/`, keys at the end of a recovery's plan, and a name in full nodes' certificates |
