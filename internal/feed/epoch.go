@@ -119,7 +119,8 @@ func (l list) shared(chosen func(number uint64) bool) []ledger.Position {
 	var all, wanted []ledger.Position
 	for number, runs := range l.shares() {
 		from := len(all)
-		if all = runs.positions(all); chosen(number) {
+		all = runs.positions(all)
+		if chosen(number) {
 			wanted = append(wanted, all[from:]...)
 		}
 	}

@@ -208,7 +208,8 @@ func (a *excerptAsker) inOrder(acceptors, named []ledger.Key, leader ledger.Key,
 	now := time.Now()
 	rank := func(node ledger.Key) (r int) {
 		for _, worse := range []bool{now.Before(a.avoided[node]), !slices.Contains(named, node), node == leader} {
-			if r *= 2; worse {
+			r *= 2
+			if worse {
 				r++
 			}
 		}

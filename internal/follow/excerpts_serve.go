@@ -68,7 +68,8 @@ func (s *excerptServer) onAsk(from ledger.Key, m *excerptAsk) {
 		s.answer(from, m.Refs)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.busy[from]--; s.busy[from] == 0 {
+		s.busy[from]--
+		if s.busy[from] == 0 {
 			delete(s.busy, from)
 		}
 	})
@@ -92,7 +93,8 @@ func (s *excerptServer) answer(to ledger.Key, refs []excerptRef) {
 			s.costs.Charge(to, lookupBytes+opened/openedPerSentByte+sent)
 			size += sent
 		}
-		if reply.Answers = append(reply.Answers, answer); size >= replyBytes || i == len(refs)-1 {
+		reply.Answers = append(reply.Answers, answer)
+		if size >= replyBytes || i == len(refs)-1 {
 			s.config.Send(to, peer.Excerpts, encodeBodyFrame(reply))
 			reply, size = new(excerptReply), 0
 		}

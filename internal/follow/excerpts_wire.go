@@ -48,7 +48,8 @@ func (a *excerptAsk) Code(c *ledger.Codec) {
 		ledger.Varint(c, &r.Bytes)
 		var least uint64
 		ledger.Each(c, &r.Indexes, func(index *uint64) {
-			if ledger.Varint(c, index); *index < least || *index >= min(r.Count, ledger.MaxPackEntries) {
+			ledger.Varint(c, index)
+			if *index < least || *index >= min(r.Count, ledger.MaxPackEntries) {
 				c.Reject("an index is out of order, or beyond its pack")
 			}
 			least = *index + 1

@@ -83,7 +83,8 @@ func (o *ownPacks) forget(p *madePack) {
 		return
 	}
 	o.spilledBytes -= p.size
-	if p.file.packs--; p.file.packs == 0 {
+	p.file.packs--
+	if p.file.packs == 0 {
 		_ = p.file.Close() // nothing more is read from it
 	}
 }

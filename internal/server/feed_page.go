@@ -106,7 +106,8 @@ func (l sharedLog) readAfresh(ctx context.Context, blocks []*ledger.Block, posit
 // withinBytes returns how many positions there are up to the end of the block at which their packs pass a size.
 func withinBytes(blocks []*ledger.Block, positions []ledger.Position, most int) int {
 	for _, b := range blocks {
-		if most -= packBytes(b, pack.Holding(positions)); most < 0 {
+		most -= packBytes(b, pack.Holding(positions))
+		if most < 0 {
 			return countBefore(positions, b.End())
 		}
 	}
