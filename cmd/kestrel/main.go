@@ -21,7 +21,7 @@ func rootCommand() *cobra.Command {
 		cli.Group("node", "Set up and run a node", nodeInitCommand(), nodeRunCommand(), drainCommand(), undrainCommand(), drawSeatCommand(), applyRecoveryCommand()),
 		cli.Group("profile", "Set up a client", profileInitCommand()),
 		// Using the log.
-		appendCommand(), readCommand(), lookupCommand(), linkCommand(), consumeCommand(),
+		appendCommand(), readCommand(), lookupCommand(), chartCommand(), linkCommand(), consumeCommand(),
 		cli.Group("bridge", "Connect systems that speak other protocols", mllpCommand(), fhirCommand()),
 		// Operating.
 		statusCommand(), targetsCommand(), consoleCommand(), memberCommand(), upgradeCommand(), vouchCommand(), revokeCommand(), shutOutCommand(), actionsCommand(),

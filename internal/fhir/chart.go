@@ -108,6 +108,9 @@ func (s *server) readOn(ctx context.Context, name chartName, by reader, c *chart
 
 // withText reads an entry of a chart again, whole.
 func (s *server) withText(ctx context.Context, name chartName, by reader, e *entry) (*entry, error) {
+	if e.translation != nil {
+		return s.translationWithText(ctx, name.key, by, e)
+	}
 	found, err := s.ask(ctx, name, by, e.position, func(client.Entry) bool { return true })
 	if err != nil {
 		return nil, err
@@ -212,10 +215,10 @@ func (c *chart) dropStale(added []*entry) {
 			continue
 		}
 		e.endedIn = 0
-		if !e.isOfItsEra && !inDoubt && before != nil && before.hasEnded {
+		if !e.isOfItsEra && !inDoubt && before != nil && before.hasEnded() {
 			e.endedIn = max(before.endedIn, before.versionID.era)
 		}
-		if !e.hasEnded && e.versionID.era < e.endedIn {
+		if !e.hasEnded() && e.versionID.era < e.endedIn {
 			spent[e.name()] = e.versionID.number
 			e.spent = &spentNumber{e.name(), e.versionID.number}
 			e.version, e.isStale = nil, true

@@ -137,7 +137,7 @@ func TestASearchWithoutHL7OrdersDoesNotPassForTheChart(t *testing.T) {
 		l := new(fakeLog)
 		l.add("south", "ann", payload)
 		b := l.bridge(t, "north")
-		b.get("MedicationRequest?patient=ann").is(409, "position 0 from south", "partial=true")
+		b.get("MedicationRequest?patient=ann").is(200, `"total":1`, "UNREAD ENTRY", "position 0 from south")
 		b.get("MedicationRequest?patient=ann&partial=true").is(200, "position 0 from south")
 	}
 }

@@ -37,17 +37,24 @@ var statusSystems = map[string]string{
 	medicationDispense: "http://terminology.hl7.org/CodeSystem/medicationdispense-status",
 }
 
-func termsOf(resource r4.Object) map[string][]token {
+const intentSystem = "http://hl7.org/fhir/CodeSystem/medicationrequest-intent"
+
+// drugOf returns a CodeableConcept, or nil.
+func drugOf(resource r4.Object) r4.Object {
 	drug := resource.Child("medicationCodeableConcept")
 	for _, contained := range resource.Children("contained") {
 		if "#"+contained.Text("id") == resource.Child("medicationReference").Text("reference") {
 			drug = contained.Child("code")
 		}
 	}
+	return drug
+}
+
+func termsOf(resource r4.Object) map[string][]token {
 	terms := map[string][]token{
 		"status": {{statusSystems[resource.Text("resourceType")], resource.Text("status")}},
-		"intent": {{"http://hl7.org/fhir/CodeSystem/medicationrequest-intent", resource.Text("intent")}},
-		"code":   tokensOf(drug.Children("coding"), "code"),
+		"intent": {{intentSystem, resource.Text("intent")}},
+		"code":   tokensOf(drugOf(resource).Children("coding"), "code"),
 	}
 	names, _ := namesIn(resource) // an error leaves none
 	for _, name := range names {
@@ -117,6 +124,11 @@ func (c criterion) matches(e *entry) bool {
 		terms = []token{{code: e.id}}
 	case "identifier":
 		terms = e.identifiers
+	case "code":
+		if e.translation != nil && e.translation.drug.Text == "" { // it may be any drug
+			return true
+		}
+		terms = e.terms[c.name]
 	default:
 		terms = e.terms[c.name]
 	}

@@ -26,6 +26,7 @@ type change struct {
 	source         *source   // of a body that was taken from the log
 	isTimed        bool      // a dispense has a time of day, which tells it from the next fill
 	writtenBy      time.Time // by the resource's own word; zero if it has none
+	prescriptions  []token   // the identifiers by which a dispense names its orders
 	allFlaws       []flaw
 	flaws          []flaw // those that the chart in hand does not excuse
 
@@ -102,6 +103,14 @@ func (ch *change) judgeRepeat(e *entry) (verdict, error) {
 }
 
 func (ch *change) judge(c *chart, resendWindow uint64) (verdict, error) {
+	v, err := ch.judgeResource(c, resendWindow)
+	if err == nil && v.next != nil {
+		err = ch.checkPrescriptions(c, v.replaced)
+	}
+	return v, err
+}
+
+func (ch *change) judgeResource(c *chart, resendWindow uint64) (verdict, error) {
 	if v, decided, err := ch.judgeEcho(c); decided {
 		return v, err
 	} else if err := ch.checkIdempotencyKey(c); err != nil {
@@ -111,9 +120,12 @@ func (ch *change) judge(c *chart, resendWindow uint64) (verdict, error) {
 	if ch.matching != nil {
 		// Any version may match. Were it only the current one, a later update could lift the answer.
 		matches := latest(c.versions(ch.kind, ch.matching.match))
+		matches = append(matches, slices.DeleteFunc(c.translations(ch.kind, c.asOf.Position), func(e *entry) bool { return !ch.matching.match(e) })...)
 		switch {
 		case len(matches) > 1:
 			return ch.judgeAmbiguous(c, matches)
+		case len(matches) == 1 && matches[0].translation != nil:
+			return ch.judgeTranslated(c, matches[0])
 		case len(matches) == 0 && id == "":
 		case len(matches) == 0:
 			return verdict{}, unsettled("the resource has an id, and the criteria match no resource so far")
@@ -128,6 +140,8 @@ func (ch *change) judge(c *chart, resendWindow uint64) (verdict, error) {
 	}
 	versions, err := c.versionsOf(ch.kind, id)
 	switch p, _ := errors.AsType[*problem](err); {
+	case err != nil && slices.ContainsFunc(c.translations(ch.kind, c.asOf.Position), func(e *entry) bool { return e.id == id }):
+		return verdict{}, errNotAResource
 	case p != nil && p.status == http.StatusNotFound && c.asOf.Era > 0: // the resend of a lost resource gets the same id
 		return verdict{}, unsettled("no " + ch.kind + " has that id so far: if a restore has lost it, send its POST again first")
 	case err != nil:
@@ -329,10 +343,10 @@ func (ch *change) judgeUpdate(c *chart, versions []*entry, resendWindow uint64) 
 				"it is not FHIR, so see it with kestrel lookup, then read the resource again", e.position, e.hospital)
 		}
 		return verdict{}, conditionFailed("the current version is %v: read it, and decide again", current.versionID)
-	case isBlind && !ch.hasEnded && slices.ContainsFunc(versions, func(e *entry) bool { return e.hasEnded }):
+	case isBlind && !ch.hasEnded() && slices.ContainsFunc(versions, func(e *entry) bool { return e.hasEnded() }):
 		return verdict{}, problemf(http.StatusConflict, "business-rule",
 			"the %s has been cancelled or has ended, so an update that leaves it open needs If-Match", ch.kind)
-	case isBlind && !ch.hasEnded && ch.isOvertaken(versions):
+	case isBlind && !ch.hasEnded() && ch.isOvertaken(versions):
 		return verdict{}, problemf(http.StatusConflict, "business-rule",
 			"this version is from before a restore, and the %s has been updated since: read it, and send what still stands with If-Match", ch.kind)
 	}

@@ -39,12 +39,6 @@ func TestKnownBugOneWriterCanMakeAChartTooLarge(t *testing.T) {
 	knownbug.Expect(t, b.create(order("2")).unless(201), "MiB of entries")
 }
 
-func TestKnownBugAPlainSearchFailsForAPatientWithHL7Messages(t *testing.T) {
-	l := new(fakeLog)
-	l.add("south", "ann", hl7Order)
-	knownbug.Expect(t, l.bridge(t, "north").get(medicationRequest+"?patient=ann").unless(200), "the answer is 409")
-}
-
 func TestKnownBugAFHIROrderWaitsForTheArchive(t *testing.T) {
 	l := new(fakeLog)
 	l.bridge(t, "north").create(order("1")).is(201)

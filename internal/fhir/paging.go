@@ -33,9 +33,10 @@ type paging struct {
 	query       url.Values
 	asOf        *ledger.Mark     // nil until the first page is pinned
 	begin       *ledger.Position // of the page's first resource; nil on the first page
+	skip        int              // resources at that position which earlier pages had: one HL7 message may have several
 	count       int
 	oldestFirst bool
-	partial     bool // the reader knows that the chart may lack its start, and entries that are not FHIR
+	partial     bool // the reader knows that the chart may lack its start, and heeds the warning of entries that cannot be read
 }
 
 // parsePaging also returns the parameters that are not its own.
@@ -75,14 +76,16 @@ var errPageExpired = problemf(http.StatusGone, "expired", "the page is of anothe
 func (p *paging) parsePage(text string) error {
 	place, tag, _ := strings.Cut(text, "-")
 	digits, isPosition := strings.CutPrefix(place, pagePrefix)
+	digits, ordinal, _ := strings.Cut(digits, ".")
+	skip, badSkip := strconv.ParseUint(cmp.Or(ordinal, "0"), 10, 31)
 	mark, badMark := parseChartTag(tag)
 	position, err := strconv.ParseUint(digits, 10, 64)
-	if badMark != nil || err != nil {
+	if badMark != nil || badSkip != nil || err != nil {
 		return invalid("_page must come from a Bundle's link")
 	} else if !isPosition {
 		return errPageExpired
 	}
-	p.asOf, p.begin = &mark, new(ledger.Position(position))
+	p.asOf, p.begin, p.skip = &mark, new(ledger.Position(position)), int(skip)
 	return nil
 }
 
@@ -125,6 +128,9 @@ func (p *paging) bundle(kind string, all []*entry, warnings []r4.Object, describ
 	for next < len(all) && p.wasShown(all[next]) {
 		next++
 	}
+	for skipped := 0; skipped < p.skip && next < len(all) && all[next].position == *p.begin; skipped++ {
+		next++
+	}
 	for bytes := 0; next < len(all) && len(items) < p.count && bytes < maxPageBytes; next++ {
 		item, resource := describe(all[next]), all[next].resource()
 		item["fullUrl"] = p.base + "/" + all[next].path()
@@ -135,7 +141,11 @@ func (p *paging) bundle(kind string, all []*entry, warnings []r4.Object, describ
 	links := []r4.Object{p.link("self", p.query)}
 	if next < len(all) && p.count > 0 {
 		query := maps.Clone(p.query)
-		query.Set("_page", fmt.Sprintf("%s%d-%s", pagePrefix, all[next].position, chartTag(*p.asOf)))
+		place := fmt.Sprint(all[next].position)
+		if first := slices.IndexFunc(all, func(e *entry) bool { return e.position == all[next].position }); first < next {
+			place += fmt.Sprint(".", next-first)
+		}
+		query.Set("_page", pagePrefix+place+"-"+chartTag(*p.asOf))
 		links = append(links, p.link("next", query))
 	}
 	if len(warnings) > 0 {

@@ -1,6 +1,7 @@
 package fhir
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -10,10 +11,7 @@ import (
 
 // view answers from a patient's chart, once that is up to date.
 func (s *server) view(r *request, key string, show func(*chart) (*answer, error)) (*answer, error) {
-	name := chartName{key: key}
-	if s.log.Scoped() {
-		name.onlyFor = r.by
-	}
+	name := s.nameToShow(key, r.by)
 	c, err := s.lookUp(r.Context(), name, r.by)
 	if err != nil {
 		return nil, err
@@ -21,6 +19,26 @@ func (s *server) view(r *request, key string, show func(*chart) (*answer, error)
 	a, err := show(c)
 	s.charts.forgetIfIncomplete(name, err)
 	return a, err
+}
+
+func (s *server) nameToShow(key string, by reader) chartName {
+	if s.log.Scoped() {
+		return chartName{key: key, onlyFor: by}
+	}
+	return chartName{key: key}
+}
+
+// translationWithText is withText for a translation, which is made of several entries.
+func (s *server) translationWithText(ctx context.Context, key string, by reader, e *entry) (*entry, error) {
+	c, err := s.lookUp(ctx, s.nameToShow(key, by), by)
+	if err != nil {
+		return nil, err
+	}
+	found := s.translationOf(c, e.kind, e.id)
+	if len(found) == 0 {
+		return nil, c.incomplete("the HL7 order that this request matches is no longer among them")
+	}
+	return c.current(found), nil
 }
 
 // viewVersions answers from the versions of the resource in the path, oldest first.
@@ -32,6 +50,9 @@ func (s *server) viewVersions(r *request, show func(*chart, []*entry) (*answer, 
 	return s.view(r, key, func(c *chart) (*answer, error) {
 		versions, err := c.versionsOf(r.kind, r.id)
 		if err != nil {
+			versions = s.translationOf(c, r.kind, r.id)
+		}
+		if len(versions) == 0 {
 			return nil, err
 		}
 		return show(c, versions)
@@ -70,6 +91,9 @@ func (s *server) history(r *request) (*answer, error) {
 		return nil, unsupported(http.StatusBadRequest, "a history takes only _count, _sort, _summary and partial")
 	}
 	return s.viewVersions(r, func(c *chart, versions []*entry) (*answer, error) {
+		if versions[0].translation != nil {
+			return nil, unsupported(http.StatusBadRequest, "that resource shows entries that are not FHIR, and has no history: read them with kestrel lookup")
+		}
 		warnings, err := p.pin(c, versions[0].versionID.number == 1)
 		if err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package fhir
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/http"
@@ -64,12 +65,12 @@ func (s *server) search(r *request) (*answer, error) {
 		if err != nil {
 			return nil, err
 		}
-		others, err := unshown(c, p)
-		if err != nil {
-			return nil, err
-		}
-		warnings = append(warnings, others...)
-		matches := slices.DeleteFunc(latest(c.versions(r.kind, p.sees)), func(e *entry) bool { return e.inDoubt || !wanted.match(e) })
+		translations := s.translations(c, r.kind, p.asOf.Position)
+		warnings = append(warnings, c.warningsOfFormats(p, translations)...)
+		matches := slices.DeleteFunc(slices.Concat(latest(c.versions(r.kind, p.sees)), translations), func(e *entry) bool {
+			return e.inDoubt || p.partial && e.isUnread() || !wanted.match(e)
+		})
+		slices.SortStableFunc(matches, func(a, b *entry) int { return cmp.Compare(a.position, b.position) })
 		var doubtful []*entry
 		notFHIR := c.lastNotFHIR(p.asOf.Position)
 		for i, e := range matches {
@@ -79,7 +80,7 @@ func (s *server) search(r *request) (*answer, error) {
 			}
 		}
 		matches = slices.DeleteFunc(matches, wanted.mayBeAnothers)
-		warnings = append(warnings, warnOf(doubtful, "the same number in another system has resources, which may be this patient's")...)
+		warnings = append(warnings, warnOf(doubtful, "the same number in another system has resources, which may be this patient's, and are not shown")...)
 		bundle := p.bundle("searchset", matches, warnings, func(*entry) r4.Object { return searchMode("match") })
 		bundle["meta"] = r4.Object{"versionId": chartTag(*p.asOf)}
 		a := &answer{status: http.StatusOK, header: http.Header{}, body: bundle.JSON()}
@@ -100,29 +101,26 @@ func dropEmpty(query url.Values) {
 
 func searchMode(mode string) r4.Object { return r4.Object{"search": r4.Object{"mode": mode}} }
 
-// unshown warns of the patient's entries that no search can show. HL7 messages are not translated:
-// a dose that is mapped wrongly does more harm than one that a pharmacist must read as it was sent.
-// A client may not look at warnings, so the search fails if they may be orders, unless it takes a part.
-func unshown(c *chart, p *paging) ([]r4.Object, error) {
-	var messages, others, copies []*entry
+func (e *entry) isUnread() bool { return e.translation != nil && e.translation.unread != nil }
+
+// warningsOfFormats tells of the patient's entries that are no resources, whatever the search chose.
+// A client may not look at warnings, so those that cannot be read are among the matches too, unless it takes a part.
+func (c *chart) warningsOfFormats(p *paging, translations []*entry) []r4.Object {
+	var messages, copies []*entry
 	for _, e := range c.entries {
 		switch {
 		case !p.sees(e), e.isLink:
-		case e.isStale && !e.hasCondition, e.spent != nil, e.inDoubt:
+		case e.mayBeCopy():
 			copies = append(copies, e)
 		case e.isHL7:
 			messages = append(messages, e)
-		case e.version == nil:
-			others = append(others, e)
 		}
 	}
-	warnings := slices.Concat(
-		warnOf(messages, "the patient also has HL7v2 messages, which may be orders"),
-		warnOf(others, "the patient also has entries in other formats, which may be orders"))
-	if len(warnings) > 0 && !p.partial {
-		return nil, problemf(http.StatusConflict, "business-rule", "%s. To search without them, add partial=true", warnings[0].Text("diagnostics"))
-	}
-	return append(warnings, warnOf(copies, "the patient also has versions that no bridge appended, which may be copies of old ones")...), nil
+	unread := slices.DeleteFunc(slices.Clone(translations), func(e *entry) bool { return !e.isUnread() })
+	return slices.Concat(
+		warnOf(messages, "the patient has HL7v2 messages, whose orders are shown in translation, with the senders' own codes"),
+		warnOf(unread, "the patient has entries in other formats, or that cannot be read, which may order, change or end any drug"),
+		warnOf(copies, "the patient also has versions that no bridge appended, which may be copies of old ones, and are not shown"))
 }
 
 // warnOf returns one warning, or none if there are no entries.
@@ -135,5 +133,5 @@ func warnOf(entries []*entry, what string) []r4.Object {
 		places = append(places, fmt.Sprintf("position %d from %s", e.position, e.hospital))
 	}
 	return []r4.Object{issue("warning", codeIncomplete, fmt.Sprintf(
-		"%s, and are not shown: read them with kestrel lookup. %d in all, latest first: %s", what, len(entries), strings.Join(places, ", ")))}
+		"%s: read them with kestrel lookup. %d in all, latest first: %s", what, len(entries), strings.Join(places, ", ")))}
 }

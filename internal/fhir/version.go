@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/internal/bridge"
 	"example.com/kestrel/internal/fhir/r4"
 	"example.com/kestrel/internal/hl7"
+	"example.com/kestrel/internal/orders"
 	"example.com/kestrel/ledger"
 )
 
@@ -74,8 +75,10 @@ type entry struct {
 	// highestStored is the highest number in the payloads of the resource's versions up to this one.
 	highestStored uint64
 	// followedBy is set only in a copy that [entry.seenAfter] makes.
-	followedBy *entry
-	*version   // nil unless it is a version of a resource
+	followedBy  *entry
+	reading     *reading     // nil in a link, and in a payload that is a version
+	translation *translation // set only in an entry that the log does not hold
+	*version                 // nil unless it is a version of a resource
 }
 
 // A resourceName tells a resource from its patient's others.
@@ -100,7 +103,7 @@ type version struct {
 type content struct {
 	sum         [sha256.Size]byte // of meta and body
 	identifiers []token
-	hasEnded    bool
+	status      orders.Status
 	*text       // nil in an entry that is kept only to judge changes by
 }
 
@@ -110,7 +113,7 @@ type text struct {
 	terms map[string][]token // by search parameter
 }
 
-var endedStatuses = []string{"cancelled", "stopped", "completed", "declined", "entered-in-error"}
+func (c *content) hasEnded() bool { return c.status.State() == orders.Ended }
 
 // contentOf takes a valid resource.
 func contentOf(resource r4.Object) *content {
@@ -130,14 +133,18 @@ func contentOf(resource r4.Object) *content {
 	t := &text{meta: meta.JSON(), body: body.JSON(), terms: termsOf(resource)}
 	return &content{
 		sum: sha256.Sum256(slices.Concat(t.meta, t.body)), identifiers: tokensOf(resource.Children("identifier"), "value"),
-		hasEnded: slices.Contains(endedStatuses, resource.Text("status")), text: t,
+		status: orders.Status(resource.Text("status")), text: t,
 	}
 }
 
 func (c *content) equal(other *content) bool { return c.sum == other.sum }
 
 func (e *entry) withoutText() *entry {
-	if e.version == nil {
+	if e.reading != nil {
+		short, r := *e, *e.reading
+		short.reading, r.original = &r, ""
+		return &short
+	} else if e.version == nil {
 		return e
 	}
 	short, v, c := *e, *e.version, *e.content
@@ -149,7 +156,9 @@ func (e *entry) withoutText() *entry {
 func (e *entry) size() int {
 	const fixedBytes, tokenBytes, termsBytes = 300, 48, 600
 	size := fixedBytes + len(e.key)
-	if e.version == nil {
+	if e.reading != nil {
+		return size + e.reading.size()
+	} else if e.version == nil {
 		return size
 	}
 	for _, t := range e.identifiers {
@@ -168,6 +177,9 @@ func readEntry(e *client.Entry) *entry {
 	if !read.isLink {
 		read.version, read.isHL7 = readVersion(e.Key, e.Payload), hl7.IsMessage(e.Payload)
 		read.isOfItsEra = read.version != nil && e.Condition != nil && e.Condition.Plain().Era == read.versionID.era
+		if read.version == nil {
+			read.reading = readingOf(e.Key, e.Payload, read.isHL7)
+		}
 	}
 	return read
 }
@@ -222,7 +234,11 @@ func (v *version) payload() []byte {
 // resource returns the resource as a client is given it.
 func (e *entry) resource() []byte {
 	meta := r4.Object{"versionId": e.tag().String(), "lastUpdated": instant(e.time)}
-	return e.json(meta, tag(hospitalTag, e.hospital), tag(positionTag, fmt.Sprint(e.position)))
+	v := e.version
+	if e.translation != nil {
+		v = e.translated()
+	}
+	return v.json(meta, tag(hospitalTag, e.hospital), tag(positionTag, fmt.Sprint(e.position)))
 }
 
 func (v *version) json(moreMeta r4.Object, moreTags ...any) []byte {

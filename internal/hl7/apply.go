@@ -12,6 +12,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/bridge"
+	"example.com/kestrel/internal/orders"
 	"example.com/kestrel/ledger"
 )
 
@@ -26,8 +27,9 @@ type order struct {
 	payload []byte
 	key     string
 	digest  *digest
-	since   *condition // the sender's, if any
-	merge   *merge     // in place of a key, in a message that links patients
+	needs   []orders.Statement // its dispenses and changes, whose orders must not have ended
+	since   *condition         // the sender's, if any
+	merge   *merge             // in place of a key, in a message that links patients
 	// patientNumber is the same for those messages of a batch that are about one chart.
 	patientNumber int
 	stored        *answer // in a batch, for a message that is unfit, and is in the log all the same
@@ -46,7 +48,7 @@ type chart struct {
 	ids          []uint64
 	numbers      []tag       // on a restored log: of the orders that the messages have a word on
 	undated      bool        // on a restored log: a message's word is unknown
-	cancelled    bool        // one of the messages is a cancellation, so only a lookup can judge a new order
+	cancelled    bool        // one of the messages ends an order, so only a lookup can judge a new order, a change or a dispense
 	mark         ledger.Mark // with its flag, if the key is linked
 	everLinked   bool
 	completeFrom ledger.Position // it lacks any earlier message
@@ -54,7 +56,7 @@ type chart struct {
 
 func (c *chart) add(id uint64, d *digest) {
 	c.ids = append(c.ids, id)
-	c.cancelled = c.cancelled || d.cancels()
+	c.cancelled = c.cancelled || d.cancels() || d.word != nil && len(d.word.outcomes) > 0
 	switch {
 	case c.mark.Plain().Era == 0 || d.code == administration:
 	case d.word == nil:
@@ -133,7 +135,7 @@ func (s *server) check(payload []byte) (order, *answer) {
 	if o.since != nil && o.since.scoped && !s.scoped {
 		return unfit(codeDataType, "ZKC-1 was delivered by a bridge with a scoped key, so only such a bridge can judge it")
 	}
-	o.digest = digestOf(m)
+	o.digest, o.needs = digestOf(m), m.needs(o.since != nil)
 	return o, nil
 }
 
@@ -197,7 +199,7 @@ func (s *server) attempt(ctx context.Context, o order, slot *slot) (answer, erro
 	known := slot.last
 	slot.last = nil
 	_, mayBeEcho := o.deliveredFrom()
-	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id) && (!known.cancelled || !o.digest.places()) &&
+	usable := known != nil && known.key == o.key && !slices.Contains(known.ids, id) && (!known.cancelled || !o.digest.places() && len(o.needs) == 0) &&
 		!mayBeEcho && !known.mayOvertake(o)
 	var history *history
 	if !usable || o.since != nil && *o.since != (condition{Mark: known.mark}) {
@@ -268,7 +270,10 @@ func (s *server) answerByHistory(ctx context.Context, o order, history *history)
 	if decided || err != nil {
 		return &a, err
 	}
-	return s.refuseOrphan(ctx, o, history)
+	if a, err := s.refuseOrphan(ctx, o, history); a != nil || err != nil {
+		return a, err
+	}
+	return s.refuseEnded(ctx, o, history)
 }
 
 // confirmedHistory looks an order's patient up, and checks any first copy that it finds against the log.

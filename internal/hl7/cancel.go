@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/kestrel/internal/orders"
 	"example.com/kestrel/ledger"
 )
 
@@ -14,13 +15,7 @@ import (
 // Only the log is common to those. So an order is refused once the log has cancelled it.
 // A cancellation is never refused for naming no order, since that would leave its order live.
 
-// Order control codes (ORC-1), from HL7's table 0119.
-var (
-	placingCodes    = []string{"NW", "RO", "CH"}
-	cancellingCodes = []string{"CA", "CR", "OC", "DC", "DR", "OD", "RP", "RQ", "RU"}
-)
-
-// An administration is a fact, like a dispense, so no cancellation keeps it out.
+// An administration is a fact, so no cancellation keeps it out.
 // Its digest lists its ORC segments all the same, as the digests that nodes have stored do.
 var administration = tagOf("RAS")
 
@@ -69,9 +64,8 @@ func plain(value string) string {
 	return strings.TrimSpace(value)
 }
 
-func (n orderNumber) contradicts(other orderNumber) bool {
-	differ := func(a, b tag) bool { return a != 0 && b != 0 && a != b }
-	return differ(n.id, other.id) || differ(n.namespace, other.namespace)
+func (n orderNumber) number() orders.Number {
+	return orders.Number{ID: uint64(n.id), Namespace: uint64(n.namespace)}
 }
 
 // A control is what one ORC segment does, and to which order.
@@ -92,13 +86,19 @@ func parentIn(field string) (ids [2]tag) {
 
 // mayBeChildOf holds of any child, unless it names a parent with another number.
 func (c control) mayBeChildOf(other control) bool {
-	return c.child && !other.placer.contradicts(orderNumber{id: c.parent[0]}) && !other.filler.contradicts(orderNumber{id: c.parent[1]})
+	return c.child && !other.placer.number().Contradicts(orders.Number{ID: uint64(c.parent[0])}) &&
+		!other.filler.number().Contradicts(orders.Number{ID: uint64(c.parent[1])})
 }
 
-// namesAll reports whether c has each kind of number that the other has.
-func (c control) namesAll(other control) bool {
-	return (c.placer.id != 0 || other.placer.id == 0) && (c.filler.id != 0 || other.filler.id == 0)
+func isChild(code, parent string) bool { return code == "CH" || strings.Trim(parent, `"^& `) != "" }
+
+func (c control) numbers() orders.Numbers {
+	return orders.Numbers{Placer: c.placer.number(), Filler: c.filler.number()}
 }
+
+func (c control) namesAll(other control) bool { return c.numbers().NamesAll(other.numbers()) }
+
+func (c control) sameOrder(other control) bool { return c.numbers().Same(other.numbers()) }
 
 // A placing is an entry's control that has opened an order.
 type placing struct {
@@ -117,12 +117,6 @@ func (c control) lastFound(open []placing, placed control) int {
 	return -1
 }
 
-// sameOrder needs one number in common, and none at odds: the children of an order may share the placer's.
-func (c control) sameOrder(other control) bool {
-	shared := c.placer.id != 0 && other.placer.id != 0 || c.filler.id != 0 && other.filler.id != 0
-	return shared && !c.placer.contradicts(other.placer) && !c.filler.contradicts(other.filler)
-}
-
 // An instruction is a control, or the change of an order, which only a digest's [word] lists.
 type instruction struct {
 	control
@@ -133,7 +127,7 @@ type instruction struct {
 // cancels reports whether a message cancels an order. Nodes ask that of every hospital's messages, so it reads no number.
 func (m message) cancels() bool {
 	return slices.ContainsFunc(m, func(segment string) bool {
-		return strings.HasPrefix(segment, "ORC|") && slices.Contains(cancellingCodes, component(piece(segment, "|", 1), 0))
+		return strings.HasPrefix(segment, "ORC|") && orders.EffectOf(component(piece(segment, "|", 1), 0)) == orders.Ends
 	})
 }
 
@@ -144,14 +138,15 @@ func (m message) instructions() (instructions []instruction) {
 		name := piece(segment, "|", 0)
 		if name == "ORC" {
 			code := component(piece(segment, "|", 1), 0)
-			places := slices.Contains(placingCodes, code) && m.code() != "RDS" // a dispense is a fact, whatever its code
-			changes := slices.Contains(changingCodes, code) && m.code() != "RDS"
-			cancels := slices.Contains(cancellingCodes, code)
+			effect := orders.EffectOf(code)
+			places := effect == orders.Places && m.code() != "RDS" // a dispense only repeats its order's code
+			changes := effect == orders.Changes && m.code() != "RDS"
+			cancels := effect == orders.Ends
 			c = nil
 			if places || changes || cancels {
 				parent := piece(segment, "|", orcParent)
 				instructions = append(instructions, instruction{
-					control: control{cancels: cancels, child: code == "CH" || strings.Trim(parent, `"^& `) != "", parent: parentIn(parent)},
+					control: control{cancels: cancels, child: isChild(code, parent), parent: parentIn(parent)},
 					changes: changes, entered: parseStamp(piece(segment, "|", orcTime)),
 				})
 				c = &instructions[len(instructions)-1]

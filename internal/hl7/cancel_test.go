@@ -21,7 +21,7 @@ func TestAnOrderIsRefusedOnceItsCancellationIsInTheLog(t *testing.T) {
 		{[]string{"ORC|NW|7", "ORC|CA|7", "ORC|CA|7"}, "ORC|NW|7", "AE ZKW|2|3|north"},
 		{[]string{"ORC|NW|7", "ORC|CA|7|9"}, "ORC|NW|7|9", "append since 2"},
 		{[]string{"ORC|CA|7"}, "ORC|NW|8|7", "append since 1"},
-		{[]string{"ORC|CA|7"}, "ORC|RE|7", "append since 1"}, // a dispense is a fact
+		{[]string{"ORC|CA|7"}, "ORC|RE|7", "append since 1"}, // it places nothing
 		{nil, "ORC|CA|7", "append since 0"},                  // the order may be older than the log
 		{nil, "ORC|CA", "append since 0"},                    // to refuse it would leave its order live
 		{[]string{"ORC|CA|\"\""}, "ORC|NW|\"\"", "append since 1"},
@@ -68,7 +68,7 @@ func TestOnlyAnOrdersOwnKindOfMessageSpendsItsCancellation(t *testing.T) {
 	}
 }
 
-func TestADispenseIsTakenThoughItsOrderIsCancelled(t *testing.T) {
+func TestADispenseIsNoPlacingOfItsOrder(t *testing.T) {
 	x := new(fakeIndex)
 	x.add("north", about("RDE", "1", "CA"))
 	x.wants(t, about("RDS", "2", "NW"), "append since 1")

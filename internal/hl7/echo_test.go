@@ -32,7 +32,7 @@ func TestADeliveredMessageThatIsPassedOnIsNotStoredAgain(t *testing.T) {
 			if l.archivedTo = 0; len(l.entries) != 2 {
 				t.Errorf("the log has %d entries", len(l.entries))
 			}
-			s.wants(t, strings.Replace(echo, "RDE", "RDS", 1), "AA")
+			s.wants(t, strings.NewReplacer("RDE", "RDS", "ORC|NW|7", "ORC|NW|8").Replace(echo), "AA") // order 7 has ended
 			if len(l.entries) != 3 {
 				t.Error("a dispense under the order's control id is not stored")
 			}

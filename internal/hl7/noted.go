@@ -40,7 +40,8 @@ func (s *server) refuseMark(ctx context.Context, o order, history *history) (ans
 // heedNotes answers an order that its patient's entries would let in, if anything else keeps it out.
 // The history is nil if the chart stands in for a lookup.
 func (s *server) heedNotes(ctx context.Context, o order, known *chart, history *history) (*answer, error) {
-	if !known.everLinked && !o.digest.places() && (o.since == nil || o.since.Position == 0) {
+	mayHaveEnded := known.cancelled && len(o.needs) > 0
+	if !known.everLinked && !mayHaveEnded && !o.digest.places() && (o.since == nil || o.since.Position == 0) {
 		return nil, nil
 	}
 	notes, err := s.notes.Of(ctx, o.noteName(), known.mark.Position, history == nil)
@@ -57,6 +58,8 @@ func (s *server) heedNotes(ctx context.Context, o order, known *chart, history *
 		return &markBeyond, nil
 	case isHeld(notes, history):
 		return &heldForCancellation, nil
+	case bridge.HasKind(notes, endedNote):
+		return &refusedWhileEnded, nil
 	case bridge.HasKind(notes, bridge.RefusedWhileLinked):
 		return &refusedWhileLinked, nil
 	}

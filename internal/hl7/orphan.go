@@ -20,9 +20,6 @@ import (
 // The refusal rests on that entry and on the era's first, and no later entry lifts it. Nothing in it depends on the bridge,
 // so no other bridge has a copy on its way.
 
-// changingCodes are the order control codes that change an order, hold it, or release it.
-var changingCodes = []string{"XO", "XX", "XR", "HD", "OH", "HR", "RL", "OE", "OR"}
-
 const orcTime = 9
 
 // promptly is how soon after it was written a message reaches the log, unless it has waited in a queue.

@@ -76,7 +76,8 @@ func TestAnOrphanDoesNotUndoALaterMessage(t *testing.T) {
 		{cancelled, "noon ORC|NW|7", "AE"},
 		{cancelled, "113001 ORC|NW|7", "AA"},
 		{cancelled, "0900 ORC|NW|8", "AA"},
-		{cancelled, "0900 ORC|NW|7 RDS", "AA"},
+		{cancelled, "0900 ORC|NW|7 RDS", "AE"},
+		{[]string{"1100 ORC|NW|7"}, "0900 ORC|NW|7 RDS", "AA"},
 		{cancelled, "0900 ORC|XO|7 RAS", "AA"},
 		{[]string{"0800 ORC|NW|7", "1100 ORC|CA|7", "1130 ORC|NW|7"}, "0900 ORC|CA|7", "AE"},
 		{[]string{"0150 ORC|NW|7"}, "0110 ORC|CA|7", "AA"}, // the clocks have gone back

@@ -13,11 +13,13 @@ type word struct {
 	source       tag // of the sender and the message's type
 	sent         stamp
 	instructions []instruction
+	// outcomes are the orders that the message ends by ORC-5 alone, as cancellations, and those that it revives.
+	outcomes []control
 }
 
 func (m message) word() *word {
 	id := m.id()
-	return &word{source: tagOf(id[0] + "|" + id[1] + "|" + m.code()), sent: parseStamp(m.header(mshTime)), instructions: m.instructions()}
+	return &word{source: tagOf(id[0] + "|" + id[1] + "|" + m.code()), sent: parseStamp(m.header(mshTime)), instructions: m.instructions(), outcomes: m.outcomes()}
 }
 
 // A storedWord is a word beside its digest's controls, which it does not repeat.
@@ -47,6 +49,13 @@ func (w storedWord) Code(c *ledger.Codec) {
 	if len(w.instructions) > 0 {
 		ledger.Varint(c, &w.source)
 		w.sent.Code(c)
+	}
+	if len(w.outcomes) > 0 || c.Decoding() && c.Left() > 0 { // few messages have any
+		ledger.Each(c, &w.outcomes, func(o *control) {
+			c.Bool(&o.cancels)
+			c.Bool(&o.child)
+			o.codeNumbers(c)
+		})
 	}
 }
 

@@ -59,6 +59,15 @@ def fhir_bridge(profile):
         yield call
 
 
+def chart(profile, patient):
+    """Returns the patient's open orders, by `kestrel chart`."""
+    done = subprocess.run([KESTREL, "chart", patient, "--json", "--user", "nurse", "--purpose", "care", "--profile", profile, "--timeout", "1m"],
+                          capture_output=True, text=True, timeout=HANG_SECONDS, check=False)
+    if done.returncode:
+        raise Told(done.stdout + done.stderr)
+    return [order["drug"]["text"] for order in json.loads(done.stdout)["open"]]
+
+
 class Go:
     next = 0
 

@@ -62,7 +62,9 @@ class ReadersByEventsTest(unittest.TestCase):
 
     def search(self, profile):
         with readers.fhir_bridge(profile) as call:
-            return readers.orders_in(call("?patient=ann&_sort=_lastUpdated"))
+            found = readers.orders_in(call("?patient=ann&_sort=_lastUpdated"))
+        self.assertEqual(readers.chart(profile, "ann"), found)
+        return found
 
     def ends_well(self, owed, profile):
         self.each_gets(owed, profile)
@@ -136,6 +138,8 @@ class ReadersByEventsTest(unittest.TestCase):
                 reader.turn(self.whole, last, self.stop)
         with self.assertRaisesRegex(readers.Told, "only from position"):
             self.search(self.whole)
+        with self.assertRaisesRegex(readers.Told, "orders from before position"):
+            readers.chart(self.whole, "ann")
 
     def test_a_short_index(self):
         self.begin("--retain", "1GiB")  # only a log that discards has an index that forgets
@@ -154,3 +158,5 @@ class ReadersByEventsTest(unittest.TestCase):
         self.each_gets(owed + self.write(3), self.whole)
         with self.assertRaisesRegex(readers.Told, "only from position"):
             self.search(self.whole)
+        with self.assertRaisesRegex(readers.Told, "orders from before position"):
+            readers.chart(self.whole, "ann")

@@ -26,7 +26,7 @@ const ifMatch = (resource) => ({ headers: { "If-Match": answerOf(resource).heade
 
 const resourceType = "MedicationRequest";
 const subject = { reference: "Patient/77", identifier: { system: "urn:nhs", value: "SECRET-ann" } };
-const searchParams = { "patient.identifier": "urn:nhs|SECRET-ann", partial: true }; // she has an HL7 message too
+const searchParams = { "patient.identifier": "urn:nhs|SECRET-ann" }; // she has an HL7 message too
 const medicationCodeableConcept = { coding: [{ system: "http://snomed.info/sct", code: "372756006" }], text: "Wärfarin" };
 const order = (value) => ({
   resourceType, subject, medicationCodeableConcept,
@@ -50,8 +50,9 @@ async function main() {
   assert.deepEqual(await south.read({ resourceType, id }), created);
 
   const seen = await valid(south.search({ resourceType, searchParams }));
-  assert.deepEqual(seen.entry.map((e) => e.search.mode), ["match", "outcome"]);
-  assert.match(seen.entry[1].resource.issue[0].diagnostics, /HL7v2/);
+  assert.deepEqual(seen.entry.map((e) => e.search.mode), ["match", "match", "outcome"]);
+  assert.equal(seen.entry[1].resource.status, "unknown"); // of the order that an HL7 administration mentions
+  assert.match(seen.entry[2].resource.issue[0].diagnostics, /HL7v2/);
   const dispense = {
     resourceType: "MedicationDispense", subject, medicationCodeableConcept,
     status: "completed",
@@ -73,10 +74,10 @@ async function main() {
   let page = north.search({ resourceType, searchParams: { ...searchParams, _count: 1 }, options: { postSearch: true } });
   while (page) {
     const bundle = await valid(page);
-    numbers.push(bundle.entry[0].resource.identifier[0].value);
+    numbers.push(bundle.entry[0].resource.identifier?.[0].value ?? "HL7");
     page = north.nextPage({ bundle });
   }
-  assert.deepEqual(numbers, ["3", "2", "1"]);
+  assert.deepEqual(numbers, ["3", "2", "1", "HL7"]);
 
   await refused(400, north.create({ resourceType, body: { ...order("4"), dose: 5 } }));
   await refused(422, north.create({ resourceType, body: { ...order("4"), subject: { reference: "Patient/77" } } }));

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"example.com/kestrel/internal/dev"
+	"example.com/kestrel/internal/tools/cli"
+)
+
+func TestOrdersGuide(t *testing.T) {
+	runDocument(t, "docs/use/orders.md", "/tmp/day", "\n[\"warfarin\"]\n", "\n412\n", "MSA|AA|m3|", "MSA|AE|m4|an order that", "MSA|AE|m5|an order that",
+		"MSA|AA|m7|linked", "\n[\"aspirin\",\"warfarin\"]\n", `"morphine: 10 mg" under "1"`, "1 open, 1 held, 1 ended, 0 unread.", "give the mark L")
+}
+
+func TestAChartHasBothFormatsAndWhatItCannotRead(t *testing.T) {
+	t.Parallel()
+	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Scoped: 1, DieWithParent: true})
+	shows := func(r result, words ...string) {
+		t.Helper()
+		for _, word := range words {
+			if !strings.Contains(r.exits(cli.ExitDone).stdout, word) {
+				t.Errorf("the chart lacks %q:\n%s", word, r.stdout)
+			}
+		}
+	}
+	mllp, web := c.inbound(c.ProfilePath()), c.fhirBridge(c.ProfilePath())
+	shows(c.run("", "chart SECRET-ann"), "0 open, 0 held, 0 ended, 0 unread.")
+	wantAck(t, mllp.insist(hl7Message("RDE", "m1", "ann", "ORC|NW|1")), "|AA|")
+	web.order(strings.Replace(fhirOrder("ann", "2", ""), "active", "on-hold", 1)).is(201)
+	c.run("stop it \x1b[2J\n", "append --key SECRET-ann").exits(cli.ExitDone)
+	shows(c.run("", "chart SECRET-ann"), "UNREAD", `"stop it \x1b[2J"`, "1 open, 1 held, 0 ended, 1 unread.")
+
+	var chart medication
+	check(t, json.Unmarshal([]byte(c.run("", "chart SECRET-ann --json").exits(cli.ExitDone).stdout), &chart))
+	if len(chart.Open) != 1 || len(chart.Held) != 1 || len(chart.Unread) != 1 || !strings.Contains(chart.Texts[chart.Open[0].Position], "ORC|NW|1") {
+		t.Fatalf("the chart is %+v", chart)
+	}
+	web.search("ann", "&status=active").is(200, `"total":2`, chart.Open[0].ID, "UNREAD ENTRY", `"system":"urn:nhs"`)
+	mllp.answers(hl7Message("RDE", "m2", "ann", "ORC|DC|1", "ZKC|"+chart.Mark), "|AA|")
+	mllp.answers(hl7Message("RDE", "m3", "ann", "ORC|NW|3", "ZKC|"+chart.Mark), "|AE|", "came first")
+
+	scoped := "chart SECRET-ann --profile " + c.Scoped()[0].Profile
+	if refused := c.run("", scoped); !strings.Contains(refused.stderr, "--user") || strings.Contains(refused.stdout, "open") {
+		t.Errorf("a scoped key with no user gets %+v", refused)
+	}
+	shows(c.run("", scoped+" --user dr-a --purpose admission"), "0 open, 1 held, 1 ended, 1 unread.")
+}

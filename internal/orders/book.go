@@ -1,0 +1,242 @@
+package orders
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A Statement is what an HL7 message says of one order.
+type Statement struct {
+	Effect      Effect
+	Status      Status // that it gives the order, if any; with Dispenses, the dispense's own
+	Kind        uint64 // a hash of the message's type
+	Numbers     Numbers
+	IsChild     bool
+	Identifiers []Code // the numbers, as text
+	Drug        Drug
+	Dosage      Dosage // with Dispenses, the amount
+}
+
+// maxNamesakes bounds the orders that a statement is compared with. An order that is further back stays as it is.
+const maxNamesakes = 1000
+
+// A Book makes a chart of one patient's statements. The zero Book is empty.
+type Book struct {
+	Chart
+	shelves map[shelf][]*Order
+}
+
+// A shelf holds those of a hospital's orders that have one id in either number. Orders with no number are shelved by their drug.
+type shelf struct {
+	hospital string
+	id       uint64
+	drug     string
+}
+
+// Add takes the next entry's statements.
+func (b *Book) Add(from *Source, statements []Statement) {
+	why := ""
+	for ordinal, s := range statements {
+		why = cmp.Or(b.add(from, ordinal, s), why)
+	}
+	if why != "" {
+		b.AddUnread(from, why)
+	}
+}
+
+// AddUnread lists an entry whose meaning is not known.
+func (b *Book) AddUnread(from *Source, why string) {
+	b.Unread = append(b.Unread, &Unread{*from, why})
+}
+
+// EndOf returns the entry that has ended a statement's order. It is nil if the statement fits no order, or any that has not ended.
+func (b *Book) EndOf(hospital string, s Statement) *Source {
+	about := b.about(hospital, s)
+	if len(about) == 0 || about[0].State != Ended {
+		return nil
+	}
+	return about[0].Settled
+}
+
+// add returns why a statement is not understood, or "".
+func (b *Book) add(from *Source, ordinal int, s Statement) (why string) {
+	about := b.about(from.Hospital, s)
+	isAmbiguous := countParents(about) > 1
+	switch {
+	case s.Effect == Places:
+		about = placedAgain(about, s)
+	case s.Effect >= Dispenses:
+	case s.Numbers.isEmpty() && (s.Effect != Mentions || s.Status.State() != Open):
+		return "changes or ends an order, and gives no number for it"
+	case isAmbiguous:
+		return "fits several orders, which have one number"
+	case len(about) > 0 && about[0].State == Ended && s.reopens():
+		return "changes an order that had ended"
+	}
+	if len(about) == 0 {
+		about = []*Order{b.begin(from, ordinal, s)}
+	}
+	for _, o := range about {
+		if len(about) == 1 {
+			b.learnNumbers(o, s)
+		}
+		o.take(from, s, len(about) == 1 || !o.isChild)
+	}
+	if s.Effect == Dispenses {
+		d := &Dispense{Source: *from, Status: s.Status, Drug: s.Drug, Amount: s.Dosage, Ordinal: ordinal}
+		if !isAmbiguous {
+			d.Order = about[0]
+		}
+		b.Dispenses = append(b.Dispenses, d)
+	}
+	return ""
+}
+
+// NeedsItsOrder reports whether a statement is a dispense or a change, and so is refused once its order has ended.
+func (s Statement) NeedsItsOrder() bool {
+	return s.Effect == Dispenses && s.Status.Supplies() || s.Effect == Changes && s.reopens()
+}
+
+// reopens reports whether a statement takes its order for one that has not ended, and does not say why.
+func (s Statement) reopens() bool {
+	return s.Effect != Revives && s.Status.State() != Ended && (s.Effect == Changes || s.Status != "")
+}
+
+// about returns the orders that a statement fits best: some that have not ended, oldest first, or else the last that has.
+func (b *Book) about(hospital string, s Statement) (found []*Order) {
+	if s.Numbers.isEmpty() {
+		if s.Effect < Dispenses {
+			return nil
+		}
+		return last(b.shelves[shelf{hospital: hospital, drug: s.Drug.Text}], 1)
+	}
+	for _, id := range []uint64{s.Numbers.Placer.ID, s.Numbers.Filler.ID} {
+		for _, o := range last(b.shelves[shelf{hospital: hospital, id: id}], maxNamesakes) {
+			isItsParent := s.IsChild && !o.isChild && (s.Effect == Places || !o.numbers.NamesAll(s.Numbers))
+			isRepeat := id != s.Numbers.Placer.ID && o.numbers.Placer.ID != 0 && s.Numbers.Placer.ID != 0
+			if o.numbers.Same(s.Numbers) && !isItsParent && !isRepeat {
+				found = append(found, o)
+			}
+		}
+		if s.Numbers.Placer.ID == s.Numbers.Filler.ID {
+			break
+		}
+	}
+	// A child that has ended stands for itself, and not for its open parent. Any other order that has ended gives way to its number's next.
+	found = preferring(found, func(o *Order) bool { return o.isChild && s.Numbers.Filler.ID != 0 && o.numbers.NamesAll(s.Numbers) })
+	found = preferring(found, func(o *Order) bool { return s.Drug.is(o.Drug) && (o.State != Ended || s.Effect == Ends) })
+	found = preferring(found, func(o *Order) bool { return o.State != Ended })
+	found = preferring(found, func(o *Order) bool { return o.numbers.NamesAll(s.Numbers) })
+	if len(found) > 0 && found[0].State == Ended {
+		return last(found, 1)
+	}
+	return found
+}
+
+// placedAgain returns the order that a placing repeats, if any. The pharmacy's message repeats the prescriber's, and may name
+// another product. But another drug in the same kind of message is another order, or a number that is used twice would hide the first.
+func placedAgain(about []*Order, s Statement) []*Order {
+	for _, o := range about {
+		isAnotherDrug := s.Drug.Text != "" && o.Drug.Text != "" && !s.Drug.is(o.Drug)
+		if o.State != Ended && o.isChild == s.IsChild && (!isAnotherDrug || len(o.placedBy) > 0 && !slices.Contains(o.placedBy, s.Kind)) {
+			return []*Order{o}
+		}
+	}
+	return nil
+}
+
+func (b *Book) begin(from *Source, ordinal int, s Statement) *Order {
+	o := &Order{
+		Source: *from, Format: "HL7", State: Open, Status: Unknown, Drug: s.Drug,
+		First: from, Described: from, Settled: from, Ordinal: ordinal, isChild: s.IsChild,
+	}
+	if s.Effect < Dispenses {
+		o.Dosage = s.Dosage
+	}
+	b.Orders = append(b.Orders, o)
+	if s.Numbers.isEmpty() {
+		b.shelve(o, shelf{hospital: from.Hospital, drug: s.Drug.Text})
+	}
+	return o
+}
+
+// learnNumbers gives an order the numbers that it lacks. A dispense may have a filler's number of its own, so that adds none.
+func (b *Book) learnNumbers(o *Order, s Statement) {
+	if s.Effect >= Dispenses && len(o.Entries) > 0 {
+		return
+	}
+	was := o.numbers
+	o.numbers = Numbers{was.Placer.filledFrom(s.Numbers.Placer), was.Filler.filledFrom(s.Numbers.Filler)}
+	for _, id := range slices.Compact([]uint64{o.numbers.Placer.ID, o.numbers.Filler.ID}) {
+		if id != 0 && id != was.Placer.ID && id != was.Filler.ID {
+			b.shelve(o, shelf{hospital: o.Hospital, id: id})
+		}
+	}
+	for _, identifier := range s.Identifiers {
+		if o.numbers != was && !slices.Contains(o.Identifiers, identifier) {
+			o.Identifiers = append(o.Identifiers, identifier)
+		}
+	}
+}
+
+func (b *Book) shelve(o *Order, on shelf) {
+	if b.shelves == nil {
+		b.shelves = map[shelf][]*Order{}
+	}
+	b.shelves[on] = append(b.shelves[on], o)
+}
+
+// take applies a statement. A child shares its parent's status, but not its dosage.
+func (o *Order) take(from *Source, s Statement, isItsOwn bool) {
+	if len(o.Entries) == 0 || o.Position != from.Position {
+		o.Entries = append(o.Entries, from.Position)
+	}
+	o.Source = *from
+	if s.Effect >= Dispenses {
+		return
+	}
+	if s.Effect == Places && !slices.Contains(o.placedBy, s.Kind) {
+		o.placedBy = append(o.placedBy, s.Kind)
+	}
+	isAnotherDrug := s.Drug.Text != "" && !s.Drug.is(o.Drug)
+	if isItsOwn && (isAnotherDrug || s.Dosage != Dosage{}) && (s.Effect != Ends || o.Drug.Text == "") {
+		o.Dosage, o.Described = s.Dosage, from // as a whole, since a part of the old dosage may no longer hold
+		if isAnotherDrug {
+			o.Drug = s.Drug
+		}
+	}
+	status := s.Status
+	if status == "" && o.Status == Unknown && s.Effect != Mentions {
+		status = Active
+	}
+	if status != "" && (o.State != Ended || s.Effect == Revives) {
+		o.Status, o.State, o.Settled = status, status.State(), from
+	}
+	if o.State == Ended {
+		o.FirstEnd = cmp.Or(o.FirstEnd, from)
+	}
+}
+
+// is reports whether two drugs are named, and have a code or their text in common.
+func (d Drug) is(other Drug) bool {
+	return d.Text != "" && d.Text == other.Text || slices.ContainsFunc(d.Codes, func(c Code) bool { return slices.Contains(other.Codes, c) })
+}
+
+func countParents(all []*Order) (count int) {
+	for _, o := range all {
+		if !o.isChild {
+			count++
+		}
+	}
+	return count
+}
+
+// preferring returns the wanted orders, or all if none is.
+func preferring(all []*Order, wanted func(*Order) bool) []*Order {
+	if !slices.ContainsFunc(all, wanted) {
+		return all
+	}
+	return slices.DeleteFunc(all, func(o *Order) bool { return !wanted(o) })
+}
+
+func last(all []*Order, n int) []*Order { return all[max(0, len(all)-n):] }
