@@ -17,7 +17,7 @@ func TestOrdersGuide(t *testing.T) {
 func TestAChartHasBothFormatsAndWhatItCannotRead(t *testing.T) {
 	t.Parallel()
 	c := startClusterWith(t, dev.Options{Dir: t.TempDir(), Acceptors: 3, Scoped: 1, DieWithParent: true})
-	shows := func(r result, words ...string) {
+	shows := func(r outcome, words ...string) {
 		t.Helper()
 		for _, word := range words {
 			if !strings.Contains(r.exits(cli.ExitDone).stdout, word) {

@@ -44,7 +44,7 @@ func (r *reading) size() int {
 	size := len(r.original)
 	for _, s := range r.statements {
 		size += statementBytes + 2*len(s.Drug.Text) + len(s.Dosage.Text)
-		for _, c := range slices.Concat(s.Identifiers, s.Drug.Codes) {
+		for _, c := range slices.Concat(s.Identifiers, s.Drug.Codes, s.Drug.Parts) {
 			size += len(c.System) + len(c.Value)
 		}
 	}

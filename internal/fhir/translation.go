@@ -39,7 +39,7 @@ type translation struct {
 func (c *chart) translations(kind string, end ledger.Position) (found []*entry) {
 	book := c.book(end)
 	add := func(from orders.Source, id string, status orders.Status, identifiers []orders.Code, t *translation) *entry {
-		terms := map[string][]token{"status": {{statusSystems[kind], string(status)}}, "code": tokensOfCodes(t.drug.Codes)}
+		terms := map[string][]token{"status": {{statusSystems[kind], string(status)}}, "code": tokensOfCodes(slices.Concat(t.drug.Codes, t.drug.Parts))}
 		if status == orders.Unknown { // a search for what the patient is taking must not miss it
 			terms["status"] = append(terms["status"], token{statusSystems[kind], map[string]string{medicationRequest: "active", medicationDispense: "completed"}[kind]})
 		}

@@ -44,6 +44,8 @@ func (g group) hasSecondDrug() bool {
 	})
 }
 
+const obrService = 4
+
 func (g group) drugAndDosage() (drug orders.Drug, _ orders.Dosage) {
 	var shown []layout
 	for _, l := range g.layouts() {
@@ -58,8 +60,10 @@ func (g group) drugAndDosage() (drug orders.Drug, _ orders.Dosage) {
 		shown = []layout{requested}
 	}
 	described := g.describedBy(shown[0])
-	if parts := described.components(); parts != "" {
-		drug.Text = join(" with ", drug.Text, parts)
+	parts, codes := described.components()
+	drug.Text, drug.Parts = join(" with ", drug.Text, parts), codes
+	if service := g.text.concept(g.field("OBR", obrService)); drug.Text == "" && service != "" {
+		return drug, orders.Dosage{Text: "the service " + service}
 	}
 	if g.code == "RDS" && shown[0] != dispensed {
 		return drug, orders.Dosage{}
@@ -100,14 +104,15 @@ func (g group) drugIn(field string) orders.Drug {
 }
 
 // components lists a mixture's parts, since its additive may be the drug that matters.
-func (g group) components() string {
+func (g group) components() (text string, codes []orders.Code) {
 	const code, amount, unit = 2, 3, 4
 	var parts []string
 	for _, rxc := range g.segments.segments("RXC") {
 		words := func(field int) string { return g.text.concept(piece(rxc, "|", field)) }
 		parts = append(parts, join(" ", words(code), words(amount), words(unit)))
+		codes = append(codes, g.drugIn(piece(rxc, "|", code)).Codes...)
 	}
-	return join(" and ", parts...)
+	return join(" and ", parts...), codes
 }
 
 func (g group) dosage(l layout) orders.Dosage {

@@ -63,6 +63,8 @@ func TestMessagesMakeAChart(t *testing.T) {
 		{"RDE NTE|1||stop the warfarin", "ADT ORC|CA|7", "RDE PID|||bob / ORC|NW|7", "unread 0; unread 1; unread 2"},
 		{"RDE ORC|NW|7 / RXO|saline|1||L / RXR|PO / RXE||^saline|500||mL / TQ1|1|2|Q8H / RXR|IV / RXC|A|^heparin|25000|U",
 			"active saline with heparin 25000 U 500 mL, IV, quantity 2 Q8H"},
+		{"RDE ORC|NW|7 / RXE||saline / RXC|A|heparin", "RDE ORC|XO|7 / RXE||saline / RXC|A|insulin", "active saline with insulin"},
+		{"ORM ORC|NW / OBR|1|7||^X-ray", "ORM ORC|HD|7", "on-hold the service X-ray"},
 		{`RDE ORC|NW|7 / RXE|^BID^D3|1^salt \T\ water|1|2|g`, "active salt & water 1 to 2 g, BID for D3"},
 	} {
 		var payloads []string

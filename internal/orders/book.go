@@ -198,10 +198,10 @@ func (o *Order) take(from *Source, s Statement, isItsOwn bool) {
 	if s.Effect == Places && !slices.Contains(o.placedBy, s.Kind) {
 		o.placedBy = append(o.placedBy, s.Kind)
 	}
-	isAnotherDrug := s.Drug.Text != "" && !s.Drug.is(o.Drug)
+	isAnotherDrug := s.Drug.Text != "" && (!s.Drug.is(o.Drug) || len(s.Drug.Parts) > 0 && s.Drug.Text != o.Drug.Text)
 	if isItsOwn && (isAnotherDrug || s.Dosage != Dosage{}) && (s.Effect != Ends || o.Drug.Text == "") {
 		o.Dosage, o.Described = s.Dosage, from // as a whole, since a part of the old dosage may no longer hold
-		if isAnotherDrug {
+		if s.Drug.Text != "" {
 			o.Drug = s.Drug
 		}
 	}

@@ -63,6 +63,7 @@ type Source struct {
 type Drug struct {
 	Text  string `json:"text"`
 	Codes []Code `json:"codes,omitempty"`
+	Parts []Code `json:"parts,omitempty"` // the codes of a mixture's components
 }
 
 // A Code is a code or an identifier. Its system is a URI, or empty.
