@@ -152,12 +152,12 @@ func TestAScopedHospitalMergesAndIsShownNoEarlierEntryWithoutAUser(t *testing.T)
 
 	mllp.answers("BHS|^~\\&\r"+hl7Merge("A40", "m2", "ann", "bob")+hl7Message("RDS", "m3", "cy")+"BTS|2\r", "|AA|m2|linked", "|AA|m3|")
 	web.search("ann", "&partial=true").is(403)
-	found := web.call(http.MethodGet, "MedicationRequest?partial=true&patient.identifier=urn:nhs|SECRET-ann", "", "Kestrel-User: dr-a").is(200, `"total":1`, "SECRET-bob")
+	found := web.call(http.MethodGet, "MedicationRequest?partial=true&patient.identifier=urn:nhs|SECRET-ann", "", "Kestrel-User: dr-a").is(200, `"total":2`, "SECRET-bob", "ORC|NW|1")
 	mark := regexp.MustCompile(`L\d+`).FindString(found.etag)
 	mllp.answers(hl7Message("RDE", "m4", "ann", "ORC|CA|1", "ZKC|"+mark), "|AA|")
 	mllp.answers(hl7Message("RDE", "m5", "bob", "ZKC|"+mark), "|AE|", "came first")
 	mllp.answers(hl7Merge("A37", "m6", "ann", "bob"), "|AA|m6|unlinked")
-	web.search("ann", "&partial=true").is(200, `"total":0`)
+	web.search("ann", "").is(200, `"total":1`, `"status":"cancelled"`, "ORC|CA|1")
 	var kinds []string
 	for !slices.Contains(kinds, "ADT^A37^ADT_A37") {
 		if kind := msh(nextOf(t, messages), 9); kind != "RDS" {

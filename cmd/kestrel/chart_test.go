@@ -41,9 +41,9 @@ func TestAChartHasBothFormatsAndWhatItCannotRead(t *testing.T) {
 	mllp.answers(hl7Message("RDE", "m2", "ann", "ORC|DC|1", "ZKC|"+chart.Mark), "|AA|")
 	mllp.answers(hl7Message("RDE", "m3", "ann", "ORC|NW|3", "ZKC|"+chart.Mark), "|AE|", "came first")
 
-	scoped := "chart SECRET-ann --profile " + c.Scoped()[0].Profile
-	if refused := c.run("", scoped); !strings.Contains(refused.stderr, "--user") || strings.Contains(refused.stdout, "open") {
+	scoped := []string{"chart", "SECRET-ann", "--timeout", "1m", "--profile", c.Scoped()[0].Profile}
+	if refused := kestrel(t, "", scoped...); !strings.Contains(refused.stderr, "--user") || strings.Contains(refused.stdout, "open") {
 		t.Errorf("a scoped key with no user gets %+v", refused)
 	}
-	shows(c.run("", scoped+" --user dr-a --purpose admission"), "0 open, 1 held, 1 ended, 1 unread.")
+	shows(kestrel(t, "", append(scoped, "--user", "dr-a", "--purpose", "admission")...), "0 open, 1 held, 1 ended, 1 unread.")
 }
