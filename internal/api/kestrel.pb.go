@@ -2675,7 +2675,9 @@ type CompareFeedsRequest struct {
 	// An encoded ledger.FeedRoot, or nothing.
 	Root []byte `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	// List the nodes that give feeds.
-	Sources       bool `protobuf:"varint,2,opt,name=sources,proto3" json:"sources,omitempty"`
+	Sources bool `protobuf:"varint,2,opt,name=sources,proto3" json:"sources,omitempty"`
+	// Only have the caller's feed sent at every root, for two seconds. The answer is empty.
+	Hurry         bool `protobuf:"varint,3,opt,name=hurry,proto3" json:"hurry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2720,6 +2722,13 @@ func (x *CompareFeedsRequest) GetRoot() []byte {
 func (x *CompareFeedsRequest) GetSources() bool {
 	if x != nil {
 		return x.Sources
+	}
+	return false
+}
+
+func (x *CompareFeedsRequest) GetHurry() bool {
+	if x != nil {
+		return x.Hurry
 	}
 	return false
 }
@@ -7798,10 +7807,11 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04from\x18\x04 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04next\x18\x05 \x01(\x04R\x04next\x12\x14\n" +
 	"\x05skips\x18\x06 \x01(\bR\x05skips\x12*\n" +
-	"\x03own\x18\a \x03(\v2\x18.kestrel.v1.SelectedPackR\x03own\"C\n" +
+	"\x03own\x18\a \x03(\v2\x18.kestrel.v1.SelectedPackR\x03own\"Y\n" +
 	"\x13CompareFeedsRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
-	"\asources\x18\x02 \x01(\bR\asources\"X\n" +
+	"\asources\x18\x02 \x01(\bR\asources\x12\x14\n" +
+	"\x05hurry\x18\x03 \x01(\bR\x05hurry\"X\n" +
 	"\x14CompareFeedsResponse\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x18\n" +

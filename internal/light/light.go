@@ -73,7 +73,8 @@ type Cluster interface {
 // A Node is safe for concurrent use.
 type Node struct {
 	Config
-	own ownPacks
+	own   ownPacks
+	hurry await.Signal
 
 	mu    sync.RWMutex // held for reading while the store is read, and for writing while it loses blocks
 	store *chartstore.Store
@@ -88,7 +89,7 @@ type Node struct {
 
 // New does no I/O.
 func New(config Config) *Node {
-	n := &Node{Config: config}
+	n := &Node{Config: config, hurry: await.NewSignal()}
 	n.own.made, n.own.full = map[ledger.Hash]*madePack{}, await.NewSignal()
 	n.view.Store(&View{node: n, moved: make(chan struct{})})
 	return n
@@ -127,6 +128,7 @@ func (n *Node) keep(ctx context.Context, cluster Cluster) error {
 	f := &follower{Node: n, cluster: cluster}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { f.compare(ctx) })
+	tasks.Go(func() { f.passHurry(ctx) })
 	tasks.Go(func() { n.tend(ctx) })
 	tasks.Go(func() { n.keepSpilling(ctx) })
 	f.follow(ctx)

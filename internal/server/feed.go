@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/await"
 	"example.com/kestrel/internal/feed"
 	"example.com/kestrel/internal/history"
 	"example.com/kestrel/internal/owed"
@@ -87,11 +88,16 @@ type feeder struct {
 	lister
 	reads *readServer
 	*api.FeedRequest
+	node ledger.Key
 	sent ledger.Height
 	list *owed.List // nil once the stream has reached its root
 
-	passed     atomic.Uint64 // sent, for other streams to read
-	byExcerpts bool          // its last page with entries fetched no body for them
+	passed    atomic.Uint64 // sent, for other streams to read
+	listedAt  time.Time     // when its last list was made
+	hurriedAt atomic.Int64  // when the light node last asked for every root, in Unix nanoseconds
+	hurry     await.Signal
+
+	byExcerpts bool // its last page with entries fetched no body for them
 	strain     strain
 	shed       bool // the stream ends after the page that is made
 }
@@ -105,6 +111,7 @@ func (f forwarder) Feed(ctx context.Context, req *api.FeedRequest, client *conne
 	return f.activity.useChain(ctx, func(ctx context.Context) error {
 		ctx, cancel := context.WithCancel(ctx)
 		fd := &feeder{lister: lister{host: f.host, hospital: caller(ctx).Hospital}, reads: f.reads, FeedRequest: req, sent: ledger.Height(req.After)}
+		fd.node, fd.hurry = caller(ctx).Key, await.NewSignal()
 		pages, failure := make(chan *api.FeedResponse), error(nil)
 		go func() {
 			defer close(pages)
@@ -159,12 +166,11 @@ func (f *feeder) run(ctx context.Context, pages chan<- *api.FeedResponse) error 
 func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 	res := new(api.FeedResponse)
 	if f.list == nil {
-		tick, err := f.feeds.Next(ctx, f.sent)
+		tick, err := f.nextTick(ctx)
 		if err != nil {
 			return nil, err
-		} else if near := f.feeds.Milestone(f.sent); near != nil && near.Root.After == tick.Root.After {
-			tick = near // a light node shows its readers nothing until it reaches a root
 		}
+		f.listedAt = time.Now()
 		if f.list, err = f.listAfter(ctx, f.sent, tick); err != nil {
 			return nil, err
 		}
@@ -182,7 +188,7 @@ func (f *feeder) next(ctx context.Context) (*api.FeedResponse, error) {
 	if err != nil {
 		return nil, err
 	}
-	own, positions := f.partOwn(caller(ctx).Key, span.Blocks[:count], positions)
+	own, positions := f.partOwn(f.node, span.Blocks[:count], positions)
 	count = filling(span.Blocks[:count], positions)
 	positions = positions[:countBefore(positions, span.Blocks[count-1].End())]
 	if positions, count, err = f.admitted(ctx, span.Blocks[:count], positions); err != nil {
@@ -295,6 +301,10 @@ func (f forwarder) CompareFeeds(ctx context.Context, req *api.CompareFeedsReques
 	}
 	f.noteLight(ctx)
 	res := new(api.CompareFeedsResponse)
+	if req.Hurry {
+		f.hurryFeeds(caller(ctx).Key)
+		return res, nil
+	}
 	if own, known := f.feeds.Own(shown.Height); known {
 		res.Root = ledger.Marshal(&own)
 	}

@@ -116,6 +116,9 @@ func (s *freshness) askFresh(ctx context.Context) (*ledger.Header, error) {
 
 // askProof is askFresh for a given nonce.
 func (s *freshness) askProof(ctx context.Context, nonce ledger.Nonce) (*barrier.Proof, error) {
+	if s.light != nil {
+		s.light.Hurry()
+	}
 	return forward(ctx, s.upstream, upstreamTimeout, func(ctx context.Context, a *acceptor) (*barrier.Proof, error) {
 		res, err := a.Head(ctx, &api.HeadRequest{Nonce: nonce[:]})
 		if err != nil {
