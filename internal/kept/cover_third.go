@@ -29,7 +29,20 @@ var errThirdsDown = errors.New("no third hospital can be reached")
 // fetch returns the first answer that covers one of the blocks.
 func (c *Cover) fetch(ctx context.Context, blocks []*ledger.Header) (finding, error) {
 	seats := c.seatsAt(blocks)
-	return c.fetchAmong(ctx, seats, blocks)
+	if !seats.thirdIsDispensable() {
+		return c.fetchAmong(ctx, seats, blocks)
+	}
+	if c.thirdLacks.Load() == nil {
+		if found, err := c.fetchFromThird(ctx, seats, blocks); err == nil || ctx.Err() != nil {
+			return found, err
+		}
+	}
+	seats.thirdAway = true
+	found, err := c.fetchAmong(ctx, seats, blocks)
+	if err == nil && c.thirdLacks.Swap(&blocks) == nil {
+		go c.probeThird()
+	}
+	return found, err
 }
 
 func (c *Cover) fetchFromThird(ctx context.Context, seats seats, blocks []*ledger.Header) (finding, error) {
