@@ -83,9 +83,6 @@ func (n *node) loadReached() recollection {
 	if original {
 		found.copies = nil
 	}
-	if !original && found.copies == nil && !n.config.HasStores() && n.store.Inventory().Top.Height == 0 {
-		found.copies = []string{n.dataPlace().Path()} // nothing shows that this first start is the first, so a person must
-	}
 	found.marked = found.copies == nil && n.store.Inventory().Top.Height > 0 // the notes of a machine that is set up anew know nothing yet
 	if found.marked {
 		n.makeBirthmarks()
