@@ -18,12 +18,12 @@ An attempt means that code was written or run. A test that shows a bug is no att
 
 | Bug | Verdict | The journal |
 |---|---|---|
-| Copies from before the first start can fork the log | partly fixed | [Fixed where a store has the groups](../design/stores-witness-the-groups.md). For the rest, [a birthmark made before the first start](consensus/bug-old-disks-of-an-earlier-group.md#what-is-left) was built, and stopped sound first starts too |
+| Copies from before the first start can fork the log | partly fixed | [Fixed where a store has the groups](../design/stores-witness-the-groups.md). For the rest, [a birthmark made before the first start](consensus/bug-old-disks-of-an-earlier-group.md#what-is-left) and a wait for a person were built, and each stopped sound first starts too |
 | A late HL7 message can land after its cancellation | partly fixed | [Fixed for a week after a restore](hl7/bug-bridges-differed-on-orphans.md). The rest was only reasoned about |
 | A very old resend can be stored twice | partly fixed | [Fixed as far as the index goes, and beyond it for a resend that keeps its time](hl7/bug-old-resend-landed-twice.md#what-is-left). The rest was not tried |
 | Entries just before a lost segment can be unreadable | partly fixed | [Fixed while a spine is left](archive/bug-lost-segment-hid-earlier-entries.md#what-is-left). The rest was only reasoned about |
 | A restore can forget a revocation | partly fixed | [It goes on past the hole](recovery/bug-lost-outline-stops-a-restore.md#what-is-left). The journal argues that the true state cannot be worked out |
-| Three gaps in the wait for a second hospital | partly fixed | [Fixed since this count](../design/covered-answers.md#the-three-gaps-closed-later) |
+| Three gaps in the wait for a second hospital | partly fixed | [Fixed since this count](../design/covered-answers.md#the-three-gaps-closed-later), unless every third hospital is away. To wait for one was built, and removed |
 | A slow clock drops records of access early | partly fixed | [Fixed since this count](scopes/bug-slow-clock-dropped-records.md) |
 | An accepted copy of the sets is unchecked | partly fixed | [Fixed since this count](scopes/bug-accepted-copy-was-unchecked.md) |
 | A quiet client believes a revoked node for minutes | only reasoned about | [Fixed since this count](../design/endorsed-nodes.md) |

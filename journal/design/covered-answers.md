@@ -63,6 +63,10 @@ A third that falls silent so costs callers 2 s, once. The first version still as
 
 While every third hospital is away from a log that can go on without one, only two disks can have a block. A lying leader and the loss of the other then take the evidence: three faults, where such a log bears one.
 
+To wait for a third always was then built (`4ae97808`), and removed. Three acceptors ran as processes, and one follower was stopped. Three plain reads of new entries at the other follower each took under 20 ms before.
+With the change each ended in 503 after 10 s, while Go clients' appends went on. So one dead node of three stops every caller that keeps nothing, except at the leader's hospital.
+A store could be the third disk. That needs a new kind of object and a request on each answer's path, and was not tried.
+
 The tests are `TestAPlainJSONCallerIsAnsweredOnlyUpToABlockThatASecondHospitalHas`, `TestAGatewayGivesNoPlainEntryThatNoSecondHospitalHas`, `TestACoveredClientActsOnlyOnBlocksThatASecondHospitalHas`, and those of `internal/kept/cover_test.go`.
 
 ## The rules in full, which the manual shortens

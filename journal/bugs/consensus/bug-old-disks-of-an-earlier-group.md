@@ -87,3 +87,8 @@ By reading, a leader of the earlier group whose process has been paused since be
 | First start, after it was moved by `cp -a` | certifies a round | waits in the same way |
 
 So it stops the fork, and stops a sound first start too, until an operator deletes the birthmarks. The change was undone, since it breaks the deployment guide's flow.
+
+## A person's word at the first start
+
+A founder that has no store and has never run was then made to wait, as a copy does (`e448590b`). That needs no file from `node init`, so a moved folder is no different from any other.
+But `kestrel dev up` with three acceptors then had no leader after 20 s, and nor could any other new log with no store begin unattended. A script that gave the word at each start would give it for a copy too. The change was removed.
