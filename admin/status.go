@@ -68,6 +68,9 @@ type Status struct {
 	Limits []Limit `json:"limits,omitempty"`
 	// Removals has the hospitals that are removed, and then the asks.
 	Removals []Removal `json:"removals,omitempty"`
+	// OutlinesOff says that no scoped key is given outlines. Until then, OutlinesAskedBy is the hospital that has asked for that, if one has.
+	OutlinesOff     bool   `json:"outlines_off,omitempty"`
+	OutlinesAskedBy string `json:"outlines_asked_by,omitempty"`
 
 	NextPosition ledger.Position `json:"next_position"`
 	Height       ledger.Height   `json:"height"`

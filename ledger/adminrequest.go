@@ -46,6 +46,13 @@ const (
 	VerbUndrain       Verb = "undrain"                     // NAME
 	VerbLimit         Verb = "set the shared limit"        // NAME NUMBER, or NAME unset
 	VerbHospital      Verb = "mark the hospital"           // NAME removed, or NAME kept
+	VerbOutlines      Verb = "turn the outlines"           // off, or on
+)
+
+// The words of VerbOutlines. To turn outlines on only takes back an ask to turn them off.
+const (
+	OutlinesOff = "off"
+	OutlinesOn  = "on"
 )
 
 // The marks of a hospital. To keep one takes back an ask to remove it.
@@ -57,7 +64,7 @@ const (
 var verbs = []Verb{
 	VerbReplace, VerbCancel, VerbAdd, VerbRemove, VerbRevoke, VerbWaive, VerbUpgrade, VerbScope,
 	VerbAddStore, VerbDropStore, VerbWriteOffStore, VerbWaiveStore, VerbCopies, VerbLinker,
-	VerbSeal, VerbRotate, VerbDrain, VerbUndrain, VerbLimit, VerbHospital,
+	VerbSeal, VerbRotate, VerbDrain, VerbUndrain, VerbLimit, VerbHospital, VerbOutlines,
 }
 
 func (v Verb) command(args ...string) Command {
@@ -121,6 +128,9 @@ func Limiting(name, value string) Command { return VerbLimit.command(name, value
 
 // MarkingHospital is the command of removing a hospital, or of keeping it.
 func MarkingHospital(name, mark string) Command { return VerbHospital.command(name, mark) }
+
+// TurningOutlines is the command of giving scoped keys no more outlines, or of going on giving them.
+func TurningOutlines(word string) Command { return VerbOutlines.command(word) }
 
 // Split returns the verb and at least one argument, or nothing if the command has no known verb.
 func (c Command) Split() (Verb, []string) {

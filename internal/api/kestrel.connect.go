@@ -98,6 +98,8 @@ const (
 	AdminActionsProcedure = "/kestrel.v1.Admin/Actions"
 	// AdminLinkersProcedure is the fully-qualified name of the Admin's Linkers RPC.
 	AdminLinkersProcedure = "/kestrel.v1.Admin/Linkers"
+	// AdminOutlineReadersProcedure is the fully-qualified name of the Admin's OutlineReaders RPC.
+	AdminOutlineReadersProcedure = "/kestrel.v1.Admin/OutlineReaders"
 )
 
 // LogClient is a client for the kestrel.v1.Log service.
@@ -133,7 +135,7 @@ type LogClient interface {
 	// and may be tried again, while the index is behind or is being built. Reader.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	// Entries returns entries with their paths, to a caller that has their blocks' outlines. It waits for blocks that
-	// this node is yet to get. It fails if a scoped caller asks for one that its hospital is not owed. A node.
+	// this node is yet to get. It fails if a scoped caller asks for one that its hospital is not owed. A node, which is not scoped once outlines are off.
 	Entries(context.Context, *EntriesRequest) (*ProvedEntries, error)
 	// Feed streams every header, and the entries that the caller's hospital is owed, up to each witnessed root.
 	// Whenever there has been no other for 150 ms, an empty response comes. A scoped node.
@@ -141,13 +143,13 @@ type LogClient interface {
 	// CompareFeeds returns what this node has worked out for a block whose root the caller has taken from another. A scoped node.
 	CompareFeeds(context.Context, *CompareFeedsRequest) (*CompareFeedsResponse, error)
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
-	// cover the position before `until`. A node of the same hospital.
+	// cover the position before `until`. A node of the same hospital, as for Entries.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
 	// CopyCharts returns a page of the entries that the node keeps of its hospital's patients, with their proofs. A node of the same hospital.
 	CopyCharts(context.Context, *CopyChartsRequest) (*CopyChartsResponse, error)
-	// IndexBucket reads from the stores one bucket of a closed stretch of the index, with its proof. A node.
+	// IndexBucket reads from the stores one bucket of a closed stretch of the index, with its proof. A node, as for Entries.
 	IndexBucket(context.Context, *IndexBucketRequest) (*IndexBucketResponse, error)
-	// CopyPatients returns a page of the hospitals' sets of patients, which hold only what outlines show. A node.
+	// CopyPatients returns a page of the hospitals' sets of patients, which hold only what outlines show. A node, as for Entries.
 	CopyPatients(context.Context, *CopyPatientsRequest) (*CopyPatientsResponse, error)
 	// Receipt proves which entry holds a position. Reader.
 	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
@@ -576,7 +578,7 @@ type LogHandler interface {
 	// and may be tried again, while the index is behind or is being built. Reader.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	// Entries returns entries with their paths, to a caller that has their blocks' outlines. It waits for blocks that
-	// this node is yet to get. It fails if a scoped caller asks for one that its hospital is not owed. A node.
+	// this node is yet to get. It fails if a scoped caller asks for one that its hospital is not owed. A node, which is not scoped once outlines are off.
 	Entries(context.Context, *EntriesRequest) (*ProvedEntries, error)
 	// Feed streams every header, and the entries that the caller's hospital is owed, up to each witnessed root.
 	// Whenever there has been no other for 150 ms, an empty response comes. A scoped node.
@@ -584,13 +586,13 @@ type LogHandler interface {
 	// CompareFeeds returns what this node has worked out for a block whose root the caller has taken from another. A scoped node.
 	CompareFeeds(context.Context, *CompareFeedsRequest) (*CompareFeedsResponse, error)
 	// CopyIndex returns a page of the node's index, as it is stored. It fails if the index does not
-	// cover the position before `until`. A node of the same hospital.
+	// cover the position before `until`. A node of the same hospital, as for Entries.
 	CopyIndex(context.Context, *CopyIndexRequest) (*CopyIndexResponse, error)
 	// CopyCharts returns a page of the entries that the node keeps of its hospital's patients, with their proofs. A node of the same hospital.
 	CopyCharts(context.Context, *CopyChartsRequest) (*CopyChartsResponse, error)
-	// IndexBucket reads from the stores one bucket of a closed stretch of the index, with its proof. A node.
+	// IndexBucket reads from the stores one bucket of a closed stretch of the index, with its proof. A node, as for Entries.
 	IndexBucket(context.Context, *IndexBucketRequest) (*IndexBucketResponse, error)
-	// CopyPatients returns a page of the hospitals' sets of patients, which hold only what outlines show. A node.
+	// CopyPatients returns a page of the hospitals' sets of patients, which hold only what outlines show. A node, as for Entries.
 	CopyPatients(context.Context, *CopyPatientsRequest) (*CopyPatientsResponse, error)
 	// Receipt proves which entry holds a position. Reader.
 	Receipt(context.Context, *ReceiptRequest) (*ReceiptResponse, error)
@@ -931,6 +933,8 @@ type AdminClient interface {
 	Actions(context.Context, *ActionsRequest) (*ActionsResponse, error)
 	// Linkers lists the systems that may link keys, and those whose lookups at this node a link would refuse.
 	Linkers(context.Context, *LinkersRequest) (*LinkersResponse, error)
+	// OutlineReaders lists the scoped systems that cannot do without outlines, and have asked this node for some in the last week.
+	OutlineReaders(context.Context, *OutlineReadersRequest) (*OutlineReadersResponse, error)
 }
 
 // NewAdminClient constructs a client for the kestrel.v1.Admin service. By default, it uses the
@@ -980,6 +984,12 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("Linkers")),
 			connect.WithClientOptions(opts...),
 		),
+		outlineReaders: connect.NewClient[OutlineReadersRequest, OutlineReadersResponse](
+			httpClient,
+			baseURL+AdminOutlineReadersProcedure,
+			connect.WithSchema(adminMethods.ByName("OutlineReaders")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -991,6 +1001,7 @@ type adminClient struct {
 	shutOut        *connect.Client[ShutOutRequest, ShutOutResponse]
 	actions        *connect.Client[ActionsRequest, ActionsResponse]
 	linkers        *connect.Client[LinkersRequest, LinkersResponse]
+	outlineReaders *connect.Client[OutlineReadersRequest, OutlineReadersResponse]
 }
 
 // Submit calls kestrel.v1.Admin.Submit.
@@ -1039,6 +1050,15 @@ func (c *adminClient) Linkers(ctx context.Context, req *LinkersRequest) (*Linker
 	return nil, err
 }
 
+// OutlineReaders calls kestrel.v1.Admin.OutlineReaders.
+func (c *adminClient) OutlineReaders(ctx context.Context, req *OutlineReadersRequest) (*OutlineReadersResponse, error) {
+	response, err := c.outlineReaders.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AdminHandler is an implementation of the kestrel.v1.Admin service.
 type AdminHandler interface {
 	// Submit hands in an operator's signed command: to replace, add or remove members, to
@@ -1060,6 +1080,8 @@ type AdminHandler interface {
 	Actions(context.Context, *ActionsRequest) (*ActionsResponse, error)
 	// Linkers lists the systems that may link keys, and those whose lookups at this node a link would refuse.
 	Linkers(context.Context, *LinkersRequest) (*LinkersResponse, error)
+	// OutlineReaders lists the scoped systems that cannot do without outlines, and have asked this node for some in the last week.
+	OutlineReaders(context.Context, *OutlineReadersRequest) (*OutlineReadersResponse, error)
 }
 
 // NewAdminHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -1105,6 +1127,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("Linkers")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminOutlineReadersHandler := connect.NewUnaryHandlerSimple(
+		AdminOutlineReadersProcedure,
+		svc.OutlineReaders,
+		connect.WithSchema(adminMethods.ByName("OutlineReaders")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/kestrel.v1.Admin/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminSubmitProcedure:
@@ -1119,6 +1147,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminActionsHandler.ServeHTTP(w, r)
 		case AdminLinkersProcedure:
 			adminLinkersHandler.ServeHTTP(w, r)
+		case AdminOutlineReadersProcedure:
+			adminOutlineReadersHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1150,4 +1180,8 @@ func (UnimplementedAdminHandler) Actions(context.Context, *ActionsRequest) (*Act
 
 func (UnimplementedAdminHandler) Linkers(context.Context, *LinkersRequest) (*LinkersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.Linkers is not implemented"))
+}
+
+func (UnimplementedAdminHandler) OutlineReaders(context.Context, *OutlineReadersRequest) (*OutlineReadersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Admin.OutlineReaders is not implemented"))
 }

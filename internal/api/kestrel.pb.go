@@ -2032,7 +2032,12 @@ type ReadRequest struct {
 	Nonce []byte `protobuf:"bytes,20,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// With outlined, from a scoped reader: the node may send, in place of any span, a selection of all that the hospital is owed, whatever the filter.
 	// The response's `owed` then shows whether any is left out.
-	Witnessed     bool `protobuf:"varint,30,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	Witnessed bool `protobuf:"varint,30,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	// With outlined, from a scoped reader: once outlines are off, the node may send a selection that is `unlisted`. Without it, the read then gets REASON_INVALID.
+	OrUnlisted bool `protobuf:"varint,31,opt,name=or_unlisted,json=orUnlisted,proto3" json:"or_unlisted,omitempty"`
+	// From a scoped reader, with a key: fail with REASON_OUT_OF_SCOPE, and not pass over an entry with that key which is not owed.
+	// That is limited and recorded as a lookup is. With outlined, it holds only once outlines are off.
+	Whole         bool `protobuf:"varint,32,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2165,6 +2170,20 @@ func (x *ReadRequest) GetWitnessed() bool {
 	return false
 }
 
+func (x *ReadRequest) GetOrUnlisted() bool {
+	if x != nil {
+		return x.OrUnlisted
+	}
+	return false
+}
+
+func (x *ReadRequest) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
 // A Filter picks the entries from one hospital, or with one key's hash, or both. An empty field picks any.
 type Filter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2251,7 +2270,11 @@ type ReadResponse struct {
 	// In the first response, if the request had a nonce. End is at least the end of its commit.
 	Fresh *NonceProof `protobuf:"bytes,20,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// With witnessed: an encoded list of the positions that are owed, with the acceptors' signed root. It covers this selection, and the stream's next ones until another comes.
-	Owed          []byte `protobuf:"bytes,30,opt,name=owed,proto3,oneof" json:"owed,omitempty"`
+	Owed []byte `protobuf:"bytes,30,opt,name=owed,proto3,oneof" json:"owed,omitempty"`
+	// With or_unlisted: the selection has what the filter picks of all that is owed. That none is left out is the node's word.
+	Unlisted bool `protobuf:"varint,31,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	// The node has done as `whole` asks.
+	Whole         bool `protobuf:"varint,32,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2382,6 +2405,20 @@ func (x *ReadResponse) GetOwed() []byte {
 		return x.Owed
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetUnlisted() bool {
+	if x != nil {
+		return x.Unlisted
+	}
+	return false
+}
+
+func (x *ReadResponse) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
 }
 
 // A Selection is the entries of a span that were picked, in order, each with its proof.
@@ -5328,7 +5365,9 @@ type MembersResponse struct {
 	// For a caller of the node's own hospital: the latest of those in AppendStreamResponse.
 	Endorsements [][]byte `protobuf:"bytes,9,rep,name=endorsements,proto3" json:"endorsements,omitempty"`
 	// To a scoped node: the keys, other than members', that the log has revoked for its hospital's systems.
-	Revoked       [][]byte `protobuf:"bytes,30,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked [][]byte `protobuf:"bytes,30,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// As in StatusResponse.
+	OutlinesOff   bool `protobuf:"varint,31,opt,name=outlines_off,json=outlinesOff,proto3" json:"outlines_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5431,6 +5470,13 @@ func (x *MembersResponse) GetRevoked() [][]byte {
 		return x.Revoked
 	}
 	return nil
+}
+
+func (x *MembersResponse) GetOutlinesOff() bool {
+	if x != nil {
+		return x.OutlinesOff
+	}
+	return false
 }
 
 type Member struct {
@@ -5760,9 +5806,12 @@ type StatusResponse struct {
 	// The limits that the log has set, and then those that one hospital has asked for.
 	Limits []*SharedLimit `protobuf:"bytes,120,rep,name=limits,proto3" json:"limits,omitempty"`
 	// The hospitals that the log has removed, and then those that one hospital has asked to remove.
-	Removals      []*HospitalRemoval `protobuf:"bytes,121,rep,name=removals,proto3" json:"removals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Removals []*HospitalRemoval `protobuf:"bytes,121,rep,name=removals,proto3" json:"removals,omitempty"`
+	// No scoped key is given outlines. Until then: the hospital whose operator has asked for that, if one has.
+	OutlinesOff     bool   `protobuf:"varint,122,opt,name=outlines_off,json=outlinesOff,proto3" json:"outlines_off,omitempty"`
+	OutlinesAskedBy string `protobuf:"bytes,123,opt,name=outlines_asked_by,json=outlinesAskedBy,proto3" json:"outlines_asked_by,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -6059,6 +6108,20 @@ func (x *StatusResponse) GetRemovals() []*HospitalRemoval {
 		return x.Removals
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetOutlinesOff() bool {
+	if x != nil {
+		return x.OutlinesOff
+	}
+	return false
+}
+
+func (x *StatusResponse) GetOutlinesAskedBy() string {
+	if x != nil {
+		return x.OutlinesAskedBy
+	}
+	return ""
 }
 
 type HospitalRemoval struct {
@@ -7212,6 +7275,86 @@ func (x *LinkersResponse) GetHeight() uint64 {
 	return 0
 }
 
+type OutlineReadersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutlineReadersRequest) Reset() {
+	*x = OutlineReadersRequest{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutlineReadersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutlineReadersRequest) ProtoMessage() {}
+
+func (x *OutlineReadersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutlineReadersRequest.ProtoReflect.Descriptor instead.
+func (*OutlineReadersRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{85}
+}
+
+type OutlineReadersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Systems       []*PlainLookup         `protobuf:"bytes,1,rep,name=systems,proto3" json:"systems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutlineReadersResponse) Reset() {
+	*x = OutlineReadersResponse{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutlineReadersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutlineReadersResponse) ProtoMessage() {}
+
+func (x *OutlineReadersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutlineReadersResponse.ProtoReflect.Descriptor instead.
+func (*OutlineReadersResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{86}
+}
+
+func (x *OutlineReadersResponse) GetSystems() []*PlainLookup {
+	if x != nil {
+		return x.Systems
+	}
+	return nil
+}
+
 type Linker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// HOSPITAL/SYSTEM.
@@ -7226,7 +7369,7 @@ type Linker struct {
 
 func (x *Linker) Reset() {
 	*x = Linker{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7238,7 +7381,7 @@ func (x *Linker) String() string {
 func (*Linker) ProtoMessage() {}
 
 func (x *Linker) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7251,7 +7394,7 @@ func (x *Linker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Linker.ProtoReflect.Descriptor instead.
 func (*Linker) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{85}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Linker) GetName() string {
@@ -7275,6 +7418,7 @@ func (x *Linker) GetAskedBy() string {
 	return ""
 }
 
+// A PlainLookup names a system that makes its calls in an old form.
 type PlainLookup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// HOSPITAL/SYSTEM.
@@ -7287,7 +7431,7 @@ type PlainLookup struct {
 
 func (x *PlainLookup) Reset() {
 	*x = PlainLookup{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7299,7 +7443,7 @@ func (x *PlainLookup) String() string {
 func (*PlainLookup) ProtoMessage() {}
 
 func (x *PlainLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7312,7 +7456,7 @@ func (x *PlainLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlainLookup.ProtoReflect.Descriptor instead.
 func (*PlainLookup) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{86}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *PlainLookup) GetName() string {
@@ -7340,7 +7484,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7352,7 +7496,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7365,7 +7509,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{87}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -7393,7 +7537,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7405,7 +7549,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7418,7 +7562,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{88}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -7467,7 +7611,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[89]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7479,7 +7623,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[89]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7492,7 +7636,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{89}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -7664,7 +7808,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\vconflicting\x18\x04 \x03(\x04R\vconflicting\x1a9\n" +
 	"\vOthersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x82\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb9\x03\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
@@ -7683,10 +7827,13 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"afterBlock\x12.\n" +
 	"\boutlined\x18\f \x01(\v2\x12.kestrel.v1.FilterR\boutlined\x12\x14\n" +
 	"\x05nonce\x18\x14 \x01(\fR\x05nonce\x12\x1c\n" +
-	"\twitnessed\x18\x1e \x01(\bR\twitnessed\"2\n" +
+	"\twitnessed\x18\x1e \x01(\bR\twitnessed\x12\x1f\n" +
+	"\vor_unlisted\x18\x1f \x01(\bR\n" +
+	"orUnlisted\x12\x14\n" +
+	"\x05whole\x18  \x01(\bR\x05whole\"2\n" +
 	"\x06Filter\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\xd9\x03\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\x8b\x04\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x10\n" +
@@ -7702,7 +7849,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06proved\x18\f \x01(\v2\x19.kestrel.v1.ProvedEntriesR\x06proved\x12\x19\n" +
 	"\x05scope\x18\r \x01(\tH\x00R\x05scope\x88\x01\x01\x12,\n" +
 	"\x05fresh\x18\x14 \x01(\v2\x16.kestrel.v1.NonceProofR\x05fresh\x12\x17\n" +
-	"\x04owed\x18\x1e \x01(\fH\x01R\x04owed\x88\x01\x01B\b\n" +
+	"\x04owed\x18\x1e \x01(\fH\x01R\x04owed\x88\x01\x01\x12\x1a\n" +
+	"\bunlisted\x18\x1f \x01(\bR\bunlisted\x12\x14\n" +
+	"\x05whole\x18  \x01(\bR\x05wholeB\b\n" +
 	"\x06_scopeB\a\n" +
 	"\x05_owedJ\x04\b\n" +
 	"\x10\vR\bera_from\"S\n" +
@@ -7925,7 +8074,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0eMembersRequest\x12\x14\n" +
 	"\x05brief\x18\x01 \x01(\bR\x05brief\x12\x12\n" +
 	"\x04also\x18\x02 \x01(\tR\x04also\x12\x18\n" +
-	"\aendorse\x18\x03 \x01(\bR\aendorse\"\xa3\x02\n" +
+	"\aendorse\x18\x03 \x01(\bR\aendorse\"\xc6\x02\n" +
 	"\x0fMembersResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x10\n" +
 	"\x03log\x18\x02 \x01(\fR\x03log\x12\x16\n" +
@@ -7936,7 +8085,8 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04time\x18\a \x01(\x04R\x04time\x12 \n" +
 	"\vendorsement\x18\b \x01(\fR\vendorsement\x12\"\n" +
 	"\fendorsements\x18\t \x03(\fR\fendorsements\x12\x18\n" +
-	"\arevoked\x18\x1e \x03(\fR\arevoked\"\xcc\x04\n" +
+	"\arevoked\x18\x1e \x03(\fR\arevoked\x12!\n" +
+	"\foutlines_off\x18\x1f \x01(\bR\voutlinesOff\"\xcc\x04\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +
@@ -7961,7 +8111,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\fawaits_drain\x18\x1f \x01(\bR\vawaitsDrain\x12\x14\n" +
 	"\x05light\x18( \x01(\bR\x05light\"!\n" +
 	"\rStatusRequest\x12\x10\n" +
-	"\x03own\x18\x01 \x01(\bR\x03own\"\x8b\n" +
+	"\x03own\x18\x01 \x01(\bR\x03own\"\xda\n" +
 	"\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
@@ -8006,7 +8156,9 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x0eappend_streams\x18p \x01(\rR\rappendStreams\x12\x16\n" +
 	"\x06volume\x18d \x01(\tR\x06volume\x12/\n" +
 	"\x06limits\x18x \x03(\v2\x17.kestrel.v1.SharedLimitR\x06limits\x127\n" +
-	"\bremovals\x18y \x03(\v2\x1b.kestrel.v1.HospitalRemovalR\bremovalsB\f\n" +
+	"\bremovals\x18y \x03(\v2\x1b.kestrel.v1.HospitalRemovalR\bremovals\x12!\n" +
+	"\foutlines_off\x18z \x01(\bR\voutlinesOff\x12*\n" +
+	"\x11outlines_asked_by\x18{ \x01(\tR\x0foutlinesAskedByB\f\n" +
 	"\n" +
 	"_tolerates\"H\n" +
 	"\x0fHospitalRemoval\x12\x1a\n" +
@@ -8095,7 +8247,10 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aallowed\x18\x01 \x03(\v2\x12.kestrel.v1.LinkerR\aallowed\x12(\n" +
 	"\x05asked\x18\x02 \x03(\v2\x12.kestrel.v1.LinkerR\x05asked\x12<\n" +
 	"\rplain_lookups\x18\x03 \x03(\v2\x17.kestrel.v1.PlainLookupR\fplainLookups\x12\x16\n" +
-	"\x06height\x18\x04 \x01(\x04R\x06height\"P\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\"\x17\n" +
+	"\x15OutlineReadersRequest\"K\n" +
+	"\x16OutlineReadersResponse\x121\n" +
+	"\asystems\x18\x01 \x03(\v2\x17.kestrel.v1.PlainLookupR\asystems\"P\n" +
 	"\x06Linker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\aper_day\x18\x02 \x01(\x04R\x06perDay\x12\x19\n" +
@@ -8184,14 +8339,15 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\x12G\n" +
 	"\bEvidence\x12\x1b.kestrel.v1.EvidenceRequest\x1a\x1c.kestrel.v1.EvidenceResponse0\x01\x12B\n" +
 	"\aMembers\x12\x1a.kestrel.v1.MembersRequest\x1a\x1b.kestrel.v1.MembersResponse\x12?\n" +
-	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\x9f\x03\n" +
+	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse2\xf8\x03\n" +
 	"\x05Admin\x12A\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse0\x01\x12I\n" +
 	"\x0eSubmitOwnDrain\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse0\x01\x12<\n" +
 	"\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x19.kestrel.v1.VouchResponse\x12B\n" +
 	"\aShutOut\x12\x1a.kestrel.v1.ShutOutRequest\x1a\x1b.kestrel.v1.ShutOutResponse\x12B\n" +
 	"\aActions\x12\x1a.kestrel.v1.ActionsRequest\x1a\x1b.kestrel.v1.ActionsResponse\x12B\n" +
-	"\aLinkers\x12\x1a.kestrel.v1.LinkersRequest\x1a\x1b.kestrel.v1.LinkersResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
+	"\aLinkers\x12\x1a.kestrel.v1.LinkersRequest\x1a\x1b.kestrel.v1.LinkersResponse\x12W\n" +
+	"\x0eOutlineReaders\x12!.kestrel.v1.OutlineReadersRequest\x1a\".kestrel.v1.OutlineReadersResponseB\"Z example.com/kestrel/internal/apib\x06proto3"
 
 var (
 	file_kestrel_v1_kestrel_proto_rawDescOnce sync.Once
@@ -8206,104 +8362,106 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
-	(Reason)(0),                  // 0: kestrel.v1.Reason
-	(Briefs)(0),                  // 1: kestrel.v1.Briefs
-	(Confirm)(0),                 // 2: kestrel.v1.Confirm
-	(Standing)(0),                // 3: kestrel.v1.Standing
-	(Stage)(0),                   // 4: kestrel.v1.Stage
-	(*Failure)(nil),              // 5: kestrel.v1.Failure
-	(*LackedEntry)(nil),          // 6: kestrel.v1.LackedEntry
-	(*AppendRequest)(nil),        // 7: kestrel.v1.AppendRequest
-	(*AppendResponse)(nil),       // 8: kestrel.v1.AppendResponse
-	(*AppendBatchRequest)(nil),   // 9: kestrel.v1.AppendBatchRequest
-	(*AppendBatchResponse)(nil),  // 10: kestrel.v1.AppendBatchResponse
-	(*Outcome)(nil),              // 11: kestrel.v1.Outcome
-	(*AppendStreamRequest)(nil),  // 12: kestrel.v1.AppendStreamRequest
-	(*AppendStreamResponse)(nil), // 13: kestrel.v1.AppendStreamResponse
-	(*Acknowledgement)(nil),      // 14: kestrel.v1.Acknowledgement
-	(*Refusal)(nil),              // 15: kestrel.v1.Refusal
-	(*LastSequenceRequest)(nil),  // 16: kestrel.v1.LastSequenceRequest
-	(*LastSequenceResponse)(nil), // 17: kestrel.v1.LastSequenceResponse
-	(*PackStreamRequest)(nil),    // 18: kestrel.v1.PackStreamRequest
-	(*PackStreamResponse)(nil),   // 19: kestrel.v1.PackStreamResponse
-	(*Late)(nil),                 // 20: kestrel.v1.Late
-	(*Listed)(nil),               // 21: kestrel.v1.Listed
-	(*TraceRequest)(nil),         // 22: kestrel.v1.TraceRequest
-	(*Resent)(nil),               // 23: kestrel.v1.Resent
-	(*TraceResponse)(nil),        // 24: kestrel.v1.TraceResponse
-	(*ReadRequest)(nil),          // 25: kestrel.v1.ReadRequest
-	(*Filter)(nil),               // 26: kestrel.v1.Filter
-	(*ReadResponse)(nil),         // 27: kestrel.v1.ReadResponse
-	(*Selection)(nil),            // 28: kestrel.v1.Selection
-	(*SelectedPack)(nil),         // 29: kestrel.v1.SelectedPack
-	(*FeedRequest)(nil),          // 30: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),         // 31: kestrel.v1.FeedResponse
-	(*CompareFeedsRequest)(nil),  // 32: kestrel.v1.CompareFeedsRequest
-	(*CompareFeedsResponse)(nil), // 33: kestrel.v1.CompareFeedsResponse
-	(*EntriesRequest)(nil),       // 34: kestrel.v1.EntriesRequest
-	(*BlockPositions)(nil),       // 35: kestrel.v1.BlockPositions
-	(*ProvedEntries)(nil),        // 36: kestrel.v1.ProvedEntries
-	(*ProvedEntry)(nil),          // 37: kestrel.v1.ProvedEntry
-	(*Entry)(nil),                // 38: kestrel.v1.Entry
-	(*LookupRequest)(nil),        // 39: kestrel.v1.LookupRequest
-	(*Chart)(nil),                // 40: kestrel.v1.Chart
-	(*ChartLink)(nil),            // 41: kestrel.v1.ChartLink
-	(*Brief)(nil),                // 42: kestrel.v1.Brief
-	(*LookupResponse)(nil),       // 43: kestrel.v1.LookupResponse
-	(*CopyIndexRequest)(nil),     // 44: kestrel.v1.CopyIndexRequest
-	(*CopyIndexResponse)(nil),    // 45: kestrel.v1.CopyIndexResponse
-	(*CopyChartsRequest)(nil),    // 46: kestrel.v1.CopyChartsRequest
-	(*CopyChartsResponse)(nil),   // 47: kestrel.v1.CopyChartsResponse
-	(*IndexBucketRequest)(nil),   // 48: kestrel.v1.IndexBucketRequest
-	(*IndexBucketResponse)(nil),  // 49: kestrel.v1.IndexBucketResponse
-	(*CopyPatientsRequest)(nil),  // 50: kestrel.v1.CopyPatientsRequest
-	(*CopyPatientsResponse)(nil), // 51: kestrel.v1.CopyPatientsResponse
-	(*ReceiptRequest)(nil),       // 52: kestrel.v1.ReceiptRequest
-	(*ReceiptResponse)(nil),      // 53: kestrel.v1.ReceiptResponse
-	(*NonceProof)(nil),           // 54: kestrel.v1.NonceProof
-	(*HeadRequest)(nil),          // 55: kestrel.v1.HeadRequest
-	(*HeadResponse)(nil),         // 56: kestrel.v1.HeadResponse
-	(*ReportRequest)(nil),        // 57: kestrel.v1.ReportRequest
-	(*ReportResponse)(nil),       // 58: kestrel.v1.ReportResponse
-	(*GapsRequest)(nil),          // 59: kestrel.v1.GapsRequest
-	(*GapsResponse)(nil),         // 60: kestrel.v1.GapsResponse
-	(*Positions)(nil),            // 61: kestrel.v1.Positions
-	(*LineageRequest)(nil),       // 62: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 63: kestrel.v1.LineageResponse
-	(*EvidenceRequest)(nil),      // 64: kestrel.v1.EvidenceRequest
-	(*EvidencePart)(nil),         // 65: kestrel.v1.EvidencePart
-	(*HeightRun)(nil),            // 66: kestrel.v1.HeightRun
-	(*EvidenceResponse)(nil),     // 67: kestrel.v1.EvidenceResponse
-	(*MembersRequest)(nil),       // 68: kestrel.v1.MembersRequest
-	(*MembersResponse)(nil),      // 69: kestrel.v1.MembersResponse
-	(*Member)(nil),               // 70: kestrel.v1.Member
-	(*StatusRequest)(nil),        // 71: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),       // 72: kestrel.v1.StatusResponse
-	(*HospitalRemoval)(nil),      // 73: kestrel.v1.HospitalRemoval
-	(*SharedLimit)(nil),          // 74: kestrel.v1.SharedLimit
-	(*MemberTrouble)(nil),        // 75: kestrel.v1.MemberTrouble
-	(*ArchiveStatus)(nil),        // 76: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),          // 77: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),             // 78: kestrel.v1.StoreAsk
-	(*Peer)(nil),                 // 79: kestrel.v1.Peer
-	(*Campaign)(nil),             // 80: kestrel.v1.Campaign
-	(*Seat)(nil),                 // 81: kestrel.v1.Seat
-	(*SubmitRequest)(nil),        // 82: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 83: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),         // 84: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),        // 85: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),       // 86: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),      // 87: kestrel.v1.ShutOutResponse
-	(*LinkersRequest)(nil),       // 88: kestrel.v1.LinkersRequest
-	(*LinkersResponse)(nil),      // 89: kestrel.v1.LinkersResponse
-	(*Linker)(nil),               // 90: kestrel.v1.Linker
-	(*PlainLookup)(nil),          // 91: kestrel.v1.PlainLookup
-	(*ActionsRequest)(nil),       // 92: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),      // 93: kestrel.v1.ActionsResponse
-	(*Action)(nil),               // 94: kestrel.v1.Action
-	nil,                          // 95: kestrel.v1.TraceResponse.OthersEntry
+	(Reason)(0),                    // 0: kestrel.v1.Reason
+	(Briefs)(0),                    // 1: kestrel.v1.Briefs
+	(Confirm)(0),                   // 2: kestrel.v1.Confirm
+	(Standing)(0),                  // 3: kestrel.v1.Standing
+	(Stage)(0),                     // 4: kestrel.v1.Stage
+	(*Failure)(nil),                // 5: kestrel.v1.Failure
+	(*LackedEntry)(nil),            // 6: kestrel.v1.LackedEntry
+	(*AppendRequest)(nil),          // 7: kestrel.v1.AppendRequest
+	(*AppendResponse)(nil),         // 8: kestrel.v1.AppendResponse
+	(*AppendBatchRequest)(nil),     // 9: kestrel.v1.AppendBatchRequest
+	(*AppendBatchResponse)(nil),    // 10: kestrel.v1.AppendBatchResponse
+	(*Outcome)(nil),                // 11: kestrel.v1.Outcome
+	(*AppendStreamRequest)(nil),    // 12: kestrel.v1.AppendStreamRequest
+	(*AppendStreamResponse)(nil),   // 13: kestrel.v1.AppendStreamResponse
+	(*Acknowledgement)(nil),        // 14: kestrel.v1.Acknowledgement
+	(*Refusal)(nil),                // 15: kestrel.v1.Refusal
+	(*LastSequenceRequest)(nil),    // 16: kestrel.v1.LastSequenceRequest
+	(*LastSequenceResponse)(nil),   // 17: kestrel.v1.LastSequenceResponse
+	(*PackStreamRequest)(nil),      // 18: kestrel.v1.PackStreamRequest
+	(*PackStreamResponse)(nil),     // 19: kestrel.v1.PackStreamResponse
+	(*Late)(nil),                   // 20: kestrel.v1.Late
+	(*Listed)(nil),                 // 21: kestrel.v1.Listed
+	(*TraceRequest)(nil),           // 22: kestrel.v1.TraceRequest
+	(*Resent)(nil),                 // 23: kestrel.v1.Resent
+	(*TraceResponse)(nil),          // 24: kestrel.v1.TraceResponse
+	(*ReadRequest)(nil),            // 25: kestrel.v1.ReadRequest
+	(*Filter)(nil),                 // 26: kestrel.v1.Filter
+	(*ReadResponse)(nil),           // 27: kestrel.v1.ReadResponse
+	(*Selection)(nil),              // 28: kestrel.v1.Selection
+	(*SelectedPack)(nil),           // 29: kestrel.v1.SelectedPack
+	(*FeedRequest)(nil),            // 30: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),           // 31: kestrel.v1.FeedResponse
+	(*CompareFeedsRequest)(nil),    // 32: kestrel.v1.CompareFeedsRequest
+	(*CompareFeedsResponse)(nil),   // 33: kestrel.v1.CompareFeedsResponse
+	(*EntriesRequest)(nil),         // 34: kestrel.v1.EntriesRequest
+	(*BlockPositions)(nil),         // 35: kestrel.v1.BlockPositions
+	(*ProvedEntries)(nil),          // 36: kestrel.v1.ProvedEntries
+	(*ProvedEntry)(nil),            // 37: kestrel.v1.ProvedEntry
+	(*Entry)(nil),                  // 38: kestrel.v1.Entry
+	(*LookupRequest)(nil),          // 39: kestrel.v1.LookupRequest
+	(*Chart)(nil),                  // 40: kestrel.v1.Chart
+	(*ChartLink)(nil),              // 41: kestrel.v1.ChartLink
+	(*Brief)(nil),                  // 42: kestrel.v1.Brief
+	(*LookupResponse)(nil),         // 43: kestrel.v1.LookupResponse
+	(*CopyIndexRequest)(nil),       // 44: kestrel.v1.CopyIndexRequest
+	(*CopyIndexResponse)(nil),      // 45: kestrel.v1.CopyIndexResponse
+	(*CopyChartsRequest)(nil),      // 46: kestrel.v1.CopyChartsRequest
+	(*CopyChartsResponse)(nil),     // 47: kestrel.v1.CopyChartsResponse
+	(*IndexBucketRequest)(nil),     // 48: kestrel.v1.IndexBucketRequest
+	(*IndexBucketResponse)(nil),    // 49: kestrel.v1.IndexBucketResponse
+	(*CopyPatientsRequest)(nil),    // 50: kestrel.v1.CopyPatientsRequest
+	(*CopyPatientsResponse)(nil),   // 51: kestrel.v1.CopyPatientsResponse
+	(*ReceiptRequest)(nil),         // 52: kestrel.v1.ReceiptRequest
+	(*ReceiptResponse)(nil),        // 53: kestrel.v1.ReceiptResponse
+	(*NonceProof)(nil),             // 54: kestrel.v1.NonceProof
+	(*HeadRequest)(nil),            // 55: kestrel.v1.HeadRequest
+	(*HeadResponse)(nil),           // 56: kestrel.v1.HeadResponse
+	(*ReportRequest)(nil),          // 57: kestrel.v1.ReportRequest
+	(*ReportResponse)(nil),         // 58: kestrel.v1.ReportResponse
+	(*GapsRequest)(nil),            // 59: kestrel.v1.GapsRequest
+	(*GapsResponse)(nil),           // 60: kestrel.v1.GapsResponse
+	(*Positions)(nil),              // 61: kestrel.v1.Positions
+	(*LineageRequest)(nil),         // 62: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),        // 63: kestrel.v1.LineageResponse
+	(*EvidenceRequest)(nil),        // 64: kestrel.v1.EvidenceRequest
+	(*EvidencePart)(nil),           // 65: kestrel.v1.EvidencePart
+	(*HeightRun)(nil),              // 66: kestrel.v1.HeightRun
+	(*EvidenceResponse)(nil),       // 67: kestrel.v1.EvidenceResponse
+	(*MembersRequest)(nil),         // 68: kestrel.v1.MembersRequest
+	(*MembersResponse)(nil),        // 69: kestrel.v1.MembersResponse
+	(*Member)(nil),                 // 70: kestrel.v1.Member
+	(*StatusRequest)(nil),          // 71: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),         // 72: kestrel.v1.StatusResponse
+	(*HospitalRemoval)(nil),        // 73: kestrel.v1.HospitalRemoval
+	(*SharedLimit)(nil),            // 74: kestrel.v1.SharedLimit
+	(*MemberTrouble)(nil),          // 75: kestrel.v1.MemberTrouble
+	(*ArchiveStatus)(nil),          // 76: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),            // 77: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),               // 78: kestrel.v1.StoreAsk
+	(*Peer)(nil),                   // 79: kestrel.v1.Peer
+	(*Campaign)(nil),               // 80: kestrel.v1.Campaign
+	(*Seat)(nil),                   // 81: kestrel.v1.Seat
+	(*SubmitRequest)(nil),          // 82: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),         // 83: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),           // 84: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),          // 85: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),         // 86: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),        // 87: kestrel.v1.ShutOutResponse
+	(*LinkersRequest)(nil),         // 88: kestrel.v1.LinkersRequest
+	(*LinkersResponse)(nil),        // 89: kestrel.v1.LinkersResponse
+	(*OutlineReadersRequest)(nil),  // 90: kestrel.v1.OutlineReadersRequest
+	(*OutlineReadersResponse)(nil), // 91: kestrel.v1.OutlineReadersResponse
+	(*Linker)(nil),                 // 92: kestrel.v1.Linker
+	(*PlainLookup)(nil),            // 93: kestrel.v1.PlainLookup
+	(*ActionsRequest)(nil),         // 94: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),        // 95: kestrel.v1.ActionsResponse
+	(*Action)(nil),                 // 96: kestrel.v1.Action
+	nil,                            // 97: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -8323,7 +8481,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 14: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 15: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 16: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	95, // 17: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	97, // 17: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 18: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	38, // 19: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 20: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -8359,73 +8517,76 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	78, // 50: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
 	81, // 51: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
 	4,  // 52: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	90, // 53: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
-	90, // 54: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
-	91, // 55: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
-	94, // 56: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 57: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 58: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 59: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 60: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 61: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 62: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 63: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	39, // 64: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	34, // 65: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	30, // 66: kestrel.v1.Log.Feed:input_type -> kestrel.v1.FeedRequest
-	32, // 67: kestrel.v1.Log.CompareFeeds:input_type -> kestrel.v1.CompareFeedsRequest
-	44, // 68: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	46, // 69: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
-	48, // 70: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
-	50, // 71: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	52, // 72: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	59, // 73: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
-	55, // 74: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	57, // 75: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	62, // 76: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	64, // 77: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	68, // 78: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	71, // 79: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	82, // 80: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	82, // 81: kestrel.v1.Admin.SubmitOwnDrain:input_type -> kestrel.v1.SubmitRequest
-	84, // 82: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	86, // 83: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	92, // 84: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	88, // 85: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	8,  // 86: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 87: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 88: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 89: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 90: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 91: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 92: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	43, // 93: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	36, // 94: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	31, // 95: kestrel.v1.Log.Feed:output_type -> kestrel.v1.FeedResponse
-	33, // 96: kestrel.v1.Log.CompareFeeds:output_type -> kestrel.v1.CompareFeedsResponse
-	45, // 97: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	47, // 98: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
-	49, // 99: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	51, // 100: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	53, // 101: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	60, // 102: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	56, // 103: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	58, // 104: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	63, // 105: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	67, // 106: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	69, // 107: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	72, // 108: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	83, // 109: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	83, // 110: kestrel.v1.Admin.SubmitOwnDrain:output_type -> kestrel.v1.SubmitResponse
-	85, // 111: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	87, // 112: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	93, // 113: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	89, // 114: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	86, // [86:115] is the sub-list for method output_type
-	57, // [57:86] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	92, // 53: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	92, // 54: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	93, // 55: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	93, // 56: kestrel.v1.OutlineReadersResponse.systems:type_name -> kestrel.v1.PlainLookup
+	96, // 57: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 58: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 59: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 60: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 61: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 62: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 63: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 64: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	39, // 65: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	34, // 66: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	30, // 67: kestrel.v1.Log.Feed:input_type -> kestrel.v1.FeedRequest
+	32, // 68: kestrel.v1.Log.CompareFeeds:input_type -> kestrel.v1.CompareFeedsRequest
+	44, // 69: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	46, // 70: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
+	48, // 71: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
+	50, // 72: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	52, // 73: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	59, // 74: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	55, // 75: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	57, // 76: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	62, // 77: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	64, // 78: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	68, // 79: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	71, // 80: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	82, // 81: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	82, // 82: kestrel.v1.Admin.SubmitOwnDrain:input_type -> kestrel.v1.SubmitRequest
+	84, // 83: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	86, // 84: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	94, // 85: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	88, // 86: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	90, // 87: kestrel.v1.Admin.OutlineReaders:input_type -> kestrel.v1.OutlineReadersRequest
+	8,  // 88: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 89: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 90: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 91: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 92: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 93: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 94: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	43, // 95: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	36, // 96: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	31, // 97: kestrel.v1.Log.Feed:output_type -> kestrel.v1.FeedResponse
+	33, // 98: kestrel.v1.Log.CompareFeeds:output_type -> kestrel.v1.CompareFeedsResponse
+	45, // 99: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	47, // 100: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
+	49, // 101: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	51, // 102: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	53, // 103: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	60, // 104: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	56, // 105: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	58, // 106: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	63, // 107: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	67, // 108: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	69, // 109: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	72, // 110: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	83, // 111: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	83, // 112: kestrel.v1.Admin.SubmitOwnDrain:output_type -> kestrel.v1.SubmitResponse
+	85, // 113: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	87, // 114: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	95, // 115: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	89, // 116: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	91, // 117: kestrel.v1.Admin.OutlineReaders:output_type -> kestrel.v1.OutlineReadersResponse
+	88, // [88:118] is the sub-list for method output_type
+	58, // [58:88] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -8447,7 +8608,7 @@ func file_kestrel_v1_kestrel_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   91,
+			NumMessages:   93,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -31,6 +31,7 @@ func (v *Verdict) Describe() *admin.Status {
 		Unserved:       list(v.unserved),
 		Protocol:       ledger.Protocol(s.GetProtocol()), UpgradeAskedBy: s.GetUpgradeAskedBy(),
 		ScopeDays: uint64(s.GetScopeDays()), ScopeAskedBy: s.GetScopeAskedBy(), ScopeAskedDays: uint64(s.GetScopeAskedDays()),
+		OutlinesOff: s.GetOutlinesOff(), OutlinesAskedBy: s.GetOutlinesAskedBy(),
 	}
 	for _, l := range s.GetLimits() {
 		status.Limits = append(status.Limits, admin.Limit{Name: l.GetName(), Value: l.Value, AskedBy: l.GetAskedBy()})

@@ -60,7 +60,7 @@ func (s *statusServer) listMembers(status *paxos.Status, hospital string, req *a
 	log := s.lineage.ID()
 	res := &api.MembersResponse{
 		Node: s.credentials.Name, Log: log[:], Height: uint64(status.Committed.Height),
-		Leader: s.leaderName(status), Charter: status.Committed.Charter[:],
+		Leader: s.leaderName(status), Charter: status.Committed.Charter[:], OutlinesOff: status.Membership.OutlinesOff,
 	}
 	for i := range status.Membership.Members {
 		m := &status.Membership.Members[i]
@@ -158,6 +158,7 @@ func (s *statusServer) describe(status *paxos.Status) *api.StatusResponse {
 		Members:     s.members(status),
 		Limits:      sharedLimits(membership),
 		Removals:    removals(membership),
+		OutlinesOff: membership.OutlinesOff, OutlinesAskedBy: membership.OutlinesAskedBy(),
 		Protocol:    uint32(membership.Protocol), UpgradeAskedBy: membership.UpgradeAskedBy,
 		Notes: append(anchorNotes(s.lineage.SinceAnchor(status.Committed.Charter)), witnessNotes(membership)...),
 	}

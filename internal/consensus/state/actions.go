@@ -193,6 +193,7 @@ const (
 	removedForGood
 	ownHospital
 	tooManyRemoved
+	outlinesStayOff
 )
 
 var sentences = map[reason]string{
@@ -247,6 +248,8 @@ var sentences = map[reason]string{
 	removedForGood: "@ has been removed, for good: it can join again only under another name",
 	ownHospital:    "@ is your own hospital: have operators of two others remove it",
 	tooManyRemoved: "a log can remove at most @ hospitals",
+
+	outlinesStayOff: "outlines are off, for good: upgrade the programs that ask for them",
 }
 
 func refuse(why reason, subject string) Refusal { return Refusal{why, clip(subject)} }

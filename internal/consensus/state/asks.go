@@ -7,7 +7,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A scope's period, a waiver, a switch of protocol, a linker, a limit, a removal and a change of the stores each take operators of two hospitals. From protocol version 8 the log
+// A scope's period, a waiver, a switch of protocol, a linker, a limit, a removal, the end of outlines and a change of the stores each take operators of two hospitals. From protocol version 8 the log
 // keeps each operator's ask by itself. So no ask displaces another hospital's, and an ask ends when its operator is deposed.
 
 // A matter is what an ask is for.
@@ -15,7 +15,7 @@ type matter struct {
 	verb   ledger.Verb
 	leaver ledger.Key // or the node whose revocation is pending: see enforce.go
 	store  string     // or the linker, the limit, the hospital, or an archive key in hex
-	number uint64     // the days, the version, the copies, the links in a day, a limit, a place in storeVerbs, or the block in which the leaver lost its roles or the revocation was asked for
+	number uint64     // the days, the version, the copies, the links in a day, a limit, 1 for outlines off, a place in storeVerbs, or the block in which the leaver lost its roles or the revocation was asked for
 }
 
 // An ask awaits another hospital's. An operator has at most one for each verb and leaver, or for each limit.
@@ -39,6 +39,9 @@ func (r *Membership) askOf(order Order, operator *ledger.Enrolment) ask {
 	if order.Removes { // an ask to keep a hospital is never recorded
 		a.store = order.Hospital
 	}
+	if order.OutlinesOff {
+		a.number = 1
+	}
 	if order.Verb == ledger.VerbSeal {
 		a.store = hex.EncodeToString(order.ArchiveKey.Public[:])
 	}
@@ -56,7 +59,8 @@ func waiverOf(m *Member) matter {
 }
 
 func cameWith9(verb ledger.Verb) bool {
-	return isOfStores(verb) || isOfSealing(verb) || verb == ledger.VerbLinker || verb == ledger.VerbLimit || verb == ledger.VerbHospital
+	return isOfStores(verb) || isOfSealing(verb) || verb == ledger.VerbLinker || verb == ledger.VerbLimit || verb == ledger.VerbHospital ||
+		verb == ledger.VerbOutlines
 }
 
 // keepsAsks reports whether the order is decided by the rules of this file.
@@ -83,6 +87,8 @@ func (r *Membership) holds(order Order) bool {
 		return r.LinkerIsAs(order.Linker)
 	case ledger.VerbHospital:
 		return r.IsRemoved(order.Hospital) == order.Removes
+	case ledger.VerbOutlines:
+		return r.OutlinesOff == order.OutlinesOff
 	case ledger.VerbLimit:
 		return r.Limits.Value(order.Limit.Name) == order.Limit.Value
 	default:
@@ -133,6 +139,8 @@ func (r *Membership) ask(order Order, request *ledger.AdminRequest, at ledger.He
 		r.setLinker(order.Linker)
 	case order.Verb == ledger.VerbHospital:
 		r.removeHospital(order.Hospital, at)
+	case order.Verb == ledger.VerbOutlines:
+		r.OutlinesOff = true
 	case order.Verb == ledger.VerbLimit:
 		r.Limits = r.Limits.with(order.Limit)
 	default:
@@ -160,6 +168,8 @@ func (r *Membership) checkAsk(order Order, request *ledger.AdminRequest) Refusal
 		return r.checkLinker(order.Linker)
 	case order.Verb == ledger.VerbHospital:
 		return r.checkRemoval(order, request.Operator.Hospital)
+	case order.Verb == ledger.VerbOutlines:
+		return checkOutlinesOrder(order)
 	default:
 		return r.Scopes.checkRoom()
 	}

@@ -55,6 +55,8 @@ const (
 	Forget  ChangeKind = 17 // in a recovery, go on past lost outlines from the state that has this hash
 	Grant   ChangeKind = 18 // give a node the drain that it waits for
 	Expire  ChangeKind = 19 // end a drain's phase
+
+	EndOutlines ChangeKind = 24 // in the first block of a log or an era, turn outlines off
 )
 
 // witnessed reports whether a change of the kind is a deed.
@@ -128,6 +130,8 @@ func (r *Membership) make(change *Change, at Place) error {
 		return r.recover(change, at)
 	case Forget:
 		return r.allowForget(at)
+	case EndOutlines:
+		return r.endOutlines(at)
 	default:
 		return fmt.Errorf("unknown kind of change %d", change.Kind)
 	}
@@ -258,6 +262,7 @@ func (change *Change) Code(c *ledger.Codec) {
 		change.Matchmakers.Code(c)
 	case Forget:
 		change.State.Code(c)
+	case EndOutlines:
 	default:
 		c.Reject("unknown kind of change")
 	}

@@ -48,6 +48,8 @@ type Membership struct {
 	Limits  Limits    // from protocol version 9
 	Removed []Removal // likewise, in order of name
 
+	OutlinesOff bool // no scoped key is given outlines; likewise
+
 	asks []ask // oldest first
 	dip  dip
 
@@ -231,6 +233,7 @@ func (r *Membership) Code(c *ledger.Codec) {
 		ledger.List(c, &r.Drains)
 		r.Limits.Code(c)
 		ledger.List(c, &r.Removed)
+		c.Bool(&r.OutlinesOff)
 		if len(r.Stores) > MaxStores || len(r.Stores) > 0 && r.Copies == 0 {
 			c.Reject("its stores are too many, or need no copies")
 		}

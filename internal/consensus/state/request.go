@@ -79,6 +79,8 @@ type Order struct {
 	Hospital string
 	Removes  bool // that hospital; otherwise it is kept
 
+	OutlinesOff bool
+
 	ArchiveKey ledger.ArchiveKey
 	LogKey     uint16 // the number of the one to draw
 	Drained    string // the member that is to be drained or undrained
@@ -96,6 +98,8 @@ func Parse(command ledger.Command) Order {
 		return parseLimitOrder(args)
 	} else if verb == ledger.VerbHospital {
 		return parseHospitalOrder(args)
+	} else if verb == ledger.VerbOutlines {
+		return parseOutlinesOrder(args)
 	} else if isOfSealing(verb) {
 		return parseSealingOrder(verb, args)
 	} else if isOfDrains(verb) {
