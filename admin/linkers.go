@@ -17,7 +17,7 @@ type Linker struct {
 	AskedBy string `json:"asked_by,omitempty"` // set while it awaits another hospital
 }
 
-// A PlainLookup is a system's latest lookup that did not follow links, to within an hour.
+// A PlainLookup is a system's latest call in an old form, such as a lookup that did not follow links, to within an hour.
 type PlainLookup struct {
 	System string    `json:"system"` // as HOSPITAL/SYSTEM
 	Node   string    `json:"node"`

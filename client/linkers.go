@@ -42,28 +42,49 @@ func (c *Client) Linkers(ctx context.Context) (*admin.Linkers, error) {
 		return nil, err
 	}
 	var (
+		mu     sync.Mutex
+		result admin.Linkers
+		newest *api.LinkersResponse
+		why    error
+	)
+	result.PlainLookups, result.Silent, why = c.askForOldCallers(ctx, func(ctx context.Context, n *node) ([]*api.PlainLookup, error) {
+		res, err := n.link().admin.Linkers(ctx, new(api.LinkersRequest))
+		mu.Lock()
+		defer mu.Unlock()
+		if err == nil && c.governs(n) && (newest == nil || res.GetHeight() > newest.GetHeight()) {
+			newest = res
+		}
+		return res.GetPlainLookups(), err
+	})
+	if newest == nil { // the nodes may be too old to have the call
+		return nil, cmp.Or(c.operator.takesFrom9("links")(ctx, 0), fmt.Errorf("%w: no acceptor answered: %w", ErrUnavailable, why))
+	}
+	for _, l := range slices.Concat(newest.GetAllowed(), newest.GetAsked()) {
+		result.Systems = append(result.Systems, admin.Linker{System: l.GetName(), PerDay: l.GetPerDay(), AskedBy: l.GetAskedBy()})
+	}
+	return &result, nil
+}
+
+// askForOldCallers asks every member for a list of systems, and joins the lists. It also returns the members that were silent, and why one was.
+func (c *core) askForOldCallers(ctx context.Context, list func(context.Context, *node) ([]*api.PlainLookup, error)) (_ []admin.PlainLookup, silent []string, why error) {
+	var (
 		mu      sync.Mutex
 		asking  errgroup.Group
-		result  admin.Linkers
-		newest  *api.LinkersResponse
 		systems = map[string]admin.PlainLookup{}
-		why     = errors.New("none is known")
 	)
+	why = errors.New("none is known")
 	asking.SetLimit(maxLinkersCalls)
 	for _, n := range c.nodes.best(func(n *node) bool { return n.view.Load().GetStanding() != api.Standing_STANDING_RELEASED }) {
 		asking.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 			defer cancel()
-			res, err := n.link().admin.Linkers(ctx, new(api.LinkersRequest))
+			listed, err := list(ctx, n)
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
-				why = callError(err)
-				result.Silent = append(result.Silent, n.name())
-			} else if c.governs(n) && (newest == nil || res.GetHeight() > newest.GetHeight()) {
-				newest = res
+				silent, why = append(silent, n.name()), callError(err)
 			}
-			for _, l := range res.GetPlainLookups() {
+			for _, l := range listed {
 				if at := timeOrZero(l.GetUnixMs()); at.After(systems[l.GetName()].Time) {
 					systems[l.GetName()] = admin.PlainLookup{System: l.GetName(), Node: n.name(), Time: at}
 				}
@@ -72,13 +93,6 @@ func (c *Client) Linkers(ctx context.Context) (*admin.Linkers, error) {
 		})
 	}
 	_ = asking.Wait()
-	if newest == nil { // the nodes may be too old to have the call
-		return nil, cmp.Or(c.operator.takesFrom9("links")(ctx, 0), fmt.Errorf("%w: no acceptor answered: %w", ErrUnavailable, why))
-	}
-	for _, l := range slices.Concat(newest.GetAllowed(), newest.GetAsked()) {
-		result.Systems = append(result.Systems, admin.Linker{System: l.GetName(), PerDay: l.GetPerDay(), AskedBy: l.GetAskedBy()})
-	}
-	result.PlainLookups = slices.SortedFunc(maps.Values(systems), func(a, b admin.PlainLookup) int { return cmp.Compare(a.System, b.System) })
-	slices.Sort(result.Silent)
-	return &result, nil
+	slices.Sort(silent)
+	return slices.SortedFunc(maps.Values(systems), func(a, b admin.PlainLookup) int { return cmp.Compare(a.System, b.System) }), silent, why
 }

@@ -28,6 +28,8 @@ type page struct {
 	// listed is set if the page has a selection in place of outlines. A list must then cover it: its own, or the last that came in its stream.
 	listed bool
 	list   *owed.List
+	// unlisted is set if it has such a selection on the node's word alone.
+	unlisted bool
 
 	// cut is where the page ends inside its last block, the rest of which is discarded. It is 0 if the page ends with that block.
 	cut ledger.Position
@@ -74,6 +76,9 @@ type pageRequest struct {
 	witnessed bool
 	hospital  string
 
+	// whole has a node that sends neither outlines nor a list refuse an entry that is not owed, and say that it would.
+	whole bool
+
 	// after is the reader's anchor, if from lies beyond it. The first block that comes must then be shown to descend from it.
 	after *ledger.Commit
 }
@@ -81,12 +86,13 @@ type pageRequest struct {
 func (r pageRequest) filtered() bool { return r.origin != "" || r.key != "" || r.scoped }
 
 func (r pageRequest) wire() *api.ReadRequest {
-	request := &api.ReadRequest{From: uint64(r.from), Follow: true, Spans: true}
+	request := &api.ReadRequest{From: uint64(r.from), Follow: true, Spans: true, Whole: r.whole}
 	if r.stop != noStop {
 		request.Limit = uint64(r.stop - r.from)
 	}
 	if r.outlined {
 		request.Outlined, request.Witnessed = &api.Filter{Origin: r.origin, Key: r.key}, r.witnessed
+		request.OrUnlisted = r.scoped
 	} else {
 		request.Origin, request.Key = r.origin, r.key
 		request.Selections = r.scoped || r.stop-r.from <= maxSelected
@@ -149,6 +155,11 @@ func (v *verifier) openPage(ctx context.Context, from link, asked pageRequest, r
 	switch {
 	case response.GetScope() != "" && !asked.scoped:
 		err = errors.New("it sent only one hospital's patients")
+	case selection != nil && asked.whole && !response.GetWhole() && (response.GetUnlisted() || !asked.outlined):
+		err = errNotWhole
+	case selection != nil && asked.outlined && asked.scoped && response.GetUnlisted():
+		p.unlisted = true
+		err = ledger.Unmarshal(selection.GetCommit(), &p.commit)
 	case selection != nil && asked.outlined && !asked.witnessed:
 		err = errors.New("it sent a selection in place of outlines")
 	case selection != nil:
@@ -157,6 +168,8 @@ func (v *verifier) openPage(ctx context.Context, from link, asked pageRequest, r
 			asked.origin, asked.key = "", ""
 		}
 		err = ledger.Unmarshal(selection.GetCommit(), &p.commit)
+	case p.bytes > 0 && asked.whole && !asked.outlined:
+		err = errNotWhole
 	case p.bytes > 0:
 		err = ledger.Unmarshal(response.GetSpan(), span)
 		p.commit = span.Commit(0)

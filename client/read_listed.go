@@ -20,7 +20,7 @@ const outlinesFor = time.Minute
 // takesLists reports whether a list can answer the read. It cannot show that a stranger's entry has the query's key or origin.
 func (r *reader) takesLists() bool {
 	q, until := &r.query, r.client.verifier.noListsUntil.Load()
-	return r.client.Scoped() && (until == nil || time.Now().After(*until)) && (!q.Whole || q.Key == "" && q.Origin == "")
+	return r.client.Scoped() && (until == nil || time.Now().After(*until)) && (!r.wantsWhole() || q.Key == "" && q.Origin == "")
 }
 
 // serves is [core.servesReads] for one read. The hospital's gateway-only node may be a light one, and needs no word to give a list.
@@ -73,7 +73,7 @@ func (r *reader) checkListed(f *feed, p *page) error {
 	if !slices.EqualFunc(due, p.entries, func(position ledger.Position, e Entry) bool { return position == e.Position }) {
 		return fmt.Errorf("%w, or added, from position %d", errLeftOut, from)
 	}
-	for next := stop; r.query.Whole && next > max(from, r.next); next-- {
+	for next := stop; r.wantsWhole() && next > max(from, r.next); next-- {
 		if _, found := slices.BinarySearch(due, next-1); !found {
 			return &ScopeError{next - 1}
 		}

@@ -26,6 +26,7 @@ const (
 // A scoped read proves by the outlines that it has all of the hospital's own entries, and all that follow within a day on their keys.
 // That it has the rest is the word of the hospital's own node, which has proved it, or else of most of the acceptors.
 // Where the log has feeds, it checks instead a list of what is owed, which most of the acceptors have signed, and fetches no outline.
+// Once outlines are off, a read that has no list takes the word of most of the acceptors, or of the hospital's own node and another hospital's.
 func (c *core) Scoped() bool { return c.credentials.Scoped }
 
 // A ScopeError is [ErrOutOfScope] with the position of an entry that is not owed.
@@ -68,6 +69,7 @@ type secondPage struct {
 	node     *node
 	entries  []Entry
 	from, to ledger.Position
+	whole    bool // the node has said that none of those that the read asks for is outside the scope
 }
 
 // checkScope requires that a page has all that the hospital is owed. It adds any entry that only another node gives, and reports that.
@@ -77,6 +79,8 @@ func (r *reader) checkScope(ctx context.Context, f *feed, p *page) (leftOut bool
 		return false, nil
 	} else if p.listed {
 		return false, r.checkListed(f, p)
+	} else if p.unlisted {
+		return r.addUnlisted(ctx, f, p)
 	}
 	p.withheld = slices.DeleteFunc(p.withheld, func(w pack.Outlined) bool { return w.Position < r.next })
 	gained, err := r.scope.judge(c.credentials.Hospital, p)
@@ -141,7 +145,7 @@ func (r *reader) addSeconded(ctx context.Context, source *node, p *page) (added 
 	for _, w := range p.withheld {
 		if w.Position >= covered {
 			var err error
-			if covered, err = r.askSeconds(ctx, source, w.Position); err != nil {
+			if covered, err = r.askSeconds(ctx, source, w.Position, false); err != nil {
 				s.seconds = nil // the page will come again
 				return false, err
 			}
@@ -171,10 +175,10 @@ func (s *scopeCheck) secondedAt(position ledger.Position) (Entry, *node) {
 }
 
 // askSeconds gets pages that cover a position, until their nodes and the source suffice. It returns where the first of those pages ends.
-func (r *reader) askSeconds(ctx context.Context, source *node, position ledger.Position) (covered ledger.Position, _ error) {
-	s := &r.scope
+func (r *reader) askSeconds(ctx context.Context, source *node, position ledger.Position, unlisted bool) (covered ledger.Position, _ error) {
+	s, whole := &r.scope, unlisted && r.wantsWhole()
 	s.seconds = slices.DeleteFunc(s.seconds, func(second *secondPage) bool {
-		return position < second.from || position >= second.to || panel{source}.has(second.node)
+		return position < second.from || position >= second.to || panel{source}.has(second.node) || whole && !second.whole
 	})
 	for {
 		asked := panel{source}
@@ -183,10 +187,10 @@ func (r *reader) askSeconds(ctx context.Context, source *node, position ledger.P
 			asked = append(asked, second.node)
 			covered = min(covered, second.to)
 		}
-		if r.client.suffices(asked, true) {
+		if r.client.suffices(asked, !unlisted) {
 			return covered, nil
 		}
-		second, err := r.askSecond(ctx, asked, position)
+		second, err := r.askSecond(ctx, asked, position, whole)
 		if err != nil {
 			return 0, fmt.Errorf("too few acceptors have borne out which entries are owed: %w", err)
 		}
@@ -195,11 +199,11 @@ func (r *reader) askSeconds(ctx context.Context, source *node, position ledger.P
 }
 
 // askSecond reads one page from a position on, at one more node for a panel.
-func (r *reader) askSecond(ctx context.Context, besides panel, from ledger.Position) (*secondPage, error) {
+func (r *reader) askSecond(ctx context.Context, besides panel, from ledger.Position, whole bool) (*secondPage, error) {
 	c := r.client
 	ctx, cancel := context.WithTimeout(ctx, maxAttemptTimeout) // the own node may be back by then
 	defer cancel()
-	asked := pageRequest{from: from, stop: r.stop, origin: r.query.Origin, key: r.query.Key, scoped: true}
+	asked := pageRequest{from: from, stop: r.stop, origin: r.query.Origin, key: r.query.Key, scoped: true, whole: whole}
 	a := pickAmong(ctx, c.nodes, c.nodes.bestOfAll, hedgeDelay, c.strengthens(besides), func(ctx context.Context, n *node) (*page, error) {
 		response, err := n.link().ReadPage(ctx, asked.wire())
 		if err != nil {
@@ -214,5 +218,5 @@ func (r *reader) askSecond(ctx context.Context, besides panel, from ledger.Posit
 	if a.err != nil {
 		return nil, a.err
 	}
-	return &secondPage{a.node, a.value.entries, from, a.value.next()}, nil
+	return &secondPage{a.node, a.value.entries, from, a.value.next(), whole}, nil
 }

@@ -191,3 +191,53 @@ func TestAWholeReadNamesAnEntryThatIsNotOwed(t *testing.T) {
 		f.nodes[0].kill()
 	}
 }
+
+// givesUnlisted is gives for a log whose outlines are off.
+func (n *fakeNode) givesUnlisted(letters string, whole bool) {
+	n.do(func() {
+		n.onPage = func(r *api.ReadResponse) {
+			var span ledger.Span
+			if ledger.Unmarshal(r.Span, &span) == nil {
+				b := span.Blocks[0]
+				r.Span, r.From, r.Selection = nil, uint64(b.First), n.selection(b.Height, b.First, b.End())
+			}
+			if r.Selection != nil && !slices.Contains([]byte(letters), 'a'+byte(r.From)) {
+				r.Selection.Packs = nil
+			}
+			r.Unlisted, r.Whole = true, whole
+		}
+	})
+}
+
+func TestWithoutOutlinesNoOneNodeCanHideAnEntryFromAScopedReader(t *testing.T) {
+	t.Parallel()
+	for liar := range 3 { // the first is the hospital's own
+		f := withPatients(t)
+		f.scopeKey()
+		for _, n := range f.nodes[1:] {
+			n.givesUnlisted("bdf", false)
+		}
+		f.nodes[liar].givesUnlisted("f", false)
+		if liar > 0 {
+			f.nodes[0].kill()
+		}
+		f.readPast(t, f.nodes[liar], client.Query{}, "bdf")
+	}
+}
+
+func TestWithoutOutlinesAWholeReadTakesASecondHospitalsWord(t *testing.T) {
+	t.Parallel()
+	f := withPatients(t)
+	f.scopeKey()
+	f.nodes[0].givesUnlisted("bdf", true)
+	f.nodes[1].givesUnlisted("bdf", false)
+	f.nodes[2].kill()
+	query := client.Query{Key: "ann", From: 1, Whole: true}
+	if got, err := read(t, f.dial(client.Options{Timeout: time.Second}), query); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("on one node's word it read %q: %v", got, err)
+	}
+	f.nodes[1].givesUnlisted("bdf", true)
+	if got, err := read(t, f.dial(client.Options{}), query); got != "bdf" || err != nil {
+		t.Errorf("on two hospitals' word it read %q: %v", got, err)
+	}
+}

@@ -328,7 +328,7 @@ func (r *reader) failOver(ctx context.Context, failure error) error {
 // bearOut ends a read that the named node has refused: with the refusal if another hospital's node gives it too, and otherwise as unavailable.
 func (r *reader) bearOut(ctx context.Context, refusal error) error {
 	c := r.client
-	asked := pageRequest{from: r.next, stop: r.stop, origin: r.query.Origin, key: r.query.Key, scoped: c.Scoped(), outlined: r.filtered()}
+	asked := pageRequest{from: r.next, stop: r.stop, origin: r.query.Origin, key: r.query.Key, scoped: c.Scoped(), outlined: r.filtered(), whole: r.wantsWhole()}
 	return pick(ctx, c.nodes, c.servesReads, func(ctx context.Context, n *node) (*api.ReadResponse, error) {
 		if c.named(n) {
 			return nil, refusal

@@ -25,7 +25,7 @@ func rootCommand() *cobra.Command {
 		cli.Group("bridge", "Connect systems that speak other protocols", mllpCommand(), fhirCommand()),
 		// Operating.
 		statusCommand(), targetsCommand(), consoleCommand(), memberCommand(), upgradeCommand(), vouchCommand(), revokeCommand(), shutOutCommand(), actionsCommand(),
-		scopeCommand(), limitsCommand(), hospitalCommand(), accessCommand(),
+		scopeCommand(), outlinesCommand(), limitsCommand(), hospitalCommand(), accessCommand(),
 		// Checking and blaming.
 		verifyCommand(), withKeys(auditCommand()), archiveCommand(), withKeys(orphansCommand()),
 		cli.Group("evidence", "Keep evidence for an auditor", exportCommand(), reportCommand()),

@@ -236,6 +236,11 @@ func printRestored(cmd *cobra.Command, r *setup.Restored, next string) error {
 		result["scoped_recovery"] = r.ScopedFile
 		text += fmt.Sprintf("\nFor a scoped node, send only %s, which has no entries. Every other node needs the whole, whatever its hospital.", r.ScopedFile)
 	}
+	if r.Plan != nil && r.Plan.HasOutlinesOff() {
+		text += "\nOutlines are off, so send scoped nodes no file. They follow the new era once they are started."
+	} else if r.UndoesOutlinesOff {
+		text += "\nTHE LOG GOES BACK TO BEFORE PROTOCOL VERSION 9, SO OUTLINES ARE ON AGAIN. Run kestrel upgrade 9, and then kestrel outlines off."
+	}
 	if r.NewRoot && r.Plan != nil {
 		text += "\nThe root key is new. First send every node and client the files in its issued folder."
 	}

@@ -172,8 +172,8 @@ func describeHealth(s *admin.Status) string {
 	text += describeRelayed(s, "replicas are following", func(m admin.Member) bool { return m.Replica })
 	text += describeRelayed(s, "gateways are up", func(m admin.Member) bool { return m.GatewayOnly && !m.Light })
 	text += describeRelayed(s, "light nodes are up", func(m admin.Member) bool { return m.Light })
-	return text + describeDrains(s) + describeSites(s) + describeProtocol(s) + describeScope(s) + describeLimits(s.Limits) + describeRemovals(s.Removals) +
-		describeArchive(s.Archive) + describeProfile(s.ProfileCharter) + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
+	return text + describeDrains(s) + describeSites(s) + describeProtocol(s) + describeScope(s) + describeOutlinesAsk(s.OutlinesAskedBy) +
+		describeLimits(s.Limits) + describeRemovals(s.Removals) + describeArchive(s.Archive) + describeProfile(s.ProfileCharter) + fmt.Sprintf("Leader %s, round %s, next position %d (according to %s).\n",
 		cmp.Or(s.Leader, "unknown"), s.Round, s.NextPosition, s.Node)
 }
 

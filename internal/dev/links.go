@@ -36,19 +36,26 @@ func (c *Cluster) AllowOwnLinks(ctx context.Context) error {
 
 // AllowLinks has operators of two hospitals let a system link.
 func (c *Cluster) AllowLinks(ctx context.Context, hospital, system string) error {
+	return c.askTwice(ctx, func(operator *client.Client) (bool, error) {
+		return operator.AllowLinks(ctx, state.LinkerName(hospital, system), linksPerDay)
+	})
+}
+
+// askTwice gives a command as the cluster's own operator, and then as another hospital's unless it holds already.
+func (c *Cluster) askTwice(ctx context.Context, command func(*client.Client) (seconded bool, _ error)) error {
 	var seconded bool
-	allow := func(operator *client.Client) (err error) {
-		seconded, err = operator.AllowLinks(ctx, state.LinkerName(hospital, system), linksPerDay)
+	ask := func(operator *client.Client) (err error) {
+		seconded, err = command(operator)
 		return err
 	}
-	if err := withClient(ctx, c.ProfilePath(), allow); err != nil || seconded {
+	if err := withClient(ctx, c.ProfilePath(), ask); err != nil || seconded {
 		return err
 	}
 	second, err := c.operatorNamed(secondOperator, hospitalOf(1))
 	if err != nil {
 		return err
 	}
-	return withClient(ctx, second, allow)
+	return withClient(ctx, second, ask)
 }
 
 // withClient leaves nothing beside the profile.

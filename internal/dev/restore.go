@@ -148,7 +148,7 @@ func (c *Cluster) beginEra(restored *setup.Restored, seated []string) error {
 	var mu sync.Mutex // guards restored.Saved
 	apply := func(name string, history ...string) error {
 		n, err := config.Load(c.configPath(name))
-		if err != nil {
+		if err != nil || n.Credentials.Scoped && restored.Plan.HasOutlinesOff() {
 			return err
 		}
 		outcome, err := setup.RecoverNode(restored.Plan, n, filepath.Dir(c.configPath(name)), history...)

@@ -65,7 +65,7 @@ func (s *server) reachBack(ctx context.Context, ch *change, by reader) error {
 	return nil
 }
 
-// readRange returns a chart to judge by, of some positions, from the log's outlines and not from its index.
+// readRange returns a chart to judge by, of some positions, from the log itself and not from its index.
 func (s *server) readRange(ctx context.Context, keys []string, from ledger.Position, end ledger.Mark) (*chart, error) {
 	c := &chart{completeFrom: from, asOf: end}
 	for _, key := range keys {

@@ -47,7 +47,7 @@ func newRemote(n *Network, key ledger.Key) *remote {
 }
 
 func (r *remote) send(f frame) {
-	if r.scoped.Load() && !f.topic.forScoped() {
+	if r.scoped.Load() && !f.topic.forScoped(&r.network.config) {
 		return
 	}
 	now := time.Now()

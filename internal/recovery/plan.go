@@ -48,9 +48,12 @@ type Draft struct {
 	Proved     ledger.Header // the furthest block that the evidence proves committed, or the base
 	Startable  bool          // pending entries follow the base, and a plain start of the folders would commit them
 	AtCeiling  bool          // the base is the highest block that may be kept
-	lineage    *ledger.Lineage
-	eras       []uint64 // that the folders have been in
-	disowned   []uint64
+	// OutlinesOff is to be set if the log is known to have turned outlines off in a block that the plan gives up.
+	OutlinesOff bool
+
+	lineage  *ledger.Lineage
+	eras     []uint64 // that the folders have been in
+	disowned []uint64
 }
 
 // Draft finds the base. If declareLost is set, that is the last block whose outline survives, even beyond one whose outline does not. Entries that are missing before it keep
@@ -165,6 +168,9 @@ func (d *Draft) Sign(key ed25519.PrivateKey, choice Choice) (*Plan, error) {
 	}
 	r.Proof = d.proofToCarry(choice.Verdict)
 	changes = append(changes, d.writeOffs()...)
+	if (d.OutlinesOff || d.Membership.OutlinesOff) && d.Membership.Protocol >= ledger.Protocol9 {
+		changes = append(changes, state.Change{Kind: state.EndOutlines})
+	}
 	if len(d.Forgotten) > 0 {
 		changes = append(changes, state.Forgetting(d.Snapshot))
 		p.Snapshot = d.Snapshot.SignedBy(changes)
@@ -228,6 +234,9 @@ func (p *Plan) Base() *ledger.Header { return lastBlock(&p.Spans[len(p.Spans)-1]
 
 // Certificate returns that of the base.
 func (p *Plan) Certificate() ledger.Certificate { return p.Spans[len(p.Spans)-1].Certificate }
+
+// HasOutlinesOff reports whether the era begins with outlines off. The plan, which has outlines, is then for no scoped node.
+func (p *Plan) HasOutlinesOff() bool { return state.EndsOutlines(p.Recovery.Changes) }
 
 // Era returns the era that the plan begins.
 func (p *Plan) Era() uint64 { return p.Recovery.Signed.Era() }

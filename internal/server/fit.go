@@ -33,7 +33,7 @@ func cutPage(page *api.ReadResponse) (rest *api.ReadResponse) {
 	}
 	rest = &api.ReadResponse{
 		From: page.Entries[n].Position, Next: page.Next, End: page.End, Entries: page.Entries[n:],
-		Leaving: page.Leaving, Era: page.Era, LastBlock: page.LastBlock, Scope: page.Scope,
+		Leaving: page.Leaving, Era: page.Era, LastBlock: page.LastBlock, Scope: page.Scope, Whole: page.Whole,
 	}
 	page.Next = rest.From
 	page.Entries = page.Entries[:n]

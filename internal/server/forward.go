@@ -213,6 +213,7 @@ func (f forwarder) Receipt(ctx context.Context, req *api.ReceiptRequest) (*api.R
 }
 
 func (f forwarder) ReadPage(ctx context.Context, req *api.ReadRequest) (res *api.ReadResponse, err error) {
+	f.noteOutlineReader(ctx, req)
 	if !f.gatewayOnly {
 		return f.reads.ReadPage(ctx, req)
 	} else if f.light != nil {
@@ -253,6 +254,7 @@ func (f forwarder) passPage(ctx context.Context, read passedRead) (*api.ReadResp
 }
 
 func (f forwarder) Read(ctx context.Context, req *api.ReadRequest, client *connect.ServerStream[api.ReadResponse]) error {
+	f.noteOutlineReader(ctx, req)
 	if !f.gatewayOnly {
 		return f.reads.readSoonest(ctx, req, client)
 	} else if f.light != nil {
@@ -351,8 +353,12 @@ func (f forwarder) passRead(ctx context.Context, read passedRead, send func(*api
 	if !answered {
 		return err
 	}
+	again := &api.ReadRequest{From: rest.From, Limit: 1, AfterBlock: read.AfterBlock}
+	if refusal := api.FailureOf(err); refusal.GetReason() == api.Reason_REASON_OUT_OF_SCOPE {
+		again = &api.ReadRequest{From: refusal.FirstPosition, Limit: 1, Follow: true, Key: filterOf(read.ReadRequest).key, Whole: read.Whole}
+	}
 	_, err = confirm(ctx, f.upstream, from, err, logTimeout, func(ctx context.Context, a *acceptor) (*api.ReadResponse, error) {
-		return a.ReadPage(ctx, &api.ReadRequest{From: rest.From, Limit: 1, AfterBlock: read.AfterBlock})
+		return a.ReadPage(ctx, again)
 	})
 	return cmp.Or(err, errUnconfirmed)
 }

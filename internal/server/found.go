@@ -18,6 +18,8 @@ type found struct {
 	proved []pack.Proved
 	prover *pack.Prover   // opens those bodies
 	trees  *pack.Excerpts // keeps the blocks' trees of packs; may be nil
+
+	unlisted bool // the caller is scoped, and is to have neither the outlines nor a list
 }
 
 // readBlock returns a span that begins with a block, and has the bodies that are needed unless this node is scoped.

@@ -180,6 +180,8 @@ func (s *gate) serve(mux *http.ServeMux, w *timedWriter, r *http.Request) error 
 		err := wire(errScopedNode)
 		s.recorder.noteDenial(ctx, err)
 		return err
+	case copiesOutlines(c) && s.outlinesOff():
+		return errCopiesOutlines
 	case r.ContentLength > api.MaxRequestBytes && uses != appendStreams:
 		return invalid("it has %d bytes, and may have %d; a payload may have 1 MiB", r.ContentLength, api.MaxRequestBytes)
 	}

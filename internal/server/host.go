@@ -46,9 +46,10 @@ type host struct {
 	stallTimeout time.Duration
 	recorder     recorder
 	disclosures  *disclosure.Recorder
-	plainLookups *plainLookups
 	logger       *slog.Logger
 	logs         rate.Sometimes // for what a caller can cause
+
+	plainLookups, outlineReaders *oldCallers
 }
 
 func newHost(config *Config) *host {
@@ -73,10 +74,11 @@ func newHost(config *Config) *host {
 		stallTimeout: cmp.Or(config.stallTimeout, stallTimeout),
 		recorder:     recorder{config.Disclosures},
 		disclosures:  config.Disclosures,
-		plainLookups: loadPlainLookups(config.Folder, config.Logger),
+		plainLookups: loadOldCallers(config.Folder, plainLookupsFile, config.Logger),
 		logger:       config.Logger,
 		logs:         rate.Sometimes{First: firstLogLines, Interval: logEvery},
 	}
+	h.outlineReaders = loadOldCallers(config.Folder, outlineReadersFile, config.Logger)
 	h.upstream.oneWordWillDo = h.oneHospitalVotes
 	return h
 }

@@ -49,6 +49,7 @@ func assemble(config *Config) *server {
 	heads := &headServer{host: host, activity: activity, quotas: quotas, commits: commits, freshness: freshness, addAnchor: config.AddAnchor}
 	reads := &readServer{host: host, activity: activity, quotas: quotas, commits: commits, pacer: pacer, freshness: freshness}
 	lookups := &lookupServer{host: host, quotas: quotas, pacer: pacer, freshness: freshness, reads: reads}
+	reads.lookups = lookups // the one exception: a read that asks for `whole` is limited as a lookup is
 	lookups.outside.gainsPerHour = func() int { return host.node.Status().Membership.Limits.Count(state.LimitGains, config.GainsPerHour) }
 	statuses := &statusServer{
 		host: host, activity: activity, freshness: freshness, archive: config.Archive, unanswered: config.Unanswered,

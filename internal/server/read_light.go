@@ -56,7 +56,7 @@ func (s *lightReader) pin(ctx context.Context, req *api.ReadRequest) (passedRead
 		return passedRead{}, invalid("give only one of from, last and since")
 	} else if err := checkForm(req, true); err != nil {
 		return passedRead{}, err
-	} else if req.Outlined != nil && !req.Witnessed {
+	} else if req.Outlined != nil && !req.Witnessed && !unlist(req) {
 		return passedRead{}, errNoOutlines
 	}
 	v := s.light.View()
@@ -69,10 +69,21 @@ func (s *lightReader) pin(ctx context.Context, req *api.ReadRequest) (passedRead
 	return s.freshness.pinRead(ctx, req)
 }
 
+// unlist turns a read that asks for `whole` into one that can be passed on, and reports whether it has.
+// Its client may be held to this node. Any other read of outlines is better made at an acceptor, which has lists.
+func unlist(req *api.ReadRequest) bool {
+	if !req.Whole || !req.OrUnlisted {
+		return false
+	}
+	req.Origin, req.Key, req.Selections = req.Outlined.Origin, req.Outlined.Key, true
+	req.Outlined, req.Witnessed = nil, false
+	return true
+}
+
 // open returns a cursor for a pinned read, or nil if the read is to be passed on.
 func (s *lightReader) open(ctx context.Context, read passedRead) (*storeCursor, error) {
 	c := s.cursorFor(s.viewFor(ctx, read), read.ReadRequest)
-	if c == nil && read.Outlined != nil {
+	if c == nil && read.Outlined != nil && !unlist(read.ReadRequest) {
 		return nil, errNoOutlines
 	}
 	return c, s.freshness.rights.checkKey(ctx) // the node may only now have heard of a revocation
@@ -100,9 +111,9 @@ func (s *lightReader) viewFor(ctx context.Context, read passedRead) *light.View 
 	return v
 }
 
-// cursorFor returns nil unless a view can answer a read. Only acceptors say that a block has been given up, or where a time falls.
+// cursorFor returns nil unless a view can answer a read. Only acceptors say that a block has been given up, where a time falls, or what is not owed.
 func (s *lightReader) cursorFor(v *light.View, req *api.ReadRequest) *storeCursor {
-	if v == nil || !v.Usable() || req.SinceUnixMs > 0 {
+	if v == nil || !v.Usable() || req.SinceUnixMs > 0 || req.Whole && req.Outlined == nil {
 		return nil
 	}
 	end := v.Block().End()

@@ -26,7 +26,7 @@ func (s *commitKeeper) bearOutOwed(ctx context.Context, first *acceptor, req *ap
 	}
 	owedAt := func(ctx context.Context, a *acceptor) (all []uint64, _ error) {
 		for from := page.From; from < page.Next; {
-			part, err := s.provedPage(a, ctx, &api.ReadRequest{From: from, Limit: page.Next - from, Follow: true, Origin: req.Origin, Key: req.Key})
+			part, err := s.provedPage(a, ctx, &api.ReadRequest{From: from, Limit: page.Next - from, Follow: true, Origin: req.Origin, Key: req.Key, Whole: req.Whole})
 			if err != nil {
 				return nil, err
 			} else if part.Next == from || part.Next > page.Next {

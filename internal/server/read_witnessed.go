@@ -8,7 +8,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// rootWithin is how long a full node's page waits for a signed root. After that the reader is sent outlines, until a root has caught up with it.
+// rootWithin is how long a full node's page waits for a signed root. After that the reader is sent outlines or unlisted pages, until a root has caught up with it.
 const rootWithin = 200 * time.Millisecond
 
 // A witnessing is the state of a cursor whose reader takes witnessed lists in place of outlines.
@@ -19,11 +19,14 @@ type witnessing struct {
 	late   bool // the last wait for a root ran out
 }
 
-// newWitnessing returns nil unless the read can be answered from the feeds. No read wakes those.
-// A filtered read is sent outlines, since with a list it would have to be sent all of its hospital's entries.
+// newWitnessing returns nil unless the read can be answered from the feeds. While outlines are on, no read wakes those,
+// and a filtered read is sent outlines, since with a list it would have to be sent all of its hospital's entries.
+// Afterwards only a read of one key goes without a list, since a page with no list costs a call to each of several nodes.
 func (c *cursor) newWitnessing(ctx context.Context) *witnessing {
 	s, id := c.server, caller(ctx)
-	if !c.request.Witnessed || c.request.Outlined == nil || !id.Scoped || c.filter.any() || s.feeds == nil || !s.feeds.Awake() {
+	if !c.request.Witnessed || c.request.Outlined == nil || !id.Scoped || s.feeds == nil || c.filter.key != "" {
+		return nil
+	} else if !s.outlinesOff() && (c.filter.any() || !s.feeds.Awake()) {
 		return nil
 	}
 	return &witnessing{lister: lister{host: s.host, hospital: id.Hospital}}
@@ -45,7 +48,7 @@ func (w *witnessing) cover(ctx context.Context, height ledger.Height) bool {
 	tick, err := w.feeds.Next(waiting, height-1)
 	w.late = err != nil
 	if err == nil {
-		w.list, _ = w.listAfter(ctx, height-1, tick) // without one, the page has outlines
+		w.list, _ = w.listAfter(ctx, height-1, tick) // without one, the page has outlines, or is unlisted
 		w.unsent = true
 	}
 	return w.list != nil

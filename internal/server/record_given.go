@@ -74,7 +74,8 @@ func (g givenRecorder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		res, err := next(ctx, req)
 		if err != nil {
-			return nil, err
+			read, _ := req.Any().(*api.ReadRequest)
+			return nil, g.refusedRead(ctx, read, err)
 		}
 		switch req := req.Any().(type) {
 		case *api.ReadRequest:
@@ -176,6 +177,15 @@ func (g givenRecorder) lookup(ctx context.Context, request connect.AnyRequest, n
 	return res, nil
 }
 
+// refusedRead returns a call's error. If that tells of a patient's entry that is not owed, it is first recorded as a refused lookup.
+func (g givenRecorder) refusedRead(ctx context.Context, req *api.ReadRequest, err error) error {
+	if err == nil || req == nil || !probesKey(ctx, req) || api.FailureOf(wire(err)).GetReason() != api.Reason_REASON_OUT_OF_SCOPE {
+		return err
+	}
+	key := filterOf(req).key
+	return cmp.Or(wire(g.record(ctx, func() { g.records.NoteRefused(g.lookupOf(ctx, &api.LookupRequest{Key: key}, pack.HashKey(key))) })), err)
+}
+
 // lookupOf returns a lookup's record for one key of its chart.
 func (g givenRecorder) lookupOf(ctx context.Context, req *api.LookupRequest, key pack.KeyHash) disclosure.Event {
 	e := g.given(callOf(ctx), disclosure.Lookup, req.Key, req.Origin)
@@ -212,7 +222,7 @@ func (g givenRecorder) notePage(ctx context.Context, req *api.ReadRequest, page 
 	}
 	return g.record(ctx, func() {
 		outlined := req.Outlined
-		if page.Selection != nil { // in place of outlines, it has all that the hospital is owed
+		if page.Selection != nil && !page.Unlisted { // in place of outlines, it has all that the hospital is owed
 			outlined = nil
 		}
 		e := g.given(callOf(ctx), disclosure.Read, cmp.Or(req.Key, outlined.GetKey()), cmp.Or(req.Origin, outlined.GetOrigin()))
@@ -250,7 +260,9 @@ func (g givenRecorder) WrapStreamingHandler(next connect.StreamingHandlerFunc) c
 			if err := g.records.Begin(); err != nil {
 				return wire(err)
 			}
-			conn = &givenStream{StreamingHandlerConn: conn, recorder: g, ctx: ctx}
+			stream := &givenStream{StreamingHandlerConn: conn, recorder: g, ctx: ctx}
+			err := next(ctx, stream)
+			return g.refusedRead(ctx, stream.read, err)
 		}
 		return next(ctx, conn)
 	}

@@ -159,7 +159,7 @@ func (s *statusServer) describe(status *paxos.Status) *api.StatusResponse {
 		Limits:      sharedLimits(membership),
 		Removals:    removals(membership),
 		OutlinesOff: membership.OutlinesOff, OutlinesAskedBy: membership.OutlinesAskedBy(),
-		Protocol:    uint32(membership.Protocol), UpgradeAskedBy: membership.UpgradeAskedBy,
+		Protocol: uint32(membership.Protocol), UpgradeAskedBy: membership.UpgradeAskedBy,
 		Notes: append(anchorNotes(s.lineage.SinceAnchor(status.Committed.Charter)), witnessNotes(membership)...),
 	}
 	if scopes := &membership.Scopes; membership.Protocol >= ledger.Protocol7 {

@@ -77,7 +77,9 @@ type Restored struct {
 	Refusal     error          // after a dry run, the loss at which a real one would stop, or nil
 	File        string
 
-	ScopedFile string // File for scoped nodes, if there are any
+	ScopedFile string // File for scoped nodes, if there are any and outlines are on
+	// UndoesOutlinesOff says that the base is of a protocol version that cannot have outlines off, and a later block had.
+	UndoesOutlinesOff bool
 
 	// GivenUp is a folder with the entries that are given up and that the archive could still give, or is empty if there are none.
 	GivenUp        string
@@ -182,6 +184,8 @@ func (c *Consortium) Recover(ctx context.Context, r Restoration) (*Restored, err
 	r.Verdict = eras.passOnForks(draft, r.Verdict)
 	restored := &Restored{Restoration: r, Base: *draft.Base(), Top: survivors.Top, Rival: survivors.Rival, Lost: draft.Lost, Damage: draft.Damage}
 	restored.Outlineless, restored.UndoesSeal = draft.Forgotten, undoesSeal(draft, later)
+	draft.OutlinesOff = outlinesWereOff(later, eras)
+	restored.UndoesOutlinesOff = draft.OutlinesOff && draft.Membership.Protocol < ledger.Protocol9
 	restored.Forgotten = forgotten.inForce(r.Disown).after(draft.Base())
 	restored.weigh(draft)
 	if restored.Revoked, err = c.findRevoked(eras.lineage(genesis, latest), &r, draft.Membership, later); err != nil {

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"example.com/kestrel/internal/consensus/state"
 	"example.com/kestrel/internal/logkey"
 	"example.com/kestrel/internal/node/birthmark"
 	"example.com/kestrel/internal/node/config"
@@ -19,7 +20,9 @@ const scopedRecoveryFile = "scoped-" + recoveryFile
 
 // RecoverNode applies a recovery to a stopped node, whose key is in keyDir. No entry of the recovery reaches a scoped node's folder.
 func RecoverNode(plan *recovery.Plan, n *config.Node, keyDir string, history ...string) (recovery.Outcome, error) {
-	if n.Credentials.Scoped && len(history) > 0 {
+	if n.Credentials.Scoped && plan.HasOutlinesOff() {
+		return recovery.Outcome{}, inputf("outlines are off, so %s, which is scoped, takes no recovery: erase this file, and start the node", n.Name)
+	} else if n.Credentials.Scoped && len(history) > 0 {
 		return recovery.Outcome{}, inputf("%s is scoped, so it takes no other node's history: leave out --history", n.Name)
 	} else if n.Credentials.Scoped {
 		plan = withoutEntries(plan)
@@ -43,6 +46,15 @@ func RecoverNode(plan *recovery.Plan, n *config.Node, keyDir string, history ...
 	return outcome, err
 }
 
+// outlinesWereOff reports whether outlines were off in any block or era that a recovery may give up.
+func outlinesWereOff(later []*state.Membership, eras signedEras) bool {
+	off := slices.ContainsFunc(later, func(m *state.Membership) bool { return m.OutlinesOff })
+	for _, era := range eras {
+		off = off || state.EndsOutlines(era.Changes)
+	}
+	return off
+}
+
 func withoutEntries(plan *recovery.Plan) *recovery.Plan {
 	outlines := func(spans []ledger.Span) (stripped []ledger.Span) {
 		for _, span := range spans {
@@ -61,9 +73,10 @@ func withoutEntries(plan *recovery.Plan) *recovery.Plan {
 }
 
 // writeScopedRecovery writes the scoped nodes' copy of a plan, if any is enrolled, and returns its name.
+// With outlines off there is none. A light node has no blocks of its own, and learns of an era as a client does.
 func (c *Consortium) writeScopedRecovery(plan *recovery.Plan) (path string, _ error) {
 	holders, err := c.holders()
-	if err != nil || !slices.ContainsFunc(holders, func(h holder) bool { return h.Node && h.Scoped }) {
+	if err != nil || plan.HasOutlinesOff() || !slices.ContainsFunc(holders, func(h holder) bool { return h.Node && h.Scoped }) {
 		return "", err
 	}
 	name := fmt.Sprintf(scopedRecoveryFile, plan.Era())

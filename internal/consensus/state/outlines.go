@@ -10,7 +10,7 @@ import (
 // An outline has the hash of each entry's key, so it tells where any patient was treated. Operators of two hospitals turn outlines off:
 // no node then gives one to a scoped key. No block's validity depends on that.
 //
-// Invariant: OutlinesOff is never cleared. A recovery that gives up the block which set it sets it again, by the change EndOutlines.
+// Invariant: OutlinesOff is never cleared. Each later recovery sets it again, by the change EndOutlines, since it may give up the block that did.
 
 // parseOutlinesOrder is [Parse] for that command.
 func parseOutlinesOrder(args []string) Order {
@@ -43,4 +43,9 @@ func (r *Membership) OutlinesAskedBy() string {
 		return r.asks[i].hospital
 	}
 	return ""
+}
+
+// EndsOutlines reports whether one of some changes is an EndOutlines.
+func EndsOutlines(changes []Change) bool {
+	return slices.ContainsFunc(changes, func(change Change) bool { return change.Kind == EndOutlines })
 }
