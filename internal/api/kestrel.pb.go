@@ -5289,7 +5289,9 @@ type MembersRequest struct {
 	// With brief: the name of one more member to list.
 	Also string `protobuf:"bytes,2,opt,name=also,proto3" json:"also,omitempty"`
 	// For a node: ask for `endorsement` in place of the list.
-	Endorse       bool `protobuf:"varint,3,opt,name=endorse,proto3" json:"endorse,omitempty"`
+	Endorse bool `protobuf:"varint,3,opt,name=endorse,proto3" json:"endorse,omitempty"`
+	// 32 random bytes, which the endorsements are to cover. From a client of the node's hospital, it asks for new `endorsements` in place of the list.
+	Nonce         []byte `protobuf:"bytes,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5345,6 +5347,13 @@ func (x *MembersRequest) GetEndorse() bool {
 	return false
 }
 
+func (x *MembersRequest) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
 type MembersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of the node that answered.
@@ -5364,6 +5373,8 @@ type MembersResponse struct {
 	Endorsement []byte `protobuf:"bytes,8,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
 	// For a caller of the node's own hospital: the latest of those in AppendStreamResponse.
 	Endorsements [][]byte `protobuf:"bytes,9,rep,name=endorsements,proto3" json:"endorsements,omitempty"`
+	// The members that were released after they left a seat. No signature of theirs counts for a later block's feeds.
+	Releases []*Release `protobuf:"bytes,10,rep,name=releases,proto3" json:"releases,omitempty"`
 	// To a scoped node: the keys, other than members', that the log has revoked for its hospital's systems.
 	Revoked [][]byte `protobuf:"bytes,30,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// As in StatusResponse.
@@ -5465,6 +5476,13 @@ func (x *MembersResponse) GetEndorsements() [][]byte {
 	return nil
 }
 
+func (x *MembersResponse) GetReleases() []*Release {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
+
 func (x *MembersResponse) GetRevoked() [][]byte {
 	if x != nil {
 		return x.Revoked
@@ -5477,6 +5495,59 @@ func (x *MembersResponse) GetOutlinesOff() bool {
 		return x.OutlinesOff
 	}
 	return false
+}
+
+type Release struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Of the block that released it.
+	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Release) Reset() {
+	*x = Release{}
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Release) ProtoMessage() {}
+
+func (x *Release) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Release.ProtoReflect.Descriptor instead.
+func (*Release) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *Release) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Release) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
 }
 
 type Member struct {
@@ -5520,7 +5591,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5532,7 +5603,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[65]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5545,7 +5616,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{65}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Member) GetName() string {
@@ -5698,7 +5769,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5710,7 +5781,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[66]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5723,7 +5794,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{66}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StatusRequest) GetOwn() bool {
@@ -5816,7 +5887,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5828,7 +5899,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[67]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5841,7 +5912,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{67}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *StatusResponse) GetNode() string {
@@ -6135,7 +6206,7 @@ type HospitalRemoval struct {
 
 func (x *HospitalRemoval) Reset() {
 	*x = HospitalRemoval{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6147,7 +6218,7 @@ func (x *HospitalRemoval) String() string {
 func (*HospitalRemoval) ProtoMessage() {}
 
 func (x *HospitalRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[68]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6160,7 +6231,7 @@ func (x *HospitalRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HospitalRemoval.ProtoReflect.Descriptor instead.
 func (*HospitalRemoval) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{68}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *HospitalRemoval) GetHospital() string {
@@ -6190,7 +6261,7 @@ type SharedLimit struct {
 
 func (x *SharedLimit) Reset() {
 	*x = SharedLimit{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6202,7 +6273,7 @@ func (x *SharedLimit) String() string {
 func (*SharedLimit) ProtoMessage() {}
 
 func (x *SharedLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[69]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6215,7 +6286,7 @@ func (x *SharedLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedLimit.ProtoReflect.Descriptor instead.
 func (*SharedLimit) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{69}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SharedLimit) GetName() string {
@@ -6252,7 +6323,7 @@ type MemberTrouble struct {
 
 func (x *MemberTrouble) Reset() {
 	*x = MemberTrouble{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6264,7 +6335,7 @@ func (x *MemberTrouble) String() string {
 func (*MemberTrouble) ProtoMessage() {}
 
 func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[70]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6277,7 +6348,7 @@ func (x *MemberTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTrouble.ProtoReflect.Descriptor instead.
 func (*MemberTrouble) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{70}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *MemberTrouble) GetName() string {
@@ -6335,7 +6406,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6347,7 +6418,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[71]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6360,7 +6431,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{71}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ArchiveStatus) GetLagMs() uint64 {
@@ -6496,7 +6567,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6508,7 +6579,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[72]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6521,7 +6592,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{72}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *StoreStatus) GetName() string {
@@ -6612,7 +6683,7 @@ type StoreAsk struct {
 
 func (x *StoreAsk) Reset() {
 	*x = StoreAsk{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6624,7 +6695,7 @@ func (x *StoreAsk) String() string {
 func (*StoreAsk) ProtoMessage() {}
 
 func (x *StoreAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[73]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6637,7 +6708,7 @@ func (x *StoreAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAsk.ProtoReflect.Descriptor instead.
 func (*StoreAsk) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{73}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *StoreAsk) GetHospital() string {
@@ -6676,7 +6747,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6688,7 +6759,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[74]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6701,7 +6772,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{74}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Peer) GetName() string {
@@ -6780,7 +6851,7 @@ type Campaign struct {
 
 func (x *Campaign) Reset() {
 	*x = Campaign{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6792,7 +6863,7 @@ func (x *Campaign) String() string {
 func (*Campaign) ProtoMessage() {}
 
 func (x *Campaign) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[75]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6805,7 +6876,7 @@ func (x *Campaign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Campaign.ProtoReflect.Descriptor instead.
 func (*Campaign) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{75}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Campaign) GetRound() []byte {
@@ -6833,7 +6904,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6845,7 +6916,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[76]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6858,7 +6929,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{76}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Seat) GetName() string {
@@ -6887,7 +6958,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6899,7 +6970,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[77]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6912,7 +6983,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{77}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *SubmitRequest) GetAdminRequest() []byte {
@@ -6938,7 +7009,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6950,7 +7021,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[78]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6963,7 +7034,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{78}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *SubmitResponse) GetStage() Stage {
@@ -6997,7 +7068,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7009,7 +7080,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[79]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7022,7 +7093,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{79}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *VouchRequest) GetVouch() []byte {
@@ -7040,7 +7111,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7052,7 +7123,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[80]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7065,7 +7136,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{80}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
 }
 
 type ShutOutRequest struct {
@@ -7080,7 +7151,7 @@ type ShutOutRequest struct {
 
 func (x *ShutOutRequest) Reset() {
 	*x = ShutOutRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7092,7 +7163,7 @@ func (x *ShutOutRequest) String() string {
 func (*ShutOutRequest) ProtoMessage() {}
 
 func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[81]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7105,7 +7176,7 @@ func (x *ShutOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutRequest.ProtoReflect.Descriptor instead.
 func (*ShutOutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{81}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ShutOutRequest) GetKey() []byte {
@@ -7132,7 +7203,7 @@ type ShutOutResponse struct {
 
 func (x *ShutOutResponse) Reset() {
 	*x = ShutOutResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7144,7 +7215,7 @@ func (x *ShutOutResponse) String() string {
 func (*ShutOutResponse) ProtoMessage() {}
 
 func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[82]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7157,7 +7228,7 @@ func (x *ShutOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutOutResponse.ProtoReflect.Descriptor instead.
 func (*ShutOutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{82}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ShutOutResponse) GetAnyHospital() bool {
@@ -7175,7 +7246,7 @@ type LinkersRequest struct {
 
 func (x *LinkersRequest) Reset() {
 	*x = LinkersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7187,7 +7258,7 @@ func (x *LinkersRequest) String() string {
 func (*LinkersRequest) ProtoMessage() {}
 
 func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[83]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7200,7 +7271,7 @@ func (x *LinkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersRequest.ProtoReflect.Descriptor instead.
 func (*LinkersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{83}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{84}
 }
 
 type LinkersResponse struct {
@@ -7219,7 +7290,7 @@ type LinkersResponse struct {
 
 func (x *LinkersResponse) Reset() {
 	*x = LinkersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7231,7 +7302,7 @@ func (x *LinkersResponse) String() string {
 func (*LinkersResponse) ProtoMessage() {}
 
 func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[84]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7244,7 +7315,7 @@ func (x *LinkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkersResponse.ProtoReflect.Descriptor instead.
 func (*LinkersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{84}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *LinkersResponse) GetAllowed() []*Linker {
@@ -7283,7 +7354,7 @@ type OutlineReadersRequest struct {
 
 func (x *OutlineReadersRequest) Reset() {
 	*x = OutlineReadersRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7295,7 +7366,7 @@ func (x *OutlineReadersRequest) String() string {
 func (*OutlineReadersRequest) ProtoMessage() {}
 
 func (x *OutlineReadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[85]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7308,7 +7379,7 @@ func (x *OutlineReadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutlineReadersRequest.ProtoReflect.Descriptor instead.
 func (*OutlineReadersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{85}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{86}
 }
 
 type OutlineReadersResponse struct {
@@ -7320,7 +7391,7 @@ type OutlineReadersResponse struct {
 
 func (x *OutlineReadersResponse) Reset() {
 	*x = OutlineReadersResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7332,7 +7403,7 @@ func (x *OutlineReadersResponse) String() string {
 func (*OutlineReadersResponse) ProtoMessage() {}
 
 func (x *OutlineReadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[86]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7345,7 +7416,7 @@ func (x *OutlineReadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutlineReadersResponse.ProtoReflect.Descriptor instead.
 func (*OutlineReadersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{86}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *OutlineReadersResponse) GetSystems() []*PlainLookup {
@@ -7369,7 +7440,7 @@ type Linker struct {
 
 func (x *Linker) Reset() {
 	*x = Linker{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7381,7 +7452,7 @@ func (x *Linker) String() string {
 func (*Linker) ProtoMessage() {}
 
 func (x *Linker) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[87]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7394,7 +7465,7 @@ func (x *Linker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Linker.ProtoReflect.Descriptor instead.
 func (*Linker) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{87}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Linker) GetName() string {
@@ -7431,7 +7502,7 @@ type PlainLookup struct {
 
 func (x *PlainLookup) Reset() {
 	*x = PlainLookup{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7443,7 +7514,7 @@ func (x *PlainLookup) String() string {
 func (*PlainLookup) ProtoMessage() {}
 
 func (x *PlainLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[88]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7456,7 +7527,7 @@ func (x *PlainLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlainLookup.ProtoReflect.Descriptor instead.
 func (*PlainLookup) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{88}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *PlainLookup) GetName() string {
@@ -7484,7 +7555,7 @@ type ActionsRequest struct {
 
 func (x *ActionsRequest) Reset() {
 	*x = ActionsRequest{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[89]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7496,7 +7567,7 @@ func (x *ActionsRequest) String() string {
 func (*ActionsRequest) ProtoMessage() {}
 
 func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[89]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7509,7 +7580,7 @@ func (x *ActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsRequest.ProtoReflect.Descriptor instead.
 func (*ActionsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{89}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ActionsRequest) GetOnlyHeight() bool {
@@ -7537,7 +7608,7 @@ type ActionsResponse struct {
 
 func (x *ActionsResponse) Reset() {
 	*x = ActionsResponse{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[90]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7549,7 +7620,7 @@ func (x *ActionsResponse) String() string {
 func (*ActionsResponse) ProtoMessage() {}
 
 func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[90]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7562,7 +7633,7 @@ func (x *ActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionsResponse.ProtoReflect.Descriptor instead.
 func (*ActionsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{90}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ActionsResponse) GetActions() []*Action {
@@ -7611,7 +7682,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[91]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7623,7 +7694,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_kestrel_proto_msgTypes[91]
+	mi := &file_kestrel_v1_kestrel_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7636,7 +7707,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{91}
+	return file_kestrel_v1_kestrel_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Action) GetUnixMs() uint64 {
@@ -8070,11 +8141,12 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x04high\x18\x02 \x01(\x04R\x04high\"D\n" +
 	"\x10EvidenceResponse\x12\x16\n" +
 	"\x06bundle\x18\x01 \x01(\fR\x06bundle\x12\x18\n" +
-	"\apartial\x18\x02 \x01(\bR\apartial\"T\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\"j\n" +
 	"\x0eMembersRequest\x12\x14\n" +
 	"\x05brief\x18\x01 \x01(\bR\x05brief\x12\x12\n" +
 	"\x04also\x18\x02 \x01(\tR\x04also\x12\x18\n" +
-	"\aendorse\x18\x03 \x01(\bR\aendorse\"\xc6\x02\n" +
+	"\aendorse\x18\x03 \x01(\bR\aendorse\x12\x14\n" +
+	"\x05nonce\x18\x04 \x01(\fR\x05nonce\"\xf7\x02\n" +
 	"\x0fMembersResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x10\n" +
 	"\x03log\x18\x02 \x01(\fR\x03log\x12\x16\n" +
@@ -8084,9 +8156,14 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\acharter\x18\x06 \x01(\fR\acharter\x12\x12\n" +
 	"\x04time\x18\a \x01(\x04R\x04time\x12 \n" +
 	"\vendorsement\x18\b \x01(\fR\vendorsement\x12\"\n" +
-	"\fendorsements\x18\t \x03(\fR\fendorsements\x12\x18\n" +
+	"\fendorsements\x18\t \x03(\fR\fendorsements\x12/\n" +
+	"\breleases\x18\n" +
+	" \x03(\v2\x13.kestrel.v1.ReleaseR\breleases\x12\x18\n" +
 	"\arevoked\x18\x1e \x03(\fR\arevoked\x12!\n" +
-	"\foutlines_off\x18\x1f \x01(\bR\voutlinesOff\"\xcc\x04\n" +
+	"\foutlines_off\x18\x1f \x01(\bR\voutlinesOff\"3\n" +
+	"\aRelease\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"\xcc\x04\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bhospital\x18\x02 \x01(\tR\bhospital\x12\x10\n" +
@@ -8362,7 +8439,7 @@ func file_kestrel_v1_kestrel_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_kestrel_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
+var file_kestrel_v1_kestrel_proto_msgTypes = make([]protoimpl.MessageInfo, 94)
 var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(Reason)(0),                    // 0: kestrel.v1.Reason
 	(Briefs)(0),                    // 1: kestrel.v1.Briefs
@@ -8434,34 +8511,35 @@ var file_kestrel_v1_kestrel_proto_goTypes = []any{
 	(*EvidenceResponse)(nil),       // 67: kestrel.v1.EvidenceResponse
 	(*MembersRequest)(nil),         // 68: kestrel.v1.MembersRequest
 	(*MembersResponse)(nil),        // 69: kestrel.v1.MembersResponse
-	(*Member)(nil),                 // 70: kestrel.v1.Member
-	(*StatusRequest)(nil),          // 71: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),         // 72: kestrel.v1.StatusResponse
-	(*HospitalRemoval)(nil),        // 73: kestrel.v1.HospitalRemoval
-	(*SharedLimit)(nil),            // 74: kestrel.v1.SharedLimit
-	(*MemberTrouble)(nil),          // 75: kestrel.v1.MemberTrouble
-	(*ArchiveStatus)(nil),          // 76: kestrel.v1.ArchiveStatus
-	(*StoreStatus)(nil),            // 77: kestrel.v1.StoreStatus
-	(*StoreAsk)(nil),               // 78: kestrel.v1.StoreAsk
-	(*Peer)(nil),                   // 79: kestrel.v1.Peer
-	(*Campaign)(nil),               // 80: kestrel.v1.Campaign
-	(*Seat)(nil),                   // 81: kestrel.v1.Seat
-	(*SubmitRequest)(nil),          // 82: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),         // 83: kestrel.v1.SubmitResponse
-	(*VouchRequest)(nil),           // 84: kestrel.v1.VouchRequest
-	(*VouchResponse)(nil),          // 85: kestrel.v1.VouchResponse
-	(*ShutOutRequest)(nil),         // 86: kestrel.v1.ShutOutRequest
-	(*ShutOutResponse)(nil),        // 87: kestrel.v1.ShutOutResponse
-	(*LinkersRequest)(nil),         // 88: kestrel.v1.LinkersRequest
-	(*LinkersResponse)(nil),        // 89: kestrel.v1.LinkersResponse
-	(*OutlineReadersRequest)(nil),  // 90: kestrel.v1.OutlineReadersRequest
-	(*OutlineReadersResponse)(nil), // 91: kestrel.v1.OutlineReadersResponse
-	(*Linker)(nil),                 // 92: kestrel.v1.Linker
-	(*PlainLookup)(nil),            // 93: kestrel.v1.PlainLookup
-	(*ActionsRequest)(nil),         // 94: kestrel.v1.ActionsRequest
-	(*ActionsResponse)(nil),        // 95: kestrel.v1.ActionsResponse
-	(*Action)(nil),                 // 96: kestrel.v1.Action
-	nil,                            // 97: kestrel.v1.TraceResponse.OthersEntry
+	(*Release)(nil),                // 70: kestrel.v1.Release
+	(*Member)(nil),                 // 71: kestrel.v1.Member
+	(*StatusRequest)(nil),          // 72: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),         // 73: kestrel.v1.StatusResponse
+	(*HospitalRemoval)(nil),        // 74: kestrel.v1.HospitalRemoval
+	(*SharedLimit)(nil),            // 75: kestrel.v1.SharedLimit
+	(*MemberTrouble)(nil),          // 76: kestrel.v1.MemberTrouble
+	(*ArchiveStatus)(nil),          // 77: kestrel.v1.ArchiveStatus
+	(*StoreStatus)(nil),            // 78: kestrel.v1.StoreStatus
+	(*StoreAsk)(nil),               // 79: kestrel.v1.StoreAsk
+	(*Peer)(nil),                   // 80: kestrel.v1.Peer
+	(*Campaign)(nil),               // 81: kestrel.v1.Campaign
+	(*Seat)(nil),                   // 82: kestrel.v1.Seat
+	(*SubmitRequest)(nil),          // 83: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),         // 84: kestrel.v1.SubmitResponse
+	(*VouchRequest)(nil),           // 85: kestrel.v1.VouchRequest
+	(*VouchResponse)(nil),          // 86: kestrel.v1.VouchResponse
+	(*ShutOutRequest)(nil),         // 87: kestrel.v1.ShutOutRequest
+	(*ShutOutResponse)(nil),        // 88: kestrel.v1.ShutOutResponse
+	(*LinkersRequest)(nil),         // 89: kestrel.v1.LinkersRequest
+	(*LinkersResponse)(nil),        // 90: kestrel.v1.LinkersResponse
+	(*OutlineReadersRequest)(nil),  // 91: kestrel.v1.OutlineReadersRequest
+	(*OutlineReadersResponse)(nil), // 92: kestrel.v1.OutlineReadersResponse
+	(*Linker)(nil),                 // 93: kestrel.v1.Linker
+	(*PlainLookup)(nil),            // 94: kestrel.v1.PlainLookup
+	(*ActionsRequest)(nil),         // 95: kestrel.v1.ActionsRequest
+	(*ActionsResponse)(nil),        // 96: kestrel.v1.ActionsResponse
+	(*Action)(nil),                 // 97: kestrel.v1.Action
+	nil,                            // 98: kestrel.v1.TraceResponse.OthersEntry
 }
 var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Reason
@@ -8481,7 +8559,7 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	5,  // 14: kestrel.v1.PackStreamResponse.failure:type_name -> kestrel.v1.Failure
 	23, // 15: kestrel.v1.TraceRequest.entries:type_name -> kestrel.v1.Resent
 	14, // 16: kestrel.v1.TraceResponse.acknowledgements:type_name -> kestrel.v1.Acknowledgement
-	97, // 17: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
+	98, // 17: kestrel.v1.TraceResponse.others:type_name -> kestrel.v1.TraceResponse.OthersEntry
 	26, // 18: kestrel.v1.ReadRequest.outlined:type_name -> kestrel.v1.Filter
 	38, // 19: kestrel.v1.ReadResponse.entries:type_name -> kestrel.v1.Entry
 	28, // 20: kestrel.v1.ReadResponse.selection:type_name -> kestrel.v1.Selection
@@ -8504,89 +8582,90 @@ var file_kestrel_v1_kestrel_proto_depIdxs = []int32{
 	61, // 37: kestrel.v1.GapsResponse.lost:type_name -> kestrel.v1.Positions
 	65, // 38: kestrel.v1.EvidenceRequest.part:type_name -> kestrel.v1.EvidencePart
 	66, // 39: kestrel.v1.EvidencePart.heights:type_name -> kestrel.v1.HeightRun
-	70, // 40: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
-	3,  // 41: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
-	70, // 42: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
-	79, // 43: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
-	80, // 44: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
-	76, // 45: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
-	75, // 46: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
-	74, // 47: kestrel.v1.StatusResponse.limits:type_name -> kestrel.v1.SharedLimit
-	73, // 48: kestrel.v1.StatusResponse.removals:type_name -> kestrel.v1.HospitalRemoval
-	77, // 49: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
-	78, // 50: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
-	81, // 51: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
-	4,  // 52: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
-	92, // 53: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
-	92, // 54: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
-	93, // 55: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
-	93, // 56: kestrel.v1.OutlineReadersResponse.systems:type_name -> kestrel.v1.PlainLookup
-	96, // 57: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
-	7,  // 58: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
-	9,  // 59: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
-	12, // 60: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
-	16, // 61: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
-	22, // 62: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
-	25, // 63: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
-	25, // 64: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
-	39, // 65: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
-	34, // 66: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
-	30, // 67: kestrel.v1.Log.Feed:input_type -> kestrel.v1.FeedRequest
-	32, // 68: kestrel.v1.Log.CompareFeeds:input_type -> kestrel.v1.CompareFeedsRequest
-	44, // 69: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
-	46, // 70: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
-	48, // 71: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
-	50, // 72: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
-	52, // 73: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
-	59, // 74: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
-	55, // 75: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
-	57, // 76: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
-	62, // 77: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
-	64, // 78: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
-	68, // 79: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
-	71, // 80: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
-	82, // 81: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
-	82, // 82: kestrel.v1.Admin.SubmitOwnDrain:input_type -> kestrel.v1.SubmitRequest
-	84, // 83: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
-	86, // 84: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
-	94, // 85: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
-	88, // 86: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
-	90, // 87: kestrel.v1.Admin.OutlineReaders:input_type -> kestrel.v1.OutlineReadersRequest
-	8,  // 88: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
-	10, // 89: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
-	13, // 90: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
-	17, // 91: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
-	24, // 92: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
-	27, // 93: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
-	27, // 94: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
-	43, // 95: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
-	36, // 96: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
-	31, // 97: kestrel.v1.Log.Feed:output_type -> kestrel.v1.FeedResponse
-	33, // 98: kestrel.v1.Log.CompareFeeds:output_type -> kestrel.v1.CompareFeedsResponse
-	45, // 99: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
-	47, // 100: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
-	49, // 101: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
-	51, // 102: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
-	53, // 103: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
-	60, // 104: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
-	56, // 105: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
-	58, // 106: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
-	63, // 107: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
-	67, // 108: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
-	69, // 109: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
-	72, // 110: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
-	83, // 111: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
-	83, // 112: kestrel.v1.Admin.SubmitOwnDrain:output_type -> kestrel.v1.SubmitResponse
-	85, // 113: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
-	87, // 114: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
-	95, // 115: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
-	89, // 116: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
-	91, // 117: kestrel.v1.Admin.OutlineReaders:output_type -> kestrel.v1.OutlineReadersResponse
-	88, // [88:118] is the sub-list for method output_type
-	58, // [58:88] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	71, // 40: kestrel.v1.MembersResponse.members:type_name -> kestrel.v1.Member
+	70, // 41: kestrel.v1.MembersResponse.releases:type_name -> kestrel.v1.Release
+	3,  // 42: kestrel.v1.Member.standing:type_name -> kestrel.v1.Standing
+	71, // 43: kestrel.v1.StatusResponse.members:type_name -> kestrel.v1.Member
+	80, // 44: kestrel.v1.StatusResponse.peers:type_name -> kestrel.v1.Peer
+	81, // 45: kestrel.v1.StatusResponse.campaign:type_name -> kestrel.v1.Campaign
+	77, // 46: kestrel.v1.StatusResponse.archive:type_name -> kestrel.v1.ArchiveStatus
+	76, // 47: kestrel.v1.StatusResponse.troubles:type_name -> kestrel.v1.MemberTrouble
+	75, // 48: kestrel.v1.StatusResponse.limits:type_name -> kestrel.v1.SharedLimit
+	74, // 49: kestrel.v1.StatusResponse.removals:type_name -> kestrel.v1.HospitalRemoval
+	78, // 50: kestrel.v1.ArchiveStatus.stores:type_name -> kestrel.v1.StoreStatus
+	79, // 51: kestrel.v1.ArchiveStatus.asks:type_name -> kestrel.v1.StoreAsk
+	82, // 52: kestrel.v1.Campaign.recalled:type_name -> kestrel.v1.Seat
+	4,  // 53: kestrel.v1.SubmitResponse.stage:type_name -> kestrel.v1.Stage
+	93, // 54: kestrel.v1.LinkersResponse.allowed:type_name -> kestrel.v1.Linker
+	93, // 55: kestrel.v1.LinkersResponse.asked:type_name -> kestrel.v1.Linker
+	94, // 56: kestrel.v1.LinkersResponse.plain_lookups:type_name -> kestrel.v1.PlainLookup
+	94, // 57: kestrel.v1.OutlineReadersResponse.systems:type_name -> kestrel.v1.PlainLookup
+	97, // 58: kestrel.v1.ActionsResponse.actions:type_name -> kestrel.v1.Action
+	7,  // 59: kestrel.v1.Log.Append:input_type -> kestrel.v1.AppendRequest
+	9,  // 60: kestrel.v1.Log.AppendBatch:input_type -> kestrel.v1.AppendBatchRequest
+	12, // 61: kestrel.v1.Log.AppendStream:input_type -> kestrel.v1.AppendStreamRequest
+	16, // 62: kestrel.v1.Log.LastSequence:input_type -> kestrel.v1.LastSequenceRequest
+	22, // 63: kestrel.v1.Log.Trace:input_type -> kestrel.v1.TraceRequest
+	25, // 64: kestrel.v1.Log.Read:input_type -> kestrel.v1.ReadRequest
+	25, // 65: kestrel.v1.Log.ReadPage:input_type -> kestrel.v1.ReadRequest
+	39, // 66: kestrel.v1.Log.Lookup:input_type -> kestrel.v1.LookupRequest
+	34, // 67: kestrel.v1.Log.Entries:input_type -> kestrel.v1.EntriesRequest
+	30, // 68: kestrel.v1.Log.Feed:input_type -> kestrel.v1.FeedRequest
+	32, // 69: kestrel.v1.Log.CompareFeeds:input_type -> kestrel.v1.CompareFeedsRequest
+	44, // 70: kestrel.v1.Log.CopyIndex:input_type -> kestrel.v1.CopyIndexRequest
+	46, // 71: kestrel.v1.Log.CopyCharts:input_type -> kestrel.v1.CopyChartsRequest
+	48, // 72: kestrel.v1.Log.IndexBucket:input_type -> kestrel.v1.IndexBucketRequest
+	50, // 73: kestrel.v1.Log.CopyPatients:input_type -> kestrel.v1.CopyPatientsRequest
+	52, // 74: kestrel.v1.Log.Receipt:input_type -> kestrel.v1.ReceiptRequest
+	59, // 75: kestrel.v1.Log.Gaps:input_type -> kestrel.v1.GapsRequest
+	55, // 76: kestrel.v1.Log.Head:input_type -> kestrel.v1.HeadRequest
+	57, // 77: kestrel.v1.Log.Report:input_type -> kestrel.v1.ReportRequest
+	62, // 78: kestrel.v1.Log.Lineage:input_type -> kestrel.v1.LineageRequest
+	64, // 79: kestrel.v1.Log.Evidence:input_type -> kestrel.v1.EvidenceRequest
+	68, // 80: kestrel.v1.Log.Members:input_type -> kestrel.v1.MembersRequest
+	72, // 81: kestrel.v1.Log.Status:input_type -> kestrel.v1.StatusRequest
+	83, // 82: kestrel.v1.Admin.Submit:input_type -> kestrel.v1.SubmitRequest
+	83, // 83: kestrel.v1.Admin.SubmitOwnDrain:input_type -> kestrel.v1.SubmitRequest
+	85, // 84: kestrel.v1.Admin.Vouch:input_type -> kestrel.v1.VouchRequest
+	87, // 85: kestrel.v1.Admin.ShutOut:input_type -> kestrel.v1.ShutOutRequest
+	95, // 86: kestrel.v1.Admin.Actions:input_type -> kestrel.v1.ActionsRequest
+	89, // 87: kestrel.v1.Admin.Linkers:input_type -> kestrel.v1.LinkersRequest
+	91, // 88: kestrel.v1.Admin.OutlineReaders:input_type -> kestrel.v1.OutlineReadersRequest
+	8,  // 89: kestrel.v1.Log.Append:output_type -> kestrel.v1.AppendResponse
+	10, // 90: kestrel.v1.Log.AppendBatch:output_type -> kestrel.v1.AppendBatchResponse
+	13, // 91: kestrel.v1.Log.AppendStream:output_type -> kestrel.v1.AppendStreamResponse
+	17, // 92: kestrel.v1.Log.LastSequence:output_type -> kestrel.v1.LastSequenceResponse
+	24, // 93: kestrel.v1.Log.Trace:output_type -> kestrel.v1.TraceResponse
+	27, // 94: kestrel.v1.Log.Read:output_type -> kestrel.v1.ReadResponse
+	27, // 95: kestrel.v1.Log.ReadPage:output_type -> kestrel.v1.ReadResponse
+	43, // 96: kestrel.v1.Log.Lookup:output_type -> kestrel.v1.LookupResponse
+	36, // 97: kestrel.v1.Log.Entries:output_type -> kestrel.v1.ProvedEntries
+	31, // 98: kestrel.v1.Log.Feed:output_type -> kestrel.v1.FeedResponse
+	33, // 99: kestrel.v1.Log.CompareFeeds:output_type -> kestrel.v1.CompareFeedsResponse
+	45, // 100: kestrel.v1.Log.CopyIndex:output_type -> kestrel.v1.CopyIndexResponse
+	47, // 101: kestrel.v1.Log.CopyCharts:output_type -> kestrel.v1.CopyChartsResponse
+	49, // 102: kestrel.v1.Log.IndexBucket:output_type -> kestrel.v1.IndexBucketResponse
+	51, // 103: kestrel.v1.Log.CopyPatients:output_type -> kestrel.v1.CopyPatientsResponse
+	53, // 104: kestrel.v1.Log.Receipt:output_type -> kestrel.v1.ReceiptResponse
+	60, // 105: kestrel.v1.Log.Gaps:output_type -> kestrel.v1.GapsResponse
+	56, // 106: kestrel.v1.Log.Head:output_type -> kestrel.v1.HeadResponse
+	58, // 107: kestrel.v1.Log.Report:output_type -> kestrel.v1.ReportResponse
+	63, // 108: kestrel.v1.Log.Lineage:output_type -> kestrel.v1.LineageResponse
+	67, // 109: kestrel.v1.Log.Evidence:output_type -> kestrel.v1.EvidenceResponse
+	69, // 110: kestrel.v1.Log.Members:output_type -> kestrel.v1.MembersResponse
+	73, // 111: kestrel.v1.Log.Status:output_type -> kestrel.v1.StatusResponse
+	84, // 112: kestrel.v1.Admin.Submit:output_type -> kestrel.v1.SubmitResponse
+	84, // 113: kestrel.v1.Admin.SubmitOwnDrain:output_type -> kestrel.v1.SubmitResponse
+	86, // 114: kestrel.v1.Admin.Vouch:output_type -> kestrel.v1.VouchResponse
+	88, // 115: kestrel.v1.Admin.ShutOut:output_type -> kestrel.v1.ShutOutResponse
+	96, // 116: kestrel.v1.Admin.Actions:output_type -> kestrel.v1.ActionsResponse
+	90, // 117: kestrel.v1.Admin.Linkers:output_type -> kestrel.v1.LinkersResponse
+	92, // 118: kestrel.v1.Admin.OutlineReaders:output_type -> kestrel.v1.OutlineReadersResponse
+	89, // [89:119] is the sub-list for method output_type
+	59, // [59:89] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_kestrel_proto_init() }
@@ -8599,16 +8678,16 @@ func file_kestrel_v1_kestrel_proto_init() {
 	file_kestrel_v1_kestrel_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[22].OneofWrappers = []any{}
 	file_kestrel_v1_kestrel_proto_msgTypes[25].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[67].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[69].OneofWrappers = []any{}
-	file_kestrel_v1_kestrel_proto_msgTypes[71].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[68].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[70].OneofWrappers = []any{}
+	file_kestrel_v1_kestrel_proto_msgTypes[72].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_kestrel_proto_rawDesc), len(file_kestrel_v1_kestrel_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   93,
+			NumMessages:   94,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -37,7 +37,8 @@ type host struct {
 	light        *light.Node
 	prover       pack.Prover
 	excerpts     pack.Excerpts
-	widePages    atomic.Int32 // being made, for feeds that are not near the newest root
+	readExcerpts ExcerptReader
+	feeders      sync.Map // each open feed's *feeder
 	node         Node
 	forkDetector ForkDetector
 	upstream     *upstream
@@ -63,7 +64,7 @@ func newHost(config *Config) *host {
 		held:         config.Held,
 		charts:       config.Charts,
 		feeds:        config.Feeds,
-		excerpts:     pack.Excerpts{Shared: func(height ledger.Height) []ledger.Position { return config.Feeds.Shared(height) }},
+		readExcerpts: config.Excerpts,
 		light:        config.Light,
 		isFar:        config.IsFar,
 		node:         config.Node,
@@ -79,6 +80,7 @@ func newHost(config *Config) *host {
 		logs:         rate.Sometimes{First: firstLogLines, Interval: logEvery},
 	}
 	h.outlineReaders = loadOldCallers(config.Folder, outlineReadersFile, config.Logger)
+	h.excerpts.Shared = h.sharedByFeeds
 	h.upstream.oneWordWillDo = h.oneHospitalVotes
 	return h
 }

@@ -20,11 +20,13 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | The index's roots | a commitment at the end of the state's head, and its chunks after the links'. See [the roots](index-roots.md) |
 | Late records of access | version 2 of a batch. See [the records](../bugs/scopes/bug-records-were-dropped-for-room.md) |
 | Countersigned sets of patients | `Membership.SwitchedAt`, and the signed kind 25, which no block holds. See [the design](countersigned-sets.md) |
-| [Feeds](the-pass.md) | `Scopes.ByDaysFrom`, and the day of each period; the signed root, which no block holds, with a hash of where its epoch's blocks begin; the peer topics 11 and 12 |
+| [Feeds](the-pass.md) | `Scopes.ByDaysFrom`, and the day of each period; the signed root, which no block holds, with a hash of where its epoch's blocks begin; the peer topics 11 to 13 |
 | [More hospitals](more-hospitals.md) | no field: a larger bound, and a rule for settling few rows |
 | Signed positions of a key | the signed kind 29, which no block holds. See [lookups at the peak](lookups-at-the-peak.md) |
 | [Sealing](sealed-archive.md) | `Membership.Sealing`, the facts 22 to 24, two commands, the signed kind 27, the custody reports 8 to 10, objects of version 4, `keys/`, keys at the end of a recovery's plan, and a name in full nodes' certificates |
-| [Endorsements](endorsed-nodes.md) | the signed kind 28, which no block holds |
+| [Endorsements](endorsed-nodes.md) | the signed kind 28, which no block holds, and which covers a nonce |
+| [A seal over a restore](../bugs/recovery/bug-restore-undid-the-seal.md) | the facts 25 and 26, and `Sealing.StaleUntil` and `InDoubt` |
+| [A leaver's release](../bugs/scopes/bug-released-leaver-had-a-voice.md) | `Member.ReleasedAt`, for each member with no seat |
 | The lift | a block of a log below 8 may name 8. See [the floor](the-floor.md) |
 | [Sites](drains.md#sites) | no field: a rule on each member's node info, and one more refusal |
 | [Drains](drains.md#drains) | `Membership.Drains`, the deeds `Grant` and `Expire`, two commands that a node may sign for itself, three refusals, and two tagged fields of a heartbeat |
