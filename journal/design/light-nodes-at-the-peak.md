@@ -69,7 +69,7 @@ To read a whole block for all hospitals at once would be simpler. But a pack tha
 
 **A feed waits for a whole pack to get one entry of it.** In D, 99% of the time of pages over 150 ms went in reading entries, and that sets the p99.
 Replicas pass bodies to each other, so one starved replica makes them all late. On four cores the node and its tunnels take 70 to 80%, so a backlog drains slowly. Scoped replicas never met this, since they ask origins for single entries.
-The next design is for a source to do likewise: to ask a holder for the shared entries of any pack that is late, with their paths. That is about a tenth of the bytes.
+[The next design](what-a-feed-waits-for.md) is for a source to do likewise: to ask a holder for the shared entries of any pack that is late, with their paths. That is about a tenth of the bytes.
 
 Three things then make a lag grow by itself:
 
