@@ -204,7 +204,7 @@ func (n *fakeNode) givesUnlisted(letters string, whole bool) {
 			if r.Selection != nil && !slices.Contains([]byte(letters), 'a'+byte(r.From)) {
 				r.Selection.Packs = nil
 			}
-			r.Unlisted, r.Whole = true, whole
+			r.Unlisted, r.Whole = new(true), &whole
 		}
 	})
 }

@@ -301,7 +301,9 @@ func TestAScopedKeyReadsEverywhereWithOutlinesOff(t *testing.T) {
 	for _, node := range []string{"", c.scoped.Node, "n2", gateway.Name} {
 		reads(node)
 	}
-	c.awaitDisclosure(stranger, "the read that told of an entry", func(d admin.Disclosure) bool { return d.Hospital == c.scoped.Hospital && d.Kind == admin.DisclosedByLookup })
+	c.awaitDisclosure(stranger, "the read that told of an entry", func(d admin.Disclosure) bool {
+		return d.Hospital == c.scoped.Hospital && d.Kind == admin.DisclosedByLookup
+	})
 	check(t, errors.Join(c.Stop(c.scoped.Node), c.Stop("n1")))
 	reads("")
 }

@@ -2272,9 +2272,9 @@ type ReadResponse struct {
 	// With witnessed: an encoded list of the positions that are owed, with the acceptors' signed root. It covers this selection, and the stream's next ones until another comes.
 	Owed []byte `protobuf:"bytes,30,opt,name=owed,proto3,oneof" json:"owed,omitempty"`
 	// With or_unlisted: the selection has what the filter picks of all that is owed. That none is left out is the node's word.
-	Unlisted bool `protobuf:"varint,31,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	Unlisted *bool `protobuf:"varint,31,opt,name=unlisted,proto3,oneof" json:"unlisted,omitempty"`
 	// The node has done as `whole` asks.
-	Whole         bool `protobuf:"varint,32,opt,name=whole,proto3" json:"whole,omitempty"`
+	Whole         *bool `protobuf:"varint,32,opt,name=whole,proto3,oneof" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2408,15 +2408,15 @@ func (x *ReadResponse) GetOwed() []byte {
 }
 
 func (x *ReadResponse) GetUnlisted() bool {
-	if x != nil {
-		return x.Unlisted
+	if x != nil && x.Unlisted != nil {
+		return *x.Unlisted
 	}
 	return false
 }
 
 func (x *ReadResponse) GetWhole() bool {
-	if x != nil {
-		return x.Whole
+	if x != nil && x.Whole != nil {
+		return *x.Whole
 	}
 	return false
 }
@@ -7904,7 +7904,7 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x05whole\x18  \x01(\bR\x05whole\"2\n" +
 	"\x06Filter\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\x8b\x04\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xac\x04\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x10\n" +
@@ -7920,11 +7920,13 @@ const file_kestrel_v1_kestrel_proto_rawDesc = "" +
 	"\x06proved\x18\f \x01(\v2\x19.kestrel.v1.ProvedEntriesR\x06proved\x12\x19\n" +
 	"\x05scope\x18\r \x01(\tH\x00R\x05scope\x88\x01\x01\x12,\n" +
 	"\x05fresh\x18\x14 \x01(\v2\x16.kestrel.v1.NonceProofR\x05fresh\x12\x17\n" +
-	"\x04owed\x18\x1e \x01(\fH\x01R\x04owed\x88\x01\x01\x12\x1a\n" +
-	"\bunlisted\x18\x1f \x01(\bR\bunlisted\x12\x14\n" +
-	"\x05whole\x18  \x01(\bR\x05wholeB\b\n" +
+	"\x04owed\x18\x1e \x01(\fH\x01R\x04owed\x88\x01\x01\x12\x1f\n" +
+	"\bunlisted\x18\x1f \x01(\bH\x02R\bunlisted\x88\x01\x01\x12\x19\n" +
+	"\x05whole\x18  \x01(\bH\x03R\x05whole\x88\x01\x01B\b\n" +
 	"\x06_scopeB\a\n" +
-	"\x05_owedJ\x04\b\n" +
+	"\x05_owedB\v\n" +
+	"\t_unlistedB\b\n" +
+	"\x06_wholeJ\x04\b\n" +
 	"\x10\vR\bera_from\"S\n" +
 	"\tSelection\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12.\n" +

@@ -23,6 +23,8 @@ type jsonPage struct {
 	Scope     *string     `json:"scope,omitempty"`
 	Fresh     *jsonProof  `json:"fresh,omitempty"`
 	Owed      []byte      `json:"owed,omitempty"`
+	Unlisted  *bool       `json:"unlisted,omitempty"`
+	Whole     *bool       `json:"whole,omitempty"`
 }
 
 type jsonProof struct {
@@ -44,7 +46,10 @@ type jsonEntry struct {
 
 // marshalPage takes a page that has entries, and so no selection.
 func marshalPage(p *api.ReadResponse) ([]byte, error) {
-	page := jsonPage{p.From, p.Next, p.End, make([]jsonEntry, len(p.Entries)), notNull(p.Span), notNull(p.Before), p.Leaving, p.Era, p.LastBlock, p.Scope, nil, p.Owed}
+	page := jsonPage{
+		p.From, p.Next, p.End, make([]jsonEntry, len(p.Entries)), notNull(p.Span), notNull(p.Before), p.Leaving, p.Era, p.LastBlock, p.Scope, nil,
+		p.Owed, p.Unlisted, p.Whole,
+	}
 	if p.Fresh != nil {
 		page.Fresh = &jsonProof{notNull(p.Fresh.Commit), notNull(p.Fresh.NoncePath)}
 	}

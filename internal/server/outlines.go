@@ -109,3 +109,11 @@ func (c *cursor) readScoped(ctx context.Context, want choice) (found, int, error
 	}
 	return f, blocks, err
 }
+
+// ifSet leaves a flag that is false out of a response, so that the JSON of other reads lacks it.
+func ifSet(flag bool) *bool {
+	if !flag {
+		return nil
+	}
+	return &flag
+}

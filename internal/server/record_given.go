@@ -222,7 +222,7 @@ func (g givenRecorder) notePage(ctx context.Context, req *api.ReadRequest, page 
 	}
 	return g.record(ctx, func() {
 		outlined := req.Outlined
-		if page.Selection != nil && !page.Unlisted { // in place of outlines, it has all that the hospital is owed
+		if page.Selection != nil && !page.GetUnlisted() { // in place of outlines, it has all that the hospital is owed
 			outlined = nil
 		}
 		e := g.given(callOf(ctx), disclosure.Read, cmp.Or(req.Key, outlined.GetKey()), cmp.Or(req.Origin, outlined.GetOrigin()))
