@@ -413,7 +413,7 @@ func (o order) judge(history *history, window ledger.Position) (_ answer, decide
 		if e.isLink {
 			why = "is of a link or an undo, and came first: look the patient up"
 		} else if e.position < o.since.Position && e.origin != "" && !e.isHL7 {
-			why = "is no HL7 message, and no delivered mark covers that, even if it came as a document: take a mark from kestrel lookup"
+			why = "is no HL7 message: if it came as a document and has been read, add its position to ZKC-2, or else take a mark from kestrel chart"
 		} else if e.position < o.since.Position {
 			why = "was never delivered with that mark: look the patient up"
 		}

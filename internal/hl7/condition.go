@@ -21,6 +21,9 @@ type condition struct {
 	shownFrom ledger.Position
 	// scoped says that a scoped key delivered it. So the sender has not seen the entries that its hospital is not owed.
 	scoped bool
+	// documents is ZKC-2: the positions of the FHIR resources that the sender has read as documents, between repetition marks.
+	// No mark says that, since a listener may file a document unread, or have had --without-fhir for a time.
+	documents string
 }
 
 // String returns MARK, or if it is delivered HMARK or HMARK-FROM. A scoped one has S in place of H.
@@ -59,7 +62,11 @@ func (c condition) from() ledger.Position {
 
 // failedBy reports whether the sender has not seen an entry of the patient.
 func (c condition) failedBy(e earlier) bool {
-	return e.position >= c.Position || e.position < c.shownFrom || c.delivered && !e.isHL7 && !e.isLink
+	return e.position >= c.Position || e.position < c.shownFrom || c.delivered && !e.isHL7 && !e.isLink && !c.hasRead(e)
+}
+
+func (c condition) hasRead(e earlier) bool {
+	return !e.isUnowed && strings.Contains("~"+c.documents+"~", fmt.Sprintf("~%d~", e.position))
 }
 
 // lookup returns the options of a lookup that ends at an entry which fails the condition.
@@ -85,6 +92,9 @@ func (m message) condition() (*condition, error) {
 	c, ok := parseCondition(piece(segments[0], "|", 1))
 	if !ok || len(segments) > 1 || piece(segments[0], "|", 0) != "ZKC" {
 		return nil, errors.New("there must be one ZKC segment, and ZKC-1 must be a mark: POSITION or ERA:POSITION, with the L that a lookup may give, or the whole of a delivered one")
+	}
+	if c.delivered {
+		c.documents = piece(segments[0], "|", 2)
 	}
 	return &c, nil
 }

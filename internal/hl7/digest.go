@@ -177,6 +177,7 @@ type earlier struct {
 	origin   string
 	isHL7    bool
 	isLink   bool    // it is half of a link or of an undo; a brief does not show that
+	isUnowed bool    // a scoped lookup has stopped at it
 	digest   *digest // nil unless it is a message of the bridge's own hospital
 	proved   bool    // the bridge has verified its receipt; otherwise it has the word of its hospital's node
 }

@@ -68,7 +68,7 @@ func TestKnownBugNoDeliveredMarkCoversAFHIRDocument(t *testing.T) {
 	if got := resend(t, l.bridge(), anOrder+"ZKC|H1\r", 1); !strings.Contains(got, "MSA|AA") {
 		broken = errors.New(got)
 	}
-	knownbug.Expect(t, broken, "no delivered mark covers that")
+	knownbug.Expect(t, broken, "add its position to ZKC-2")
 }
 
 func TestKnownBugAChildOrderThatIsPlacedAgainCanBeRefused(t *testing.T) {

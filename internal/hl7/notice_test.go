@@ -3,6 +3,8 @@ package hl7
 import (
 	"strings"
 	"testing"
+
+	"example.com/kestrel/ledger"
 )
 
 const aCancellation = "{\"resourceType\":\"MedicationRequest\",\r\n\"status\":\"cancelled\",\"id\":\"a\\r|\\u001c\",\"note\":[{\"text\":\"5 µg|^~&\"}]}"
@@ -45,5 +47,19 @@ func TestAMarkThatFailsOnAResourceDoesNotCallItUndelivered(t *testing.T) {
 	got := resend(t, l.bridge(), anOrder+"ZKC|H1\r", 1)
 	if !strings.Contains(got, "MSA|AE") || !strings.Contains(got, "is no HL7 message") || strings.Contains(got, "never delivered") {
 		t.Errorf("the answer is %q", got)
+	}
+}
+
+func TestADeliveredMarkCoversTheDocumentsThatItsSenderNames(t *testing.T) {
+	for condition, want := range map[string]string{
+		"H3|0~2": "AA", "H3|2~0": "AA", "H3|0": "AE", "H3|10~2": "AE", "H3|": "AE", "H2|0~2": "AE", "H3-1|0~2": "AE", "2|0~2": "AE",
+	} {
+		for _, digested := range []ledger.Position{0, 3} {
+			l := &lateLog{fakeIndex: fakeIndex{digestedTo: digested}}
+			for _, payload := range []string{aCancellation, anOrder, aCancellation} {
+				l.add("south", payload)
+			}
+			l.bridge().wants(t, anOrder+"ZKC|"+condition+"\r", want)
+		}
 	}
 }

@@ -29,7 +29,7 @@ func (s *server) lookUpCondition(ctx context.Context, index keyIndex, o order) (
 		covered, err = s.resume(ctx, index, o.key, options, options.From)
 	}
 	if outside, ok := errors.AsType[*client.ScopeError](err); ok && o.since.scoped {
-		return &history{entries: []earlier{{position: outside.Position}}}, nil
+		return &history{entries: []earlier{{position: outside.Position, isUnowed: true}}}, nil
 	}
 	return covered, err
 }

@@ -10,6 +10,8 @@
 
 **Not chosen.** Letting the mark cover it, as the check expected. A pharmacy's system checks no document for conflicts, so an order could then land beside a drug that it knew nothing of.
 
+**Since then** ZKC-2 lists the documents that the sender has read, and the mark covers those. A mark cannot say so by itself: no consumer records when it had `--without-fhir`.
+
 **The check's script** wants `AA`, and so still fails. A copy passes, which takes an `AE` if that is true, names the document's entry, stores nothing,
 and the order then lands once on a mark from `kestrel lookup`. So it shows that the refusal is sound, and not that the restriction is gone.
 
