@@ -20,6 +20,7 @@ import (
 type Filter struct {
 	Origins []string // if any, only these hospitals' entries
 	Keys    []string // if any, only entries with these keys
+	Except  string   // if set, none of this hospital's entries
 
 	// Match, if set, must choose an entry too. Label stands for it in the consumer's records: give another rule another label.
 	Match func(*client.Entry) bool
@@ -72,7 +73,7 @@ func (f Filter) sorted() Filter {
 }
 
 func (f Filter) chooses(e *client.Entry) bool {
-	return allows(f.Origins, e.Origin) && allows(f.Keys, e.Key) && (f.Match == nil || f.Match(e))
+	return allows(f.Origins, e.Origin) && allows(f.Keys, e.Key) && (f.Except == "" || e.Origin != f.Except) && (f.Match == nil || f.Match(e))
 }
 
 // beforeSkipped returns the entries as far as the first that is to be skipped. Such an entry is chosen like any other,
@@ -103,7 +104,7 @@ func (f Filter) hash() string {
 		}
 		text = append(text, ';')
 	}
-	sum := sha256.Sum256(text)
+	sum := sha256.Sum256(append(text, f.Except...))
 	return hex.EncodeToString(sum[:16])
 }
 

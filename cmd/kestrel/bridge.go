@@ -178,6 +178,8 @@ func (f *bridgeFlags) run(cmd *cobra.Command, c *client.Client) error {
 			current, _ := secure.GetConfigForClient(nil) // which never fails
 			return dial.TLS(ctx, dial.Service, f.deliver, current, api.HandshakeTimeout)
 		}
+		f.out.Except = hospitalLeftOut(cmd, c)
+		f.consumer.Filter.Except = f.out.Except
 		group.Go(func() error { return f.runDelivery(ctx, c) })
 	}
 	return group.Wait()

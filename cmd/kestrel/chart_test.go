@@ -2,6 +2,9 @@ package main
 
 import (
 	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -46,4 +49,33 @@ func TestAChartHasBothFormatsAndWhatItCannotRead(t *testing.T) {
 		t.Errorf("a scoped key with no user gets %+v", refused)
 	}
 	shows(kestrel(t, "", append(scoped, "--user", "dr-a", "--purpose", "admission")...), "0 open, 1 held, 1 ended, 1 unread.")
+}
+
+func TestAFeedCanLeaveOutItsOwnHospital(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0)
+	south, err := c.ProfileFor("south")
+	check(t, err)
+	wantAck(t, c.inbound(c.ProfilePath()).insist(hl7Message("RDE", "m1", "ann")), "|AA|")
+	wantAck(t, c.inbound(south).insist(hl7Message("ORM", "m2", "ann")), "|AA|")
+	for _, place := range [][]string{{"--consumer", "pharmacy"}, {"--cursor", filepath.Join(t.TempDir(), "cursor")}} {
+		address, messages := listenForAll(t)
+		c.bridge(c.ProfilePath(), append(place, "--deliver", address, "--others-only", "--annotate")...)
+		if text := nextOf(t, messages); msh(text, 9) != "ORM" || !strings.Contains(text, "\rZKR|1||south|") {
+			t.Errorf("with %s the listener first got %q", place[0], text)
+		}
+	}
+
+	posts := make(chan string, 64)
+	webhook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var entry struct{ Payload []byte }
+		_ = json.NewDecoder(r.Body).Decode(&entry) // an empty payload fails the test
+		posts <- string(entry.Payload)
+	}))
+	defer webhook.Close()
+	c.instance("consume others --others-only --webhook " + webhook.URL)
+	if text := nextOf(t, posts); !strings.Contains(text, "|ORM|") {
+		t.Errorf("the webhook first got %q", text)
+	}
+	c.run("", "consume others --webhook "+webhook.URL).exits(cli.ExitUsage, "another filter")
 }

@@ -103,9 +103,19 @@ func addStartFlags(cmd *cobra.Command, config *consumer.Config) {
 
 func addFilterFlags(cmd *cobra.Command, filter *consumer.Filter) {
 	flags := cmd.Flags()
+	flags.Bool("others-only", false, "leave out what the profile's own hospital wrote")
 	flags.StringArrayVar(&filter.Origins, "hospital", nil, "deliver only what the hospital with this `NAME` wrote; a consumer takes the flag several times")
 	flags.StringArrayVar(&filter.Keys, "key", nil, "deliver only what has this `KEY`; a consumer takes the flag several times")
 	flags.StringSliceVar(&filter.Skip, "skip", nil, "have the consumer leave out the entries with these `IDS`, which a person has settled")
+	cmd.MarkFlagsMutuallyExclusive("others-only", "hospital")
+}
+
+// hospitalLeftOut returns the client's hospital if the command has --others-only, and otherwise "".
+func hospitalLeftOut(cmd *cobra.Command, c *client.Client) string {
+	if othersOnly, _ := cmd.Flags().GetBool("others-only"); othersOnly {
+		return c.Hospital()
+	}
+	return ""
 }
 
 func checkHospitals(ctx context.Context, c *client.Client, names []string) error {
@@ -127,6 +137,7 @@ func (f *consumeFlags) run(cmd *cobra.Command, c *client.Client) error {
 		return cli.Print(cmd, s, "At position %d, %d entries behind. %d shards, and %d instances: %s",
 			s.Next, s.Entries, len(s.Shards), len(s.Instances), strings.Join(s.Instances, " "))
 	}
+	f.config.Filter.Except = hospitalLeftOut(cmd, c)
 	open, err := f.sink.opener(cmd, c, &f.config)
 	if err != nil {
 		return err

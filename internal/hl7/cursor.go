@@ -113,14 +113,14 @@ func (c *cursor) goOnWith(filter string, scoped bool) {
 
 // filterHash is empty if no filter is set.
 func (out Outbound) filterHash() string {
-	if out.Origin == "" && out.Key == "" && len(out.Types)+len(out.Addressees) == 0 {
+	if out.Origin == "" && out.Except == "" && out.Key == "" && len(out.Types)+len(out.Addressees) == 0 {
 		return ""
 	}
 	text := fmt.Appendf(nil, "%q %q %q", out.Origin, out.Key, out.Types)
 	for _, addressee := range sorted(out.Addressees) {
 		text = fmt.Appendf(text, " %q", addressee)
 	}
-	hash := sha256.Sum256(text)
+	hash := sha256.Sum256(append(text, out.Except...))
 	return hex.EncodeToString(hash[:8])
 }
 

@@ -53,6 +53,7 @@ type Outbound struct {
 	CursorFile                string                                  // undelivered messages are kept in two folders beside it
 	From                      ledger.Position                         // where to start if there is no cursor file yet
 	Origin, Key               string                                  // if set, only one hospital's messages, or one patient's
+	Except                    string                                  // if set, none of this hospital's messages
 	CheckOrigin               func(context.Context) error             // if set, refuses an Origin that the log does not know, before any cursor is made
 	Types                     []string                                // if set, only these, each as [ValidType] requires
 	Addressees                []string                                // if set, only messages to these facilities (MSH-6)
@@ -307,7 +308,8 @@ func (d *delivery) prepare(ctx context.Context, e *client.Entry) (name, text str
 }
 
 func (out Outbound) choosesEntry(e *client.Entry) bool {
-	return (out.Origin == "" || e.Origin == out.Origin) && (out.Key == "" || e.Key == out.Key) && !consumer.IsRecord(e)
+	return (out.Origin == "" || e.Origin == out.Origin) && (out.Except == "" || e.Origin != out.Except) &&
+		(out.Key == "" || e.Key == out.Key) && !consumer.IsRecord(e)
 }
 
 // choose returns the text to send for an entry that is no link's, if it is wanted.
@@ -363,7 +365,7 @@ func (m message) isAddressedTo(name string) bool {
 
 // givesMarks is false if a filter may hide some of a patient's messages.
 func (d *delivery) givesMarks() bool {
-	return d.Origin == "" && !d.byOrigin && len(d.Types)+len(d.Addressees) == 0
+	return d.Origin == "" && d.Except == "" && !d.byOrigin && len(d.Types)+len(d.Addressees) == 0
 }
 
 // placeOf returns a delivered message's ZKR segment.
