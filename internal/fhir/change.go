@@ -22,6 +22,7 @@ func (s *server) parseChange(r *request) (*change, error) {
 	}
 	ch := &change{
 		kind: r.kind, content: contentOf(resource), hospital: s.log.Hospital(), user: r.by.user,
+		namesUser:      r.by.user != bridgeUser || r.Header.Get(userHeader) != "",
 		idempotencyKey: r.Header.Get("Idempotency-Key"), isUpdate: r.Method == http.MethodPut,
 		source: sourceOf(resource), isTimed: isTimed(resource), writtenBy: writtenBy(resource),
 	}

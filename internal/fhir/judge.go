@@ -20,6 +20,7 @@ type change struct {
 	kind, key string
 	*content
 	hospital, user string
+	namesUser      bool // in a header or a certificate
 	idempotencyKey string
 	hasClaim       bool      // that key is known to be its patient's
 	senderID       string    // in the body of a create; it is not the resource's id, but tells two of the sender's resources apart
@@ -357,6 +358,9 @@ func (ch *change) judgeUpdate(c *chart, versions []*entry, resendWindow uint64) 
 	}
 	number := versionID{c.asOf.Era, max(current.versionID.number, c.spentNumbers()[current.name()]) + 1}
 	next := &version{kind: ch.kind, id: current.id, versionID: number, request: hash, createdBy: createdBy(versions), content: ch.content}
+	if versions[0].hospital != ch.hospital && ch.namesUser {
+		next.changedBy = ch.user
+	}
 	return verdict{next: next, replaced: current}, ch.checkChart(c)
 }
 

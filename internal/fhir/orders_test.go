@@ -162,3 +162,20 @@ func BenchmarkSearchOfHL7Orders(b *testing.B) {
 		})
 	}
 }
+
+func TestAChangeOfAnotherHospitalsOrderKeepsItsUser(t *testing.T) {
+	l := new(fakeLog)
+	north, south := l.bridge(t, "north"), l.bridge(t, "south")
+	id := north.create(order("1")).id()
+	const named = `{"display":"Dr  \"A\"","system":"urn:kestrel:user"}`
+	for range 2 {
+		south.update(id, "on-hold", userHeader+`: Dr  "A"`).is(200, named)
+	}
+	l.has(t, 2)
+	read := l.bridge(t, "east").get(medicationRequest+"/"+id).is(200, named)
+	l.bridge(t, "east").get(annsOrders).matches()
+	own := north.do(http.MethodPut, medicationRequest+"/"+id, strings.Replace(read.Body.String(), "on-hold", "active", 1), userHeader+": dr-b").is(200)
+	if strings.Contains(own.Body.String(), userTag) {
+		t.Errorf("the hospital's own change names a user: %s", own.Body)
+	}
+}

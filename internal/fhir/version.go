@@ -24,12 +24,13 @@ const (
 
 var resourceTypes = []string{medicationRequest, medicationDispense}
 
-// The systems of the bridge's own tags. The first three are stored, and the others come from the entry's proof.
+// The systems of the bridge's own tags. The first four are stored, and the others come from the entry's proof.
 const (
 	ownTags      = "urn:kestrel:"
 	requestTag   = ownTags + "request"
 	senderIDTag  = ownTags + "sender-id"
 	createdByTag = ownTags + "created-by"
+	userTag      = ownTags + "user"
 	hospitalTag  = ownTags + "hospital"
 	positionTag  = ownTags + "position"
 )
@@ -96,6 +97,7 @@ type version struct {
 	request   string // the hash of the request that wrote it
 	senderID  string // the id that a create had in its body, if any
 	createdBy string // in a later version: the hash of the request that wrote the first, unless the id has it
+	changedBy string // the user, if the resource began at another hospital
 	*content
 }
 
@@ -212,6 +214,11 @@ func readVersion(key string, payload []byte) *version {
 			v.createdBy = tag.code
 		}
 	}
+	for _, tag := range meta.Children("tag") {
+		if tag.Text("system") == userTag {
+			v.changedBy = tag.Text("display")
+		}
+	}
 	return v
 }
 
@@ -248,6 +255,9 @@ func (v *version) json(moreMeta r4.Object, moreTags ...any) []byte {
 	}
 	maps.Copy(meta, moreMeta)
 	tags, _ := meta["tag"].([]any)
+	if v.changedBy != "" { // a name need not have the form of a code
+		tags = append(tags, r4.Object{"system": userTag, "display": v.changedBy})
+	}
 	meta["tag"] = append(tags, moreTags...)
 	// No type or id needs an escape, and no body is empty.
 	return fmt.Appendf(nil, `{"resourceType":"%s","id":"%s","meta":%s,%s`, v.kind, v.id, meta.JSON(), v.body[len("{"):])
