@@ -30,7 +30,7 @@ func (s *server) parseChange(r *request) (*change, error) {
 		return nil, &problem{http.StatusUnprocessableEntity, "business-rule", r.kind + ".subject: " + err.Error(), r.kind + ".subject"}
 	}
 	for _, prescription := range resource.Children("authorizingPrescription") {
-		ch.prescriptions = append(ch.prescriptions, tokensOf(prescription.Children("identifier"), "value")...)
+		ch.prescriptions = append(ch.prescriptions, tokensOf(prescription.Children("identifier"), "value"))
 	}
 	id := resource.Text("id")
 	if ch.isUpdate {

@@ -27,7 +27,7 @@ type change struct {
 	source         *source   // of a body that was taken from the log
 	isTimed        bool      // a dispense has a time of day, which tells it from the next fill
 	writtenBy      time.Time // by the resource's own word; zero if it has none
-	prescriptions  []token   // the identifiers by which a dispense names its orders
+	prescriptions  [][]token // the identifier, if any, of each of a dispense's references to an order
 	allFlaws       []flaw
 	flaws          []flaw // those that the chart in hand does not excuse
 
@@ -121,7 +121,7 @@ func (ch *change) judgeResource(c *chart, resendWindow uint64) (verdict, error) 
 	if ch.matching != nil {
 		// Any version may match. Were it only the current one, a later update could lift the answer.
 		matches := latest(c.versions(ch.kind, ch.matching.match))
-		matches = append(matches, slices.DeleteFunc(c.translations(ch.kind, c.asOf.Position), func(e *entry) bool { return !ch.matching.match(e) })...)
+		matches = append(matches, ch.translatedMatches(c)...)
 		switch {
 		case len(matches) > 1:
 			return ch.judgeAmbiguous(c, matches)

@@ -64,7 +64,7 @@ func (e *entry) mayBeCopy() bool { return e.isStale && !e.hasCondition || e.spen
 
 // book returns what the entries before end say, but for the versions of resources.
 func (c *chart) book(end ledger.Position) *orders.Chart {
-	var book orders.Book
+	book := orders.Book{Links: c.links.Links}
 	for _, e := range c.entries {
 		switch {
 		case e.position >= end, e.isLink, e.mayBeCopy():
@@ -72,7 +72,7 @@ func (c *chart) book(end ledger.Position) *orders.Chart {
 			book.AddUnread(e.source(), "is a version of a FHIR resource that is out of turn")
 		case e.reading != nil:
 			from, unread := e.source(), len(book.Unread)
-			book.Add(from, e.reading.statements)
+			book.Add(from, client.HashKey(e.key), e.reading.statements)
 			if e.reading.unread != "" && len(book.Unread) == unread {
 				book.AddUnread(from, e.reading.unread)
 			}
@@ -145,9 +145,18 @@ func (ch *change) checkPrescriptions(c *chart, replaced *entry) error {
 	if ch.kind != medicationDispense || ch.ifChart != nil || !ch.status.Supplies() || len(ch.terms["prescription"]) == 0 {
 		return nil
 	}
+	translations := c.translations(medicationRequest, c.asOf.Position)
+	var identifiers []token
+	for i, byID := range ch.terms["prescription"] {
+		// An order that is placed anew may keep the old one's identifier, so that counts only if the reference names none.
+		hasID := func(e *entry) bool { return e.id == byID.code }
+		if len(c.versions(medicationRequest, hasID)) == 0 && !slices.ContainsFunc(translations, hasID) {
+			identifiers = append(identifiers, ch.prescriptions[i]...)
+		}
+	}
 	isPrescription := func(e *entry) bool {
-		return slices.ContainsFunc(ch.terms["prescription"], func(t token) bool { return t == token{code: e.id} }) ||
-			slices.ContainsFunc(ch.prescriptions, func(t token) bool { return t.system != "" && slices.Contains(e.identifiers, t) })
+		return slices.Contains(ch.terms["prescription"], token{code: e.id}) ||
+			slices.ContainsFunc(identifiers, func(t token) bool { return t.system != "" && slices.Contains(e.identifiers, t) })
 	}
 	end := c.asOf.Position
 	for _, e := range c.versions(medicationRequest, isPrescription) {
@@ -155,7 +164,7 @@ func (ch *change) checkPrescriptions(c *chart, replaced *entry) error {
 			end = min(end, e.position)
 		}
 	}
-	for _, e := range c.translations(medicationRequest, c.asOf.Position) {
+	for _, e := range translations {
 		if o := e.translation.order; o != nil && o.FirstEnd != nil && isPrescription(e) {
 			end = min(end, o.FirstEnd.Position)
 		}
@@ -172,6 +181,16 @@ func (ch *change) checkPrescriptions(c *chart, replaced *entry) error {
 
 var errNotAResource = problemf(http.StatusConflict, "business-rule",
 	"that resource shows HL7 messages, or an entry that cannot be read, and takes no update: its hospital changes it by HL7")
+
+// translatedMatches returns the translations that fit a change's criteria, unless a resource did so first.
+// So no HL7 order, of any hospital, keeps a sender from cancelling its resource by the criteria that made it.
+func (ch *change) translatedMatches(c *chart) []*entry {
+	end := c.asOf.Position
+	for _, e := range c.versions(ch.kind, ch.matching.match) {
+		end = min(end, e.position)
+	}
+	return slices.DeleteFunc(c.translations(ch.kind, end), func(e *entry) bool { return !ch.matching.match(e) })
+}
 
 // judgeTranslated answers a change whose id or criteria fit only what an HL7 message has made.
 // Most order numbers are small, so another hospital's order answers only criteria that have its system.

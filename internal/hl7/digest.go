@@ -175,6 +175,7 @@ func (h *history) mark() ledger.Mark {
 type earlier struct {
 	position ledger.Position
 	origin   string
+	key      client.KeyHash // in a linked chart
 	isHL7    bool
 	isLink   bool    // it is half of a link or of an undo; a brief does not show that
 	isUnowed bool    // a scoped lookup has stopped at it
@@ -191,10 +192,13 @@ func summarize(found *client.History, hospital string) (history, error) {
 			h.entries = append(h.entries, earlier{position: e.Position, origin: strings.Clone(e.Origin), isLink: true, proved: true})
 			continue
 		}
-		briefs = append(briefs, client.Brief{Position: e.Position, Origin: e.Origin, Digest: Digest(e.Payload, e.Origin == hospital)})
+		briefs = append(briefs, client.Brief{Position: e.Position, Origin: e.Origin, Digest: Digest(e.Payload, e.Origin == hospital), Key: client.HashKey(e.Key)})
 	}
 	for i, b := range briefs {
 		e := earlier{position: b.Position, origin: strings.Clone(b.Origin), isHL7: len(b.Digest) > 0, proved: i >= len(found.Briefs)}
+		if h.links.Linked() {
+			e.key = b.Key
+		}
 		if e.isHL7 && b.Origin == hospital { // another hospital must not be able to use up this one's control ids, even with a true copy
 			e.digest = readDigest(b.Digest)
 			if e.digest == nil {

@@ -57,9 +57,14 @@ func (m message) outcomes() (outcomes []control) {
 	if !hasOne {
 		return nil
 	}
-	for _, g := range m.groups() {
-		if effect, status, known := g.meaning(); isOutcome(effect, status, known) {
-			c := g.control()
+	groups := m.groups()
+	for _, g := range groups[:min(len(groups), maxStatements)] {
+		effect, status, known := g.meaning()
+		c := g.control()
+		if effect == orders.Places && !c.child || effect == orders.Ends { // a book takes the outcomes last, so none may be one that this overrules
+			outcomes = slices.DeleteFunc(outcomes, func(o control) bool { return o.cancels == (effect == orders.Places) && c.sameOrder(o) })
+		}
+		if isOutcome(effect, status, known) {
 			c.cancels = effect != orders.Revives
 			outcomes = append(outcomes, c)
 		}
@@ -99,6 +104,11 @@ func (d *digest) statements() (statements []orders.Statement) {
 	return statements
 }
 
+// mayHideRevival holds of a digest of 55d34d04 that shows nothing of its message, which may thus be an "unable to cancel".
+func (d *digest) mayHideRevival() bool {
+	return d.word == nil && len(d.controls) == 0 && d.code != dispense && d.code != give && d.code != administration
+}
+
 var dispense = tagOf("RDS")
 
 // endOf returns the entry that has ended an order which the message needs, or nil.
@@ -106,16 +116,19 @@ func (h *history) endOf(o order) *orders.Source {
 	if len(o.needs) == 0 {
 		return nil
 	}
-	var book orders.Book
-	hospital := ""
+	book := orders.Book{Links: h.links.Links}
+	hospital, mayReviveAt := "", ledger.Position(0)
 	for _, e := range h.entries {
 		if e.digest != nil {
 			hospital = e.origin
-			book.Add(&orders.Source{Position: e.position, Hospital: hospital}, e.digest.statements())
+			book.Add(&orders.Source{Position: e.position, Hospital: hospital}, e.key, e.digest.statements())
+			if e.digest.mayHideRevival() {
+				mayReviveAt = e.position
+			}
 		}
 	}
 	for _, s := range o.needs {
-		if end := book.EndOf(hospital, s); end != nil {
+		if end := book.EndOf(hospital, s); end != nil && end.Position >= mayReviveAt {
 			return end
 		}
 	}

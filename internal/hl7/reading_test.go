@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/orders"
 	"example.com/kestrel/ledger"
 )
@@ -20,7 +21,7 @@ func chartOf(payloads ...string) string {
 	for i, payload := range payloads {
 		from := &orders.Source{Position: ledger.Position(i), Hospital: "north"}
 		statements, unread := Read("ann", []byte(payload))
-		book.Add(from, statements)
+		book.Add(from, client.KeyHash{}, statements)
 		if unread != "" {
 			book.AddUnread(from, unread)
 		}

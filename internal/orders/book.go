@@ -3,6 +3,9 @@ package orders
 import (
 	"cmp"
 	"slices"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/ledger"
 )
 
 // A Statement is what an HL7 message says of one order.
@@ -20,9 +23,13 @@ type Statement struct {
 // maxNamesakes bounds the orders that a statement is compared with. An order that is further back stays as it is.
 const maxNamesakes = 1000
 
+// maxDrugs bounds the drugs that an order remembers having had.
+const maxDrugs = 8
+
 // A Book makes a chart of one patient's statements. The zero Book is empty.
 type Book struct {
 	Chart
+	Links   []client.ChartLink // those of the patient's keys
 	shelves map[shelf][]*Order
 }
 
@@ -33,15 +40,30 @@ type shelf struct {
 	drug     string
 }
 
-// Add takes the next entry's statements.
-func (b *Book) Add(from *Source, statements []Statement) {
-	why := ""
+// Add takes the statements of the next entry, which has the key.
+func (b *Book) Add(from *Source, key client.KeyHash, statements []Statement) {
+	why, keys := "", b.chartAt(from.Position, key)
 	for ordinal, s := range statements {
-		why = cmp.Or(b.add(from, ordinal, s), why)
+		why = cmp.Or(b.add(from, keys, ordinal, s), why)
 	}
 	if why != "" {
 		b.AddUnread(from, why)
 	}
+}
+
+// chartAt returns a key, and then those that were linked to it before a position.
+// An entry is about no other key's order: a later link must not end or hide one that has the same number.
+func (b *Book) chartAt(position ledger.Position, key client.KeyHash) []client.KeyHash {
+	keys := []client.KeyHash{key}
+	for i := 0; i < len(keys); i++ {
+		for _, link := range b.Links {
+			half := slices.Index(link.Keys[:], keys[i])
+			if half >= 0 && !link.Undone && link.Position < position && !slices.Contains(keys, link.Keys[1-half]) {
+				keys = append(keys, link.Keys[1-half])
+			}
+		}
+	}
+	return keys
 }
 
 // AddUnread lists an entry whose meaning is not known.
@@ -51,7 +73,7 @@ func (b *Book) AddUnread(from *Source, why string) {
 
 // EndOf returns the entry that has ended a statement's order. It is nil if the statement fits no order, or any that has not ended.
 func (b *Book) EndOf(hospital string, s Statement) *Source {
-	about := b.about(hospital, s)
+	about := s.bestOf(b.namesakes(hospital, s))
 	if len(about) == 0 || about[0].State != Ended {
 		return nil
 	}
@@ -59,8 +81,12 @@ func (b *Book) EndOf(hospital string, s Statement) *Source {
 }
 
 // add returns why a statement is not understood, or "".
-func (b *Book) add(from *Source, ordinal int, s Statement) (why string) {
-	about := b.about(from.Hospital, s)
+func (b *Book) add(from *Source, keys []client.KeyHash, ordinal int, s Statement) (why string) {
+	namesakes := b.namesakes(from.Hospital, s)
+	mayEndOne := s.ends() && slices.ContainsFunc(namesakes, func(o *Order) bool { return o.State != Ended })
+	about := s.bestOf(slices.DeleteFunc(namesakes, func(o *Order) bool {
+		return !slices.Contains(keys, o.key) || o.isOfAnotherDrug(s) && o.Position == from.Position
+	}))
 	isAmbiguous := countParents(about) > 1
 	switch {
 	case s.Effect == Places:
@@ -68,13 +94,19 @@ func (b *Book) add(from *Source, ordinal int, s Statement) (why string) {
 	case s.Effect >= Dispenses:
 	case s.Numbers.isEmpty() && (s.Effect != Mentions || s.Status.State() != Open):
 		return "changes or ends an order, and gives no number for it"
+	case s.Effect == Revives && !isAmbiguous:
+		about = append(about, b.endedWith(about, s)...)
 	case isAmbiguous:
 		return "fits several orders, which have one number"
+	case len(about) == 0 && mayEndOne:
+		return "ends an order whose number another drug has, or a key that was linked later"
+	case len(about) > 0 && s.ends() && about[0].isOfAnotherDrug(s) && slices.Contains(about[0].placedBy, s.Kind):
+		return "ends an order, and names another drug than that has"
 	case len(about) > 0 && about[0].State == Ended && s.reopens():
 		return "changes an order that had ended"
 	}
 	if len(about) == 0 {
-		about = []*Order{b.begin(from, ordinal, s)}
+		about = []*Order{b.begin(from, keys[0], ordinal, s)}
 	}
 	for _, o := range about {
 		if len(about) == 1 {
@@ -102,13 +134,18 @@ func (s Statement) reopens() bool {
 	return s.Effect != Revives && s.Status.State() != Ended && (s.Effect == Changes || s.Status != "")
 }
 
-// about returns the orders that a statement fits best: some that have not ended, oldest first, or else the last that has.
-func (b *Book) about(hospital string, s Statement) (found []*Order) {
+// ends reports whether a statement ends an order that another has placed, by ORC-1 or by ORC-5.
+func (s Statement) ends() bool {
+	return s.Effect != Places && s.Effect < Dispenses && s.Status.State() == Ended
+}
+
+// namesakes returns the orders that have a statement's numbers.
+func (b *Book) namesakes(hospital string, s Statement) (found []*Order) {
 	if s.Numbers.isEmpty() {
 		if s.Effect < Dispenses {
 			return nil
 		}
-		return last(b.shelves[shelf{hospital: hospital, drug: s.Drug.Text}], 1)
+		return slices.Clone(last(b.shelves[shelf{hospital: hospital, drug: s.Drug.Text}], 1))
 	}
 	for _, id := range []uint64{s.Numbers.Placer.ID, s.Numbers.Filler.ID} {
 		for _, o := range last(b.shelves[shelf{hospital: hospital, id: id}], maxNamesakes) {
@@ -122,33 +159,60 @@ func (b *Book) about(hospital string, s Statement) (found []*Order) {
 			break
 		}
 	}
-	// A child that has ended stands for itself, and not for its open parent. Any other order that has ended gives way to its number's next.
-	found = preferring(found, func(o *Order) bool { return o.isChild && s.Numbers.Filler.ID != 0 && o.numbers.NamesAll(s.Numbers) })
-	found = preferring(found, func(o *Order) bool { return s.Drug.is(o.Drug) && (o.State != Ended || s.Effect == Ends) })
+	return found
+}
+
+// bestOf returns the namesakes that a statement fits best: some that have not ended, oldest first, or else the last that has.
+func (s Statement) bestOf(found []*Order) []*Order {
+	// An order that has ended gives way to its number's next. But a child stands for itself, and not for its open parent,
+	// and so does an order whose drug is named, or whose end the pharmacy has yet to repeat.
+	found = preferring(found, func(o *Order) bool {
+		return o.isChild && (s.IsChild || s.Numbers.Filler.ID != 0) && o.numbers.NamesAll(s.Numbers)
+	})
+	found = preferring(found, func(o *Order) bool { return s.Effect != Places && o.hasHad(s.Drug) })
+	isPlacedAnew := slices.ContainsFunc(found, func(o *Order) bool { return o.State != Ended && slices.Contains(o.placedBy, s.Kind) })
+	found = preferring(found, func(o *Order) bool {
+		return s.ends() && !isPlacedAnew && o.State == Ended && !o.isChild && slices.Contains(o.placedBy, s.Kind) && !slices.Contains(o.endedBy, s.Kind)
+	})
 	found = preferring(found, func(o *Order) bool { return o.State != Ended })
+	found = preferring(found, func(o *Order) bool { return s.Effect == Places && o.hasHad(s.Drug) })
 	found = preferring(found, func(o *Order) bool { return o.numbers.NamesAll(s.Numbers) })
 	if len(found) > 0 && found[0].State == Ended {
-		return last(found, 1)
+		return last(preferring(found, func(o *Order) bool { return !o.isChild }), 1)
 	}
 	return found
+}
+
+// endedWith returns the children that one entry ended with their parent, if that is all that a statement is about.
+func (b *Book) endedWith(about []*Order, s Statement) []*Order {
+	if len(about) != 1 || about[0].isChild || about[0].State != Ended {
+		return nil
+	}
+	return slices.DeleteFunc(b.namesakes(about[0].Hospital, s), func(o *Order) bool { return !o.isChild || o.State != Ended || o.Settled != about[0].Settled })
+}
+
+// hasHad reports whether any statement has given the order a drug. The prescriber goes on naming its own, whatever product the pharmacy chose.
+func (o *Order) hasHad(drug Drug) bool { return slices.ContainsFunc(o.drugs, drug.is) }
+
+func (o *Order) isOfAnotherDrug(s Statement) bool {
+	return s.Effect < Dispenses && s.Drug.Text != "" && o.Drug.Text != "" && !o.hasHad(s.Drug)
 }
 
 // placedAgain returns the order that a placing repeats, if any. The pharmacy's message repeats the prescriber's, and may name
 // another product. But another drug in the same kind of message is another order, or a number that is used twice would hide the first.
 func placedAgain(about []*Order, s Statement) []*Order {
 	for _, o := range about {
-		isAnotherDrug := s.Drug.Text != "" && o.Drug.Text != "" && !s.Drug.is(o.Drug)
-		if o.State != Ended && o.isChild == s.IsChild && (!isAnotherDrug || len(o.placedBy) > 0 && !slices.Contains(o.placedBy, s.Kind)) {
+		if o.State != Ended && o.isChild == s.IsChild && (!o.isOfAnotherDrug(s) || len(o.placedBy) > 0 && !slices.Contains(o.placedBy, s.Kind)) {
 			return []*Order{o}
 		}
 	}
 	return nil
 }
 
-func (b *Book) begin(from *Source, ordinal int, s Statement) *Order {
+func (b *Book) begin(from *Source, key client.KeyHash, ordinal int, s Statement) *Order {
 	o := &Order{
 		Source: *from, Format: "HL7", State: Open, Status: Unknown, Drug: s.Drug,
-		First: from, Described: from, Settled: from, Ordinal: ordinal, isChild: s.IsChild,
+		First: from, Described: from, Settled: from, Ordinal: ordinal, key: key, isChild: s.IsChild, drugs: []Drug{s.Drug},
 	}
 	if s.Effect < Dispenses {
 		o.Dosage = s.Dosage
@@ -198,11 +262,19 @@ func (o *Order) take(from *Source, s Statement, isItsOwn bool) {
 	if s.Effect == Places && !slices.Contains(o.placedBy, s.Kind) {
 		o.placedBy = append(o.placedBy, s.Kind)
 	}
+	if s.ends() && !slices.Contains(o.endedBy, s.Kind) {
+		o.endedBy = append(o.endedBy, s.Kind)
+	} else if s.Effect == Revives {
+		o.endedBy = nil
+	}
 	isAnotherDrug := s.Drug.Text != "" && (!s.Drug.is(o.Drug) || len(s.Drug.Parts) > 0 && s.Drug.Text != o.Drug.Text)
 	if isItsOwn && (isAnotherDrug || s.Dosage != Dosage{}) && (s.Effect != Ends || o.Drug.Text == "") {
 		o.Dosage, o.Described = s.Dosage, from // as a whole, since a part of the old dosage may no longer hold
 		if s.Drug.Text != "" {
 			o.Drug = s.Drug
+			if !o.hasHad(s.Drug) {
+				o.drugs = append(last(o.drugs, maxDrugs-1), s.Drug)
+			}
 		}
 	}
 	status := s.Status
@@ -239,4 +311,4 @@ func preferring(all []*Order, wanted func(*Order) bool) []*Order {
 	return slices.DeleteFunc(all, func(o *Order) bool { return !wanted(o) })
 }
 
-func last(all []*Order, n int) []*Order { return all[max(0, len(all)-n):] }
+func last[T any](all []T, n int) []T { return all[max(0, len(all)-n):] }

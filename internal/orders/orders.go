@@ -7,6 +7,7 @@ package orders
 import (
 	"time"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/ledger"
 )
 
@@ -98,9 +99,12 @@ type Order struct {
 	Ordinal                   int     `json:"-"` // of the first statement about it, in First
 	FirstEnd                  *Source `json:"-"` // nil unless it has ever ended
 
+	key      client.KeyHash // of First
 	numbers  Numbers
 	isChild  bool
+	drugs    []Drug   // that it has had
 	placedBy []uint64 // kinds of message
+	endedBy  []uint64 // likewise
 }
 
 // A Dispense is a supply of a drug. It changes no order's state.
