@@ -30,6 +30,7 @@ func TestNoMessageEndsOrHidesItsOrdersNamesake(t *testing.T) {
 		{prescribed, warfarin, "ORM ORC|DC|7 / RXO|anticoagulant", "stopped warfarin"},
 		{prescribed, "RDE ORC|DC|7 / RXE||warfarin", "stopped anticoagulant"},
 		{prescribed, "ORM ORC|DC|7", prescribed, warfarin, "ORM ORC|HD|7", "ORM ORC|DC|7 / RXO|anticoagulant", "stopped anticoagulant; stopped warfarin"},
+		{prescribed, warfarin, "ORM ORC|DC|7", prescribed, "RDE ORC|RE|7 / RXE||warfarin|2", "stopped warfarin; active warfarin 2"},
 
 		// The pharmacy repeats the end of an order whose number has been placed again.
 		{prescribed, warfarin, "ORM ORC|DC|7", prescribed, "RDE ORC|DC|7", "stopped warfarin; active anticoagulant"},

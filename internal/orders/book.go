@@ -169,6 +169,10 @@ func (s Statement) bestOf(found []*Order) []*Order {
 	found = preferring(found, func(o *Order) bool {
 		return o.isChild && (s.IsChild || s.Numbers.Filler.ID != 0) && o.numbers.NamesAll(s.Numbers)
 	})
+	if i := slices.IndexFunc(found, func(o *Order) bool { return o.State != Ended }); i >= 0 && !s.ends() {
+		next := found[i] // the pharmacy may be about to give it the product that the last had
+		found = slices.DeleteFunc(found, func(o *Order) bool { return o.State == Ended && (next.Drug.Text == "" || o.hasHad(next.Drug)) })
+	}
 	found = preferring(found, func(o *Order) bool { return s.Effect != Places && o.hasHad(s.Drug) })
 	isPlacedAnew := slices.ContainsFunc(found, func(o *Order) bool { return o.State != Ended && slices.Contains(o.placedBy, s.Kind) })
 	found = preferring(found, func(o *Order) bool {
