@@ -20,6 +20,15 @@ A source that lacks a body asks an acceptor for just the wanted entries, with th
 
 An excerpt that is most of a large pack is fetched as a body, so that it holds up no outline.
 
+On [the cluster below](#pacing), both builds were patched so that the replica took no body during one second in five. They ran alternately, for 15 s each.
+
+| Delivery of another hospital's entry, ms | Median | p99 | The source's cores |
+|---|--:|--:|--:|
+| before, `f6794e27` | 93, 82, 71 | 1,461, 1,237, 1,245 | 0.21 to 0.23 |
+| with excerpts, `ed8ef08c` | 163, 70, 67 | 414, 134, 139 | 0.22 to 0.24 |
+
+With no stall the p99 there ranged from 226 to 385 ms, at a time when the machine was busier.
+
 ## Lags that grew by themselves
 
 | It was | It is |
@@ -29,7 +38,7 @@ An excerpt that is most of a large pack is fetched as a body, so that it holds u
 | beyond 10 s, four streams had wide pages, since each page held its packs in memory | a page holds one pack at a time, so all are wide, unless their bodies come from the archive |
 | … and none shared its reading, since the lowest blocks were dropped first | the earliest read are dropped first |
 
-Each has a test. None was measured by itself: one busy machine has no late bodies, and cannot carry the peak.
+Each has a test. None was measured by itself, since one busy machine cannot carry the peak.
 
 ## Pacing
 
