@@ -45,6 +45,7 @@ type follower struct {
 
 	// The rest belongs to follow.
 	ownAbove ledger.Height // the node may lack its own packs up to here
+	heeded   uint64        // the latest era when the store was last cut for one
 	left     map[ledger.Key]time.Time
 	offers   map[ledger.Key]*owed.List // of sources that cannot go on from the tip: the root from which each could
 }
@@ -134,8 +135,8 @@ func (f *follower) stream(ctx context.Context, source Source, silence time.Durat
 	return cmp.Or(context.Cause(ctx), call.Err(), io.ErrUnexpectedEOF)
 }
 
-// skip begins the store again at the lowest root that a source has offered, once no source has gone on from the tip.
-// One source's word is enough only for an empty store, so that no one node can make a hospital lose what it has.
+// skip leaves a gap up to the lowest root that a source has offered, once no source has gone on from the tip.
+// One source's word is enough only for an empty store, so that no one node can keep entries out of it.
 func (f *follower) skip() bool {
 	defer clear(f.offers)
 	var lowest *owed.List
@@ -144,34 +145,41 @@ func (f *follower) skip() bool {
 			lowest = offer
 		}
 	}
-	had := f.View().Witness
-	if lowest == nil || had != nil && len(f.offers) <= len(f.cluster.Acceptors())/2 {
+	had := f.store.Coverage().Tip.Height
+	if lowest == nil || had > 0 && len(f.offers) <= len(f.cluster.Acceptors())/2 {
 		return false
 	}
-	if had != nil {
-		f.Logger.Warn("no node can give the feed from where this node's store ends, so the store begins again; earlier reads are passed on",
-			"had", had.Root.Height, "begins", lowest.Root.Height)
+	if had > 0 {
+		f.Logger.Warn("no node can give the feed from where this node's store ends, so the store has a gap; reads of that are passed on",
+			"after", had, "through", lowest.Root.Height)
 	}
+	f.saveWitness()
 	return f.cut(&lowest.Witness, func() error { return f.store.Begin(f.Lineage.ID(), &lowest.Witness, lowest.End()) }) == nil
 }
 
-// heedEra cuts the store back to a witness that no recovery has given up.
+// saveWitness makes complete all the blocks that readers have been shown. A failure ends the store.
+func (f *follower) saveWitness() {
+	if w := f.View().Witness; w != nil {
+		_ = f.store.AddWitness(w)
+	}
+}
+
+// heedEra cuts the store back to the last commit that no recovery has given up.
 func (f *follower) heedEra() error {
 	w, tip := f.View().Witness, &f.store.Coverage().Tip
-	if !f.overridden(w) && (tip.Height == 0 || f.Lineage.Overrider(tip) == nil) {
+	era := f.Lineage.Latest()
+	if era == f.heeded && !f.overridden(w) && (tip.Height == 0 || f.Lineage.Overrider(tip) == nil) {
 		return nil
 	}
-	for f.overridden(w) {
-		w = f.witnessBefore(w)
-	}
-	return cmp.Or(f.cutTo(w), errNewEra)
+	f.heeded = era // the tip's commit may go on above a recovery's base
+	return cmp.Or(f.cutBack(chartstore.Top), errNewEra)
 }
 
 func (f *follower) overridden(w *owed.Witness) bool {
 	return w != nil && f.Lineage.Overrider(&w.Commit.Proposals[len(w.Commit.Proposals)-1].Header) != nil
 }
 
-// witnessBefore returns that of the epoch before, or nil. The store has that of each epoch's last block.
+// witnessBefore returns that of the epoch before, or nil. The run has that of each epoch's last block.
 func (f *follower) witnessBefore(w *owed.Witness) *owed.Witness {
 	end := ledger.Height(ledger.FeedEpochOf(w.Root.Height)) * ledger.FeedEpoch
 	if end < f.store.Coverage().Floor {
@@ -180,12 +188,20 @@ func (f *follower) witnessBefore(w *owed.Witness) *owed.Witness {
 	return f.store.WitnessAt(end)
 }
 
-func (f *follower) cutTo(w *owed.Witness) error {
+// cutBack leaves the complete blocks up to a height, less those that a recovery has given up.
+func (f *follower) cutBack(highest ledger.Height) error {
 	f.ownAbove = 0
-	return f.cut(w, func() error {
-		if w != nil && w.Root.Height < f.store.Coverage().Floor {
-			return fmt.Errorf("%w: block %d", ErrCut, w.Root.Height)
-		}
-		return f.store.CutTo(w)
+	f.saveWitness()
+	err := f.cut(nil, func() error {
+		return f.store.Settle(highest, func(h *ledger.Header) bool { return f.Lineage.Overrider(h) == nil })
 	})
+	if err != nil {
+		return err
+	}
+	w := f.store.NewestWitness()
+	if f.overridden(w) {
+		return f.cutBack(w.Root.Height - 1)
+	}
+	f.publish(w)
+	return nil
 }

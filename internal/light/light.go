@@ -5,17 +5,23 @@
 //	follow.go   takes the feed from one source after another
 //	take.go     checks each response, and stores it
 //	compare.go  shows the roots to the other full nodes in turn, and so finds a source that lags
+//	folder.go   turns a scoped replica's data folder into a light node's
 //	own.go      keeps the node's own packs until the feed places them, and checks that it does
 //
 // The invariant: a View ends at a witnessed root whose block is on the store's own chain, and the store has every entry that the root says is owed.
+// Complete blocks leave the store only for age, for room, by damage, or because a recovery has given them up. Where no source can go on from
+// its tip, the store leaves a gap, and reads of that gap are passed on.
 package light
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -91,15 +97,22 @@ func New(config Config) *Node {
 	return n
 }
 
-// Run keeps the store until ctx ends. A store that fails is deleted, and filled again.
+// Run keeps the store until ctx ends. The store may have the last copy of an entry, so it is deleted only if it is damaged.
 func (n *Node) Run(ctx context.Context, cluster Cluster) {
 	for ctx.Err() == nil {
-		if err := n.keep(ctx, cluster); err != nil && ctx.Err() == nil {
-			n.Logger.Warn("filling this node's store again", "why", err)
-			n.behind.Store(true)
-			_ = n.FS.RemoveAll(n.Dir) // if it fails, so does the next open
-			await.Sleep(ctx, pace.SlowestRetry)
+		err := n.keep(ctx, cluster)
+		if err == nil || ctx.Err() != nil {
+			continue
 		}
+		n.behind.Store(true)
+		if _, mayPass := errors.AsType[syscall.Errno](err); mayPass && !errors.Is(err, fs.ErrNotExist) {
+			n.leftFor.Store(new("its own store: " + err.Error()))
+			n.Logger.Warn("opening this node's store again; reads are passed on meanwhile", "why", err)
+		} else {
+			n.Logger.Warn("filling this node's store again", "why", err)
+			_ = n.FS.RemoveAll(n.Dir) // if it fails, so does the next open
+		}
+		await.Sleep(ctx, pace.SlowestRetry)
 	}
 }
 
@@ -109,14 +122,14 @@ func (n *Node) keep(ctx context.Context, cluster Cluster) error {
 		return err
 	}
 	defer store.Close()
-	witness := store.NewestWitness()
 	if store.Coverage().Log != n.Lineage.ID() {
-		witness = nil
+		err = store.CutTo(nil)
 	}
-	if err := n.cut(witness, func() error { n.store = store; return store.CutTo(witness) }); err != nil {
+	if err = cmp.Or(err, store.Settle(chartstore.Top, func(*ledger.Header) bool { return true })); err != nil {
 		return err
 	}
-	defer n.cut(nil, func() error { n.store = nil; return nil }) //nolint:errcheck // that cannot fail
+	_ = n.cut(store.NewestWitness(), func() error { n.store = store; return nil }) // that cannot fail
+	defer n.cut(nil, func() error { n.store = nil; return nil })                   //nolint:errcheck // that cannot fail
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -127,6 +140,7 @@ func (n *Node) keep(ctx context.Context, cluster Cluster) error {
 	tasks.Go(func() { n.tend(ctx) })
 	f.follow(ctx)
 	tasks.Wait()
+	f.saveWitness()
 	return context.Cause(store.Failed())
 }
 
@@ -165,6 +179,8 @@ func (n *Node) tend(ctx context.Context) {
 			floor = min(floor, v.Root.Height) / ledger.FeedEpoch * ledger.FeedEpoch
 			if floor > store.Coverage().Floor {
 				_ = v.exclusively(func() error { return store.DropBelow(floor) }) // likewise
+			} else if first := store.First(); first != nil && first.Height < floor {
+				_ = v.exclusively(func() error { return store.Shed(floor) }) // likewise
 			}
 		}
 		if store.Backlog() > 0 && time.Since(savedAt) > saveEvery {
@@ -224,7 +240,7 @@ func (v *View) exclusively(change func() error) error {
 // Header returns that of a block up to the root's, or nil.
 func (v *View) Header(height ledger.Height) (header *ledger.Header) {
 	_ = v.reading(func(s *chartstore.Store) error {
-		if height <= v.Root.Height && height >= s.Coverage().Floor {
+		if height <= v.Root.Height && (height >= s.Coverage().Floor || s.Coverage().Complete.Has(height)) {
 			header = s.Header(height)
 		}
 		return nil
@@ -233,7 +249,7 @@ func (v *View) Header(height ledger.Height) (header *ledger.Header) {
 }
 
 // Locate returns the first block that a read from a position needs, which may be the one after the root's.
-// It fails if the store begins later.
+// It fails if the store begins later, or has a gap there.
 func (v *View) Locate(position ledger.Position) (height ledger.Height, _ error) {
 	return height, v.reading(func(s *chartstore.Store) (err error) {
 		if position >= v.Block().End() {
@@ -242,16 +258,39 @@ func (v *View) Locate(position ledger.Position) (height ledger.Height, _ error) 
 		}
 		before, err := s.Last(func(h *ledger.Header) (bool, error) { return h.End() <= position, nil })
 		height = before + 1
-		if err == nil && before < s.Coverage().Floor {
+		if err != nil || before >= s.Coverage().Floor {
+			return err
+		}
+		earlier := s.Coverage().Complete.Within(disk.Range{Low: height, High: chartstore.Top})
+		if len(earlier) == 0 {
 			return chartstore.ErrNotFed
 		}
-		return err
+		height = earlier[0].Low
+		if first := s.Header(height); first == nil || first.First > position {
+			return chartstore.ErrNotFed
+		}
+		return nil
 	})
 }
 
+// Lists reports whether a block is one that a signed list covers. The earlier blocks are complete only on this node's own word.
+func (v *View) Lists(height ledger.Height) bool {
+	return v.reading(func(s *chartstore.Store) error {
+		if height <= s.Coverage().Floor {
+			return chartstore.ErrNotFed
+		}
+		return nil
+	}) == nil
+}
+
 // Read returns a page from a block on, with the entries from one position up to another, and the witness that covers the page.
+// That is nil unless [View.Lists] says otherwise.
 func (v *View) Read(height ledger.Height, from, stop ledger.Position, maxBytes int) (page *chartstore.Page, w *owed.Witness, err error) {
 	err = v.reading(func(s *chartstore.Store) error {
+		if earlier, found := s.Coverage().Complete.Around(height); found && height <= s.Coverage().Floor {
+			page, err = s.ReadPage(disk.Range{Low: height, High: min(earlier.High, s.Coverage().Floor)}, from, stop, maxBytes)
+			return err
+		}
 		w = v.Witness
 		if end := ledger.Height(ledger.FeedEpochOf(height)+1) * ledger.FeedEpoch; end < w.Root.Height {
 			w = s.WitnessAt(end)
@@ -267,6 +306,9 @@ func (v *View) Read(height ledger.Height, from, stop ledger.Position, maxBytes i
 
 // List returns what is owed from a block on, up to the witness that [View.Read] has given for that block.
 func (v *View) List(from ledger.Height, w *owed.Witness) (list *owed.List, err error) {
+	if w == nil {
+		return nil, chartstore.ErrNotFed
+	}
 	err = v.reading(func(s *chartstore.Store) error {
 		list, err = s.ListAfter(from-1, w)
 		return err

@@ -118,6 +118,10 @@ func (t *taker) takeList(ctx context.Context, encoded []byte, page *chartstore.P
 	case t.list != nil && t.list.Root != list.Root:
 		return falsely("it stopped short of its root at block %d", t.list.Root.Height)
 	case ledger.FeedEpochOf(first) != ledger.FeedEpochOf(list.Root.Height):
+	case t.isUntallied() && list.Root.After >= first:
+		return t.noteOffer(list)
+	case t.isUntallied():
+		return t.takeTally(list)
 	case list.Start.Tally() == chain.From(first).Tally():
 		t.list = list
 		return nil
@@ -125,6 +129,25 @@ func (t *taker) takeList(ctx context.Context, encoded []byte, page *chartstore.P
 		return t.noteOffer(list)
 	}
 	return falsely("its list does not go on from this node's tally at block %d", first-1)
+}
+
+// isUntallied reports whether the store ends with an earlier block, for which it has no tally.
+func (t *taker) isUntallied() bool {
+	c := t.store.Coverage()
+	return c.Floor > 0 && c.Tip.Height == c.Floor && t.View().Witness == nil
+}
+
+// takeTally begins the run with the start of a true list, which must be the hospital's chain at the tip.
+func (t *taker) takeTally(list *owed.List) error {
+	tip := &t.store.Coverage().Tip
+	if last := list.Start.Last; len(last) > 0 && last[0] >= tip.End() || len(list.Blocks) > 0 && list.Blocks[0][0] < tip.End() {
+		return falsely("its list does not begin after block %d", tip.Height)
+	}
+	t.list = list
+	if owed.IsEpochEnd(tip.Height) {
+		return nil
+	}
+	return t.store.SetTally(list.Start)
 }
 
 // tallyAfter returns the block above which the node's own tally counts, in the epoch of the block that follows its tip.
@@ -149,16 +172,16 @@ func (t *taker) join(page *chartstore.Page) error {
 	if err == nil {
 		return nil
 	}
-	w := t.View().Witness
+	t.saveWitness()
+	commit := t.store.TipCommit()
 	switch {
-	case w == nil || w.Root.Height < tip.Height: // a leader may have dropped the blocks above the witness, and Judge has kept their commits
-	case w.Root.Era < t.Lineage.Latest():
-		w = t.witnessBefore(w)
-	default:
-		t.cluster.Forked(&w.Commit, &page.Commit)
-		return falseError{err}
+	case commit == nil: // a leader may have dropped the blocks above the last witness, and Judge has kept their commits
+		return cmp.Or(t.cutBack(chartstore.Top), err)
+	case tip.Round.Generation.Era() < t.Lineage.Latest():
+		return cmp.Or(t.cutBack(ledger.Height(ledger.FeedEpochOf(tip.Height))*ledger.FeedEpoch), err)
 	}
-	return cmp.Or(t.cutTo(w), err)
+	t.cluster.Forked(commit, &page.Commit)
+	return falseError{err}
 }
 
 // open requires the entries that the list names, each with its proof, and no others.
@@ -221,7 +244,7 @@ func (t *taker) keepPage(page *chartstore.Page) error {
 	if last := page.Last(); last.Height == t.list.Root.Height {
 		if *last != *t.list.Block() {
 			t.cluster.Forked(&t.list.Commit, &page.Commit)
-			return cmp.Or(t.cutTo(t.View().Witness), falsely("its root is of another block %d than it sent", last.Height))
+			return cmp.Or(t.cutBack(chartstore.Top), falsely("its root is of another block %d than it sent", last.Height))
 		}
 		reached = &t.list.Witness
 	}

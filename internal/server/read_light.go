@@ -27,6 +27,7 @@ const storeWithin = time.Second
 var (
 	errNoOutlines = errors.New("this is a light node, which has no outlines, and its store cannot answer this read now: ask an acceptor")
 	errStoreLags  = errors.New("this light node's feed has fallen behind: ask again")
+	errStoreGap   = errors.New("this light node's store has a gap here: ask again, and it passes the read on")
 )
 
 // A lightReader answers a light node's reads.
@@ -127,7 +128,7 @@ func (s *lightReader) cursorFor(v *light.View, req *api.ReadRequest) *storeCurso
 	if c.next < c.stop && req.Limit > 0 {
 		c.stop = c.next + min(c.stop-c.next, ledger.Position(req.Limit))
 	}
-	if _, err := v.Locate(c.next); err != nil {
+	if height, err := v.Locate(c.next); err != nil || req.Outlined != nil && !v.Lists(height) {
 		return nil
 	}
 	return c
@@ -172,7 +173,9 @@ func (c *storeCursor) read(ctx context.Context) (_ *api.ReadResponse, err error)
 		}
 	}
 	page, witness, err := c.view.Read(c.height, c.next, c.stop, pageBytes)
-	if err != nil {
+	if errors.Is(err, chartstore.ErrNotFed) {
+		return nil, errStoreGap
+	} else if err != nil {
 		return nil, err
 	}
 	res := c.emptyPage()

@@ -53,6 +53,15 @@ func (r *Roster) Load(folder disk.Folder, logger *slog.Logger) {
 	}
 }
 
+// SaveRoster writes the file for a node that has had no roster, from what it knows of the nodes that may have seats.
+func SaveRoster(folder disk.Folder, charter ledger.Hash, nodeInfos []ledger.NodeInfo, barred func(ledger.Key) bool) error {
+	var nodes []*savedNode
+	for _, info := range nodeInfos {
+		nodes = append(nodes, &savedNode{info, barred(info.Enrolment.Key), charter})
+	}
+	return disk.ReplaceItems(folder, rosterFile, nodes...)
+}
+
 // KeepSaved saves the roster when it has changed, and once more when ctx ends.
 func (r *Roster) KeepSaved(ctx context.Context, folder disk.Folder, logger *slog.Logger) {
 	var saved []*savedNode

@@ -9,6 +9,7 @@ import (
 
 	"example.com/kestrel/internal/disclosure"
 	"example.com/kestrel/internal/feed"
+	"example.com/kestrel/internal/light"
 	"example.com/kestrel/internal/node/config"
 	"example.com/kestrel/internal/recovery"
 	"example.com/kestrel/internal/scope"
@@ -28,8 +29,8 @@ func inherit(plan *recovery.Plan, n *config.Node, history []string) error {
 		if err == nil && n.Credentials.Scoped {
 			err = scope.InheritEntries(dir, n.DataDir, log)
 		}
-		if err == nil && n.Light {
-			err = inheritStore(dir, n.DataDir)
+		if err == nil {
+			err = inheritStore(dir, n)
 		}
 		if err != nil {
 			return fmt.Errorf("taking over from %s: %w", dir, err)
@@ -44,10 +45,14 @@ func inherit(plan *recovery.Plan, n *config.Node, history []string) error {
 }
 
 // inheritStore moves a light node's store, unless the node has begun another. The node cuts it when it starts.
-func inheritStore(from, to string) error {
-	err := os.Rename(filepath.Join(from, chartstore.Folder), filepath.Join(to, chartstore.Folder))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) {
+func inheritStore(from string, n *config.Node) error {
+	if !n.Light && !light.IsForGood(from) {
 		return nil
 	}
-	return err
+	for _, name := range []string{chartstore.Folder, light.ForGoodFile} {
+		if err := os.Rename(filepath.Join(from, name), filepath.Join(n.DataDir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return nil
 }

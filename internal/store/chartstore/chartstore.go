@@ -53,9 +53,12 @@ const (
 type Coverage struct {
 	Log   ledger.Hash
 	Tip   ledger.Header // every block in the store is this one, or an ancestor of it
-	Floor ledger.Height // no lower block is kept
+	Floor ledger.Height // no lower block is kept, but in a store that a feed fills: there it is the base of the run
 	Shed  disk.Range    // blocks that have gone for want of room, and are worth reading again from anywhere
 	Whole disk.Ranges   // the blocks that need no more filling; no answer rests on this
+
+	// Complete has the blocks that have every owed entry, and can be read as pages. Each range ends with a commit. See feed.go.
+	Complete disk.Ranges
 }
 
 func (v *Coverage) Code(c *ledger.Codec) {
@@ -65,6 +68,12 @@ func (v *Coverage) Code(c *ledger.Codec) {
 	ledger.Uint64(c, &v.Shed.Low)
 	ledger.Uint64(c, &v.Shed.High)
 	v.Whole.Code(c)
+	v.Complete.Code(c)
+}
+
+// lose notes that the store no longer has some blocks.
+func (v *Coverage) lose(blocks disk.Range) {
+	v.Whole, v.Complete = v.Whole.Without(blocks), v.Complete.Without(blocks)
 }
 
 // A Block is a committed header, and the receipts of some of its entries, in order. Each receipt's commit begins with that header.
@@ -107,7 +116,7 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 	if first := s.First(); first != nil {
 		lowest = first.Height
 	}
-	c.Whole = c.Whole.Without(disk.Range{High: max(lowest, 1) - 1}) // files may have gone before the coverage that says so was flushed
+	c.lose(disk.Range{High: max(lowest, 1) - 1}) // files may have gone before the coverage that says so was flushed
 	s.coverage.Store(c)
 	return s, nil
 }
@@ -161,7 +170,7 @@ func (s *Store) Backlog() int64 { return min(s.unflushed.Load(), unflushedTables
 // edit returns a copy of the coverage, to be changed and saved. The caller holds the lock for writing.
 func (s *Store) edit() *Coverage {
 	c := *s.Coverage()
-	c.Whole = slices.Clone(c.Whole)
+	c.Whole, c.Complete = slices.Clone(c.Whole), slices.Clone(c.Complete)
 	return &c
 }
 
@@ -208,6 +217,10 @@ func (s *Store) Attach(log ledger.Hash, tip *ledger.Header, kept ledger.Height) 
 	}
 	c.Floor = min(c.Floor, tip.Height+1)
 	c.Whole = c.Whole.Without(disk.Range{Low: kept + 1, High: Top})
+	if broken, found := c.Complete.Around(kept + 1); found { // what is left of it may end in no commit
+		c.Complete = c.Complete.Without(broken)
+	}
+	c.Complete = c.Complete.Without(disk.Range{Low: kept + 1, High: Top})
 	c.Shed.High = min(c.Shed.High, kept)
 	s.top = min(s.top, kept)
 	batch := s.db.NewBatch()
@@ -220,7 +233,9 @@ func (s *Store) DropBelow(floor ledger.Height) error {
 	if floor <= s.Coverage().Floor {
 		return nil
 	}
-	return s.free(floor, func(c *Coverage) { c.Floor = max(c.Floor, floor) })
+	return s.free(floor, func(c *Coverage) {
+		c.Floor, c.Complete = max(c.Floor, floor), c.Complete.Without(disk.Range{High: floor})
+	})
 }
 
 // Shed frees the files below a height. It leaves the floor, so those blocks may be put again.
@@ -244,7 +259,7 @@ func (s *Store) free(below ledger.Height, change func(*Coverage)) error {
 	defer s.writing.Unlock()
 	c := s.edit()
 	change(c)
-	c.Whole = c.Whole.Without(disk.Range{High: below - 1})
+	c.lose(disk.Range{High: below - 1})
 	s.top = max(s.top, below)
 	if err := s.save(c, s.db.NewBatch()); err != nil {
 		return err
@@ -255,7 +270,7 @@ func (s *Store) free(below ledger.Height, change func(*Coverage)) error {
 // FloorToFree returns the lowest floor that would free so many bytes, or else the height above the tip.
 func (s *Store) FloorToFree(bytes int64) ledger.Height {
 	c := s.Coverage()
-	return search(c.Floor, c.Tip.Height+1, func(h ledger.Height) bool {
+	return search(0, c.Tip.Height+1, func(h ledger.Height) bool {
 		below, err := s.db.EstimateDiskUsage(keyOf(0, 0, headerRecord), keyOf(h, 0, headerRecord))
 		return s.check(err) != nil || int64(below) >= bytes //nolint:gosec // the size of files
 	})
@@ -275,7 +290,7 @@ func (s *Store) Last(passes func(*ledger.Header) (bool, error)) (last ledger.Hei
 		}
 		return !passed
 	}
-	search(c.Floor, c.Tip.Height+1, fails)
+	search(0, c.Tip.Height+1, fails)
 	return last, s.cause(err)
 }
 

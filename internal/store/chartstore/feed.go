@@ -11,8 +11,9 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// A light node has no other copy of the log, so its store is one unbroken run of blocks, with all that its hospital is owed of each.
-// The lowest block is only a base: the store has its header, and none of its entries. There are two more kinds of record:
+// A light node has no other copy of the log, so its store ends in one unbroken run of blocks, with all that its hospital is owed of each.
+// The run's base is the block at the floor, of which the store may have only the header. Below the run are the earlier blocks: see earlier.go.
+// There are two more kinds of record:
 //
 //	kind 5, at position 0: the leader's signature, and where the block stands in the hospital's tally
 //	kind 6, at position 0: the witness of a root, at each epoch's last block, and at some others
@@ -60,22 +61,26 @@ type Page struct {
 // Last returns the page's last block.
 func (p *Page) Last() *ledger.Header { return &p.Commit.Proposals[p.Blocks-1].Header }
 
-// Begin empties the store, and makes a witnessed block its base. The chain is the hospital's at that block.
+// Begin begins a new run, from a witnessed block above the tip. The chain is the hospital's at that block. The complete blocks stay.
 func (s *Store) Begin(log ledger.Hash, w *owed.Witness, chain owed.Chain) error {
 	return s.feed(func(c *Coverage, batch *pebble.Batch) error {
 		base := &w.Commit.Proposals[0]
-		*c = Coverage{Log: log, Tip: base.Header, Floor: base.Height}
-		out := recordWriter{batch: batch, err: batch.DeleteRange(keyOf(0, 0, headerRecord), keyOf(Top, 0, headerRecord), nil)}
-		fed := fedBlock{signature: base.Signature, chain: chain}
-		if len(chain.Last) > 0 {
-			fed.lastOwing = base.Height
-		}
+		out := recordWriter{batch: batch, err: batch.DeleteRange(keyOf(c.settled()+1, 0, headerRecord), keyOf(Top, 0, headerRecord), nil)}
+		c.Log, c.Tip, c.Floor = log, base.Header, base.Height
 		out.set(keyOf(base.Height, 0, headerRecord), ledger.Marshal(&base.Header))
 		out.set(keyOf(base.Height, 0, commitRecord), ledger.Marshal(&w.Commit))
-		out.set(keyOf(base.Height, 0, fedRecord), ledger.Marshal(&fed))
+		out.addBase(base.Height, base.Signature, chain)
 		out.addWitness(c, w)
 		return out.err
 	})
+}
+
+func (w *recordWriter) addBase(height ledger.Height, signature ledger.Signature, chain owed.Chain) {
+	fed := fedBlock{signature: signature, chain: chain}
+	if len(chain.Last) > 0 {
+		fed.lastOwing = height
+	}
+	w.set(keyOf(height, 0, fedRecord), ledger.Marshal(&fed))
 }
 
 // Extend adds a page that follows the tip, and has every owed entry of its blocks. If w is not nil, it is of the page's last block.
@@ -130,27 +135,38 @@ func (w *recordWriter) addEntries(block *ledger.Header, receipts []ledger.Receip
 
 func (w *recordWriter) addWitness(c *Coverage, witness *owed.Witness) {
 	w.set(keyOf(witness.Root.Height, 0, witnessRecord), ledger.Marshal(witness))
-	c.Whole = disk.Ranges{}.With(disk.Range{Low: max(c.Floor, 1), High: witness.Root.Height})
+	if witness.Root.Height > c.Floor {
+		c.Complete = c.Complete.With(disk.Range{Low: c.Floor + 1, High: witness.Root.Height})
+	}
 }
 
-// CutTo drops the blocks above a witness that the store has given. With no witness it empties the store.
+// CutTo drops the blocks above a witness of the run. With no witness it empties the store.
 func (s *Store) CutTo(w *owed.Witness) error {
 	return s.feed(func(c *Coverage, batch *pebble.Batch) error {
 		if w == nil {
 			*c = Coverage{}
 			return batch.DeleteRange(keyOf(0, 0, headerRecord), keyOf(Top, 0, headerRecord), nil)
 		}
-		c.Tip = *w.Block()
-		out := recordWriter{batch: batch, err: batch.DeleteRange(keyOf(c.Tip.Height+1, 0, headerRecord), keyOf(Top, 0, headerRecord), nil)}
+		out := recordWriter{batch: batch, err: c.cutAbove(w.Block(), batch)}
 		out.addWitness(c, w)
 		return out.err
 	})
 }
 
-// NewestWitness returns the last that was written, or nil if no feed has filled the store.
+func (v *Coverage) cutAbove(tip *ledger.Header, batch *pebble.Batch) error {
+	v.Tip = *tip
+	v.lose(disk.Range{Low: tip.Height + 1, High: Top})
+	return batch.DeleteRange(keyOf(tip.Height+1, 0, headerRecord), keyOf(Top, 0, headerRecord), nil)
+}
+
+// NewestWitness returns the last that was written in the run, or nil.
 func (s *Store) NewestWitness() *owed.Witness {
-	if whole := s.Coverage().Whole; len(whole) > 0 {
-		return s.WitnessAt(whole[len(whole)-1].High)
+	c := s.Coverage()
+	lowest := max(c.Floor, ledger.Height(ledger.FeedEpochOf(max(c.Tip.Height, 1)))*ledger.FeedEpoch, 1) // each epoch's end has one
+	for height := c.Tip.Height; height >= lowest; height-- {
+		if w := s.WitnessAt(height); w != nil {
+			return w
+		}
 	}
 	return nil
 }
@@ -171,7 +187,7 @@ func (s *Store) WitnessAt(height ledger.Height) (w *owed.Witness) {
 	return w
 }
 
-// ErrNotFed reports a block that is below the floor or above the tip.
+// ErrNotFed reports a block that is neither complete nor in the run.
 var ErrNotFed = errors.New("this node's store lacks the block")
 
 func (r *reader) fed(height ledger.Height) (f fedBlock, err error) {
@@ -192,7 +208,8 @@ func (r *reader) chainAt(height ledger.Height) (f fedBlock, _ owed.Chain, err er
 
 // readFed is read for blocks from low to high. The caller must not cut the store, or raise its floor, meanwhile.
 func (s *Store) readFed(low, high ledger.Height, use func(*reader) error) error {
-	if c := s.Coverage(); low < c.Floor || high > c.Tip.Height {
+	c := s.Coverage()
+	if earlier, found := c.Complete.Around(low); low < c.Floor && (!found || high > earlier.High) || high > c.Tip.Height {
 		return ErrNotFed
 	}
 	s.read(use)
@@ -229,7 +246,7 @@ func (s *Store) TipChain() (chain owed.Chain, _ error) {
 const maxPageBlocks = 512
 
 // ReadPage returns the first of some blocks, with about maxBytes of their entries from one position up to another.
-// The last block must be the end of a write, and the first must be above the base.
+// The last block must be the end of a write, and the first must be complete, or above the base.
 func (s *Store) ReadPage(heights disk.Range, from, stop ledger.Position, maxBytes int) (*Page, error) {
 	p := new(Page)
 	return p, s.readFed(heights.Low, heights.High, func(r *reader) error {
@@ -243,6 +260,9 @@ func (s *Store) ReadPage(heights disk.Range, from, stop ledger.Position, maxByte
 				return err
 			}
 			block.Signature = f.signature
+			if height <= s.Coverage().Floor {
+				f.chain.Last = r.positionsAt(height)
+			}
 			owing, count = append(owing, f), count+len(f.chain.Last)
 			full := count*typicalEntryBytes >= maxBytes || len(owing) >= maxPageBlocks
 			if commit != nil && (height >= heights.High || block.End() >= stop || full) {
