@@ -14,14 +14,11 @@
 package light
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -105,7 +102,7 @@ func (n *Node) Run(ctx context.Context, cluster Cluster) {
 			continue
 		}
 		n.behind.Store(true)
-		if _, mayPass := errors.AsType[syscall.Errno](err); mayPass && !errors.Is(err, fs.ErrNotExist) {
+		if !chartstore.IsDamage(err) {
 			n.leftFor.Store(new("its own store: " + err.Error()))
 			n.Logger.Warn("opening this node's store again; reads are passed on meanwhile", "why", err)
 		} else {
@@ -123,18 +120,18 @@ func (n *Node) keep(ctx context.Context, cluster Cluster) error {
 	}
 	defer store.Close()
 	if store.Coverage().Log != n.Lineage.ID() {
-		err = store.CutTo(nil)
+		_ = store.CutTo(nil) // a failure ends the store
 	}
-	if err = cmp.Or(err, store.Settle(chartstore.Top, func(*ledger.Header) bool { return true })); err != nil {
-		return err
-	}
-	_ = n.cut(store.NewestWitness(), func() error { n.store = store; return nil }) // that cannot fail
+	_ = n.cut(nil, func() error { n.store = store; return nil }) // that cannot fail
 	defer n.cut(nil, func() error { n.store = nil; return nil })                   //nolint:errcheck // that cannot fail
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(store.Failed(), cancel)()
-	f := &follower{Node: n, cluster: cluster}
+	f := &follower{Node: n, cluster: cluster, heeded: n.Lineage.Latest()}
+	if err := f.cutBack(chartstore.Top); err != nil {
+		return err
+	}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { f.compare(ctx) })
 	tasks.Go(func() { n.tend(ctx) })

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -136,7 +137,9 @@ func (u *upgrade) meet() {
 		}
 	}
 	for _, p := range status.Peers {
-		u.learn(p.NodeInfo)
+		if p.NodeInfo != nil {
+			u.learn(*p.NodeInfo)
+		}
 	}
 }
 
@@ -175,14 +178,25 @@ func (u *upgrade) ask(ctx context.Context) {
 // run takes the first two steps. The blocks that are committed after its last pass come in the feed.
 func (u *upgrade) run(ctx context.Context) error {
 	store, err := chartstore.Open(u.keeper.FS, u.keeper.Dir)
-	if err != nil {
-		return err
+	if err == nil {
+		err = u.fill(ctx, store)
+		failure := context.Cause(store.Failed())
+		if store.Close(); failure == nil {
+			return err
+		}
+		err = failure
 	}
-	defer store.Close()
+	if chartstore.IsDamage(err) {
+		return errors.Join(err, u.keeper.FS.RemoveAll(u.keeper.Dir))
+	}
+	return err
+}
+
+func (u *upgrade) fill(ctx context.Context, store *chartstore.Store) error {
 	exporter := &scope.Exporter{Entries: u.entries, To: store, Log: u.lineage.ID()}
-	// The second pass has the blocks that came during the first, which may take hours, and those whose entries were on their way.
+	// The second pass has the blocks that came during the first, which may take hours.
 	for range 2 {
-		for _, held := range u.store.Inventory().Held {
+		for _, held := range u.store.Inventory().Held.Within(disk.Range{Low: 1, High: cmp.Or(u.entries.Walked(), chartstore.Top)}) {
 			for _, hole := range store.Coverage().Complete.Holes(held) {
 				if err := u.export(ctx, exporter, hole); err != nil {
 					return err
@@ -206,7 +220,7 @@ func (u *upgrade) export(ctx context.Context, exporter *scope.Exporter, heights 
 			heights.Low++
 			continue
 		} else if err == nil {
-			err = exporter.Export(ctx, span)
+			err = exporter.Export(ctx, span, heights.Len())
 		}
 		if err != nil {
 			return err

@@ -23,8 +23,8 @@ type Exporter struct {
 	unjudgedAt time.Time
 }
 
-// Export copies those blocks of a span that the store does not have complete.
-func (x *Exporter) Export(ctx context.Context, span *ledger.Span) error {
+// Export copies those of a span's first blocks that the store does not have complete.
+func (x *Exporter) Export(ctx context.Context, span *ledger.Span, most int) error {
 	had := x.To.Coverage().Complete
 	var page *chartstore.Page
 	var complete bool
@@ -36,7 +36,7 @@ func (x *Exporter) Export(ctx context.Context, span *ledger.Span) error {
 		page, size = nil, 0
 		return err
 	}
-	for i, b := range span.Blocks {
+	for i, b := range span.Blocks[:min(most, len(span.Blocks))] {
 		var proved []pack.Proved
 		var all bool
 		if !had.Has(b.Height) {

@@ -2,6 +2,9 @@ package chartstore
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -13,6 +16,12 @@ import (
 // The earlier blocks of a light node's store are those at or below the base of its run. They are what it had as a scoped replica, or
 // before a gap, and some may be the last copy of what the log has discarded. [Coverage.Complete] says which can be read.
 // Their records are a run's, but their tallies are of no use, so no list is made of them.
+
+// IsDamage reports whether a store that has failed is of no more use. What the system has refused may work later, as when a disk is full.
+func IsDamage(failure error) bool {
+	_, refused := errors.AsType[syscall.Errno](failure)
+	return !refused || errors.Is(failure, fs.ErrNotExist)
+}
 
 // settled returns the highest block that is complete, or else the base.
 func (v *Coverage) settled() ledger.Height {
