@@ -129,17 +129,22 @@ func (u *upgrade) isBarred(key ledger.Key) bool {
 }
 
 // meet notes the nodes that may have seats, of the membership and of those that this node hears. The first may all have been replaced.
-func (u *upgrade) meet() {
+func (u *upgrade) meet(ctx context.Context) {
 	status := u.Status()
 	for i := range status.Membership.Members {
 		if m := &status.Membership.Members[i]; m.Enrolment.Seatable && !status.Membership.Released(m.Key()) && m.Serial >= u.seatable[m.Key()].Serial {
 			u.seatable[m.Key()] = m.NodeInfo
 		}
 	}
-	for _, p := range status.Peers {
-		if p.NodeInfo != nil {
-			u.learn(*p.NodeInfo)
+	heard := make(chan []ledger.NodeInfo, 1)
+	u.wait(ctx, func() { heard <- u.core.HeardNodeInfos() })
+	select {
+	case infos := <-heard:
+		for _, info := range infos {
+			u.learn(info)
 		}
+	case <-time.After(askWithin): // a halted loop drops what it is given
+	case <-ctx.Done():
 	}
 }
 
@@ -151,7 +156,7 @@ func (u *upgrade) learn(info ledger.NodeInfo) {
 
 // ask asks one node for its list of members, and more if that says that outlines are off, or does not answer.
 func (u *upgrade) ask(ctx context.Context) {
-	u.meet()
+	u.meet(ctx)
 	for i, key := range slices.Collect(maps.Keys(u.seatable)) { // in an order that differs each time
 		if i == maxAsked || u.isOff() || ctx.Err() != nil {
 			return
@@ -204,7 +209,7 @@ func (u *upgrade) fill(ctx context.Context, store *chartstore.Store) error {
 			}
 		}
 	}
-	u.meet()
+	u.meet(ctx)
 	status := u.Status()
 	if err := errors.Join(store.EndImport(),
 		server.SaveRoster(u.dataFolder(), status.Committed.Charter, slices.Collect(maps.Values(u.seatable)), u.isBarred)); err != nil {
