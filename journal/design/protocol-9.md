@@ -27,7 +27,7 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | [Endorsements](endorsed-nodes.md) | the signed kind 28, which no block holds |
 | The lift | a block of a log below 8 may name 8. See [the floor](the-floor.md) |
 | [Sites](drains.md#sites) | no field: a rule on each member's node info, and one more refusal |
-| [Drains](drains.md#drains) | `Membership.Drains`, the deeds `Grant` and `Expire`, two commands that a node may sign for itself, three refusals, and two tagged fields of a heartbeat |
+| [Drains](drains.md#drains) | `Membership.Drains`, the deeds `Grant` and `Expire`, two commands that a node may sign for itself, three refusals, and three tagged fields of a heartbeat, of which one says that its sender signs the feeds |
 | [Shared limits](shared-limits.md) | `Membership.Limits`, and a command of two hospitals |
 | [A removed hospital](removing-a-hospital.md) | `Membership.Removed`, a command of two hospitals, and three refusals |
 | Forgetting | the change `Forget`, and two numbers at the end of the state. See [the journal](../bugs/recovery/bug-lost-outline-stops-a-restore.md#going-on-past-the-hole) |

@@ -125,7 +125,13 @@ func (w *drainWatch) check(node ledger.Key) error {
 	case m.Seated() && w.holding.Unsure:
 		return fmt.Errorf("some old entries may be in no store, and %s may have the last copy: mend the archive", m.Name())
 	}
-	return w.membership().CheckSparing(node, w.chain.Charter(), state.Liveness{Votes: w.votes, Serves: w.serves})
+	return w.membership().CheckSparing(node, w.chain.Charter(), state.Liveness{Votes: w.votes, Serves: w.serves, Signs: w.signs})
+}
+
+// signs is [state.Liveness.Signs].
+func (w *drainWatch) signs(m *state.Member) bool {
+	p := w.view.peer(m.Key())
+	return p != nil && p.Signs
 }
 
 // grants reports whether this node would witness a Grant.
@@ -189,6 +195,9 @@ func (r *reconciler) drain() {
 
 // ObserveReady tells the core whether the node is ready for clients.
 func (c *Core) ObserveReady(ready bool) { c.unready = !ready }
+
+// ObserveSigning tells the core whether the node can sign the feeds' roots.
+func (c *Core) ObserveSigning(signs bool) { c.signsFeeds = signs }
 
 // CheckSparing says why this node would not be granted a drain at once. It must first hear the others, so ask again for a while.
 func (c *Core) CheckSparing() error {

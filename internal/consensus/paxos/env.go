@@ -36,6 +36,7 @@ type env struct {
 	syncAge    time.Duration // how long it has been at that sync
 	retiring   bool          // the process is stopping
 	unready    bool          // clients should not be sent to the node
+	signsFeeds bool          // it can sign the feeds' roots
 	complaints []string
 	unanswered []ledger.Key // see links.go
 	findings   state.Findings

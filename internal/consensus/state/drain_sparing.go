@@ -18,6 +18,8 @@ type Liveness struct {
 	Votes func(*Member) bool
 	// Serves reports whether the member is ready for its hospital's clients.
 	Serves func(*Member) bool
+	// Signs reports whether the member can sign the feeds' roots. No node does while the feeds sleep.
+	Signs func(*Member) bool
 }
 
 // servesHospital reports whether the member is one that its hospital's clients use.
@@ -37,7 +39,7 @@ func (r *Membership) Compete(a, b ledger.Key) bool {
 	return x.Seated() && y.Seated() || x.Enrolment.Hospital == y.Enrolment.Hospital
 }
 
-// CheckSparing says why the quorum, the copies or its hospital's service cannot do without a member, besides those that are drained.
+// CheckSparing says why the quorum, the feeds, the copies or its hospital's service cannot do without a member, besides those that are drained.
 // A hospital that has only one node has no service to keep: its clients sign for themselves.
 func (r *Membership) CheckSparing(node ledger.Key, certified *ledger.Charter, seen Liveness) error {
 	m := r.Member(node)
@@ -52,6 +54,12 @@ func (r *Membership) CheckSparing(node ledger.Key, certified *ledger.Charter, se
 		}
 		if away := r.away(group, node, votes); len(group)-1-len(away) < needed {
 			return fmt.Errorf("too few would be left for %s: %s", what, strings.Join(away, ", "))
+		}
+	}
+	// A node that does not sign can always go, so feeds that are broken everywhere hold up no roll.
+	if signers := certified.Acceptors.Nodes(); slices.Contains(signers, node) && seen.Signs(m) {
+		if away := r.away(signers, node, seen.Signs); len(signers)-1-len(away) < certified.Acceptors.Majority() {
+			return fmt.Errorf("too few would be left to sign the feeds: %s", strings.Join(away, ", "))
 		}
 	}
 	if (m.Acceptor || m.IsLeaver() || m.Replica && !m.Scoped) && len(r.InNoStore()) > 0 {

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,6 +108,20 @@ func TestADrainWaitsForANodeThatIsDownOrHasLostItsSeat(t *testing.T) {
 		t.Fatal("a restarted node with no seat was counted on")
 	}
 	seatless = false
+	s.await("its turn", func() bool { return s.Drained(asker) })
+}
+
+func TestADrainLeavesEnoughToSignTheFeeds(t *testing.T) {
+	s := tell(t, Options{Acceptors: 3})
+	loading, asker := s.followers()[0], s.followers()[1]
+	s.Leader().core.ObserveSigning(true)
+	asker.core.ObserveSigning(true)
+	s.Run(time.Second)
+	if err := s.Leader().core.CheckSparing(); err == nil || !strings.Contains(err.Error(), "to sign the feeds") {
+		t.Fatalf("one of two signers is safe to stop: %v", err)
+	}
+	s.wantInLine(asker)
+	loading.core.ObserveSigning(true)
 	s.await("its turn", func() bool { return s.Drained(asker) })
 }
 
