@@ -149,7 +149,7 @@ func (r *Membership) checkDrainDeed(deed Deed, at Place) error {
 		return errors.New("another node has been drained, or roles have changed, since the witnesses looked")
 	}
 	everyone := func(*Member) bool { return true }
-	return r.CheckSparing(d.Node, at.Charter, Liveness{Votes: everyone, Serves: everyone})
+	return r.CheckSparing(d.Node, at.Charter, Liveness{Votes: everyone, Serves: everyone, Signs: func(*Member) bool { return false }})
 }
 
 // performDrainDeed does a Grant or an Expire that has been checked.

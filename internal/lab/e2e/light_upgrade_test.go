@@ -1,0 +1,211 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/lab/slowtest"
+	"example.com/kestrel/internal/light"
+	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/scope"
+	"example.com/kestrel/internal/setup"
+	"example.com/kestrel/internal/store/disk"
+	"example.com/kestrel/internal/store/disk/vfs"
+	"example.com/kestrel/ledger"
+)
+
+func (c *comparison) changeSettings(name string, change func(*config.File)) {
+	n, err := c.Node(name)
+	c.must(err)
+	f, err := config.Read(n.Config)
+	c.must(err)
+	change(f)
+	c.must(os.WriteFile(n.Config, f.Encode(), 0o600))
+}
+
+// wantStored requires that a node gives a Go client, which checks each proof, what the model says of some positions.
+func (c *comparison) wantStored(name string, from, stop ledger.Position) {
+	c.Helper()
+	c.readLog()
+	reader := c.dial(c.hospital.Profile, client.Options{Node: name})
+	defer reader.Close()
+	var given []ledger.Position
+	c.until("a read at "+name, func(ctx context.Context) error {
+		given = nil
+		for e, err := range reader.Read(ctx, client.Query{From: from, Before: stop, Fresh: true}) {
+			if err != nil {
+				return err
+			}
+			given = append(given, e.Position)
+		}
+		return nil
+	})
+	if want := slices.DeleteFunc(c.owed(from), func(p ledger.Position) bool { return p >= stop }); !slices.Equal(given, want) || len(want) == 0 {
+		c.Fatalf("%s gives\n%v, want\n%v", name, given, want)
+	}
+}
+
+func (c *comparison) end() ledger.Position {
+	c.readLog()
+	return ledger.Position(len(c.log))
+}
+
+// awaitLight requires that the old form's node is light in the status and on its disk, and gives lists from its own store.
+func (c *comparison) awaitLight() {
+	c.Helper()
+	c.until("a light node in a healthy cluster", func(ctx context.Context) error {
+		status, err := c.other.Status(ctx)
+		if err != nil {
+			return err
+		}
+		for _, m := range status.Members {
+			if m.Name == twinOld && m.Light && !m.Replica && status.Healthy {
+				return nil
+			}
+		}
+		return fmt.Errorf("%+v", status)
+	})
+	for _, name := range []string{scope.Folder, "keys", "snapshot"} {
+		if _, err := os.Stat(filepath.Join(c.settings(twinOld).DataDir, name)); !errors.Is(err, os.ErrNotExist) {
+			c.Fatalf("it still has %s: %v", name, err)
+		}
+	}
+}
+
+// restoreAsItIs begins a new era that gives up nothing.
+func (c *comparison) restoreAsItIs() {
+	c.readLog()
+	c.disconnect()
+	c.stopAll()
+	restoration := setup.Restoration{}
+	restoration.GiveUp, restoration.GiveUpPending = time.Hour, true
+	_, err := c.Restore(c.ctx, restoration)
+	c.must(err)
+	c.startAll()
+	c.connect()
+}
+
+func TestAScopedReplicaBecomesLightWithWhatTheLogHasDiscarded(t *testing.T) {
+	slowtest.Mark(t)
+	c := newComparison(t, 8<<20, 0)
+	c.stop(twinOld)
+	c.changeSettings(twinOld, func(f *config.File) { f.History.RetainBytes, f.History.Discard = 0, false })
+	c.start(twinOld)
+	c.order(100, 100)
+	for first := c.end(); c.end() < first+100 || c.hasEntry(first); c.match("more orders", 0) {
+		c.order(100, 32<<10)
+	}
+	c.wantStored(twinOld, 0, c.end())
+
+	// It is stopped in each step, and its followers stay open throughout.
+	c.stop(twinOld)
+	dir, replicas := c.settings(twinOld).DataDir, filepath.Join(t.TempDir(), "replica")
+	c.copyData(dir, replicas)
+	c.changeSettings(twinOld, func(f *config.File) { f.Replica, f.Light = false, true })
+	for wait := time.Millisecond; light.IsScopedReplicas(dir); wait *= 2 {
+		c.start(twinOld)
+		time.Sleep(wait)
+		c.stop(twinOld)
+	}
+	c.copyData(filepath.Join(replicas, scope.Folder), filepath.Join(dir, scope.Folder)) // as if it had not finished deleting
+	c.must(light.Commit(disk.Folder{FS: vfs.OS{}, Dir: dir}, false))
+	c.order(50, 100)
+	c.start(twinOld)
+	c.order(50, 100)
+	c.awaitLight()
+	c.match("the upgrade", 0)
+	c.wantStored(twinOld, 0, c.end())
+
+	c.restoreAsItIs()
+	c.order(50, 100)
+	c.match("a restore", 0)
+	c.wantStored(twinOld, 0, c.end())
+}
+
+func (c *comparison) hasEntry(position ledger.Position) bool {
+	return slices.ContainsFunc([]string{"n1", "n2", "n3", twinReplica}, func(name string) bool {
+		_, err := c.callAt(name, c.ProfilePath()).Receipt(c.ctx, &api.ReceiptRequest{Position: uint64(position)})
+		return api.FailureOf(err).GetReason() != api.Reason_REASON_GONE
+	})
+}
+
+func TestAScopedReplicaBecomesLightOnceOutlinesAreOff(t *testing.T) {
+	slowtest.Mark(t)
+	for _, was := range []string{"running", "away", "new"} {
+		t.Run(was, func(t *testing.T) {
+			c := newComparison(t, 0, 0)
+			c.order(100, 100)
+			c.match("some orders", 0)
+			if was != "running" {
+				c.stop(twinOld)
+			}
+			if was == "new" {
+				c.must(os.RemoveAll(c.settings(twinOld).DataDir))
+			}
+			c.must(c.TurnOutlinesOff(c.ctx))
+			c.order(100, 100)
+			if was != "running" {
+				c.start(twinOld)
+			}
+			c.awaitLight()
+			c.order(50, 100)
+			c.match("the upgrade", 0)
+			c.wantStored(twinOld, 0, c.end())
+			if was != "running" {
+				return
+			}
+			c.restoreAsItIs()
+			c.order(50, 100)
+			c.match("a restore", 0)
+			c.wantStored(twinOld, 0, c.end())
+			c.awaitLight()
+		})
+	}
+}
+
+func TestALightNodeKeepsItsStoreThroughAGapAndARestore(t *testing.T) {
+	slowtest.Mark(t)
+	c := newComparison(t, 8<<20, 0)
+	c.order(100, 100)
+	c.match("some orders", 0)
+	had := c.end()
+	c.followers[0].end()
+	c.followers = c.followers[1:]
+	c.stop(twinLight)
+	for c.end() < had+100 || c.hasEntry(had+50) {
+		c.order(100, 32<<10)
+	}
+	c.start(twinLight)
+	resumed := c.end()
+	c.matchStore(resumed)
+	c.order(50, 100)
+	c.match("a gap", resumed)
+
+	wantBothSides := func() {
+		c.wantStored(twinLight, 0, had)
+		c.wantStored(twinLight, resumed-20, c.end())
+		reader := c.dial(c.hospital.Profile, client.Options{Node: twinLight})
+		defer reader.Close()
+		for e, err := range reader.Read(c.ctx, client.Query{Fresh: true}) {
+			if errors.As(err, new(*client.GoneError)) {
+				return
+			} else if err != nil || e.Position >= had {
+				t.Fatalf("a read of the whole log gives position %d, %v", e.Position, err)
+			}
+		}
+		t.Fatal("a read of the whole log has passed over the gap")
+	}
+	wantBothSides()
+	c.restoreAsItIs()
+	c.order(50, 100)
+	c.match("a restore", resumed)
+	wantBothSides()
+}
