@@ -180,9 +180,12 @@ func TestALightNodeKeepsItsStoreThroughAGapAndARestore(t *testing.T) {
 	c.followers[0].end()
 	c.followers = c.followers[1:]
 	c.stop(twinLight)
+	own := c.writers[0] // it is held to the light node
+	c.writers[0] = c.writers[1]
 	for c.end() < had+100 || c.hasEntry(had+50) {
 		c.order(100, 32<<10)
 	}
+	c.writers[0] = own
 	c.start(twinLight)
 	resumed := c.end()
 	c.matchStore(resumed)
