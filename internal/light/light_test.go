@@ -349,6 +349,8 @@ func TestOnlyMostSourcesCanMakeTheStoreBeginAgain(t *testing.T) {
 	r.awaitBlock(skipped)
 	if _, err := r.node.View().Locate(skipped.First); err == nil {
 		t.Fatal("the store claims an entry that it has skipped")
+	} else if page, _, err := r.node.View().Read(1, 0, 9, 1); err != nil || len(page.Receipts) != 1 || r.node.Lineage.CheckReceipt(&page.Receipts[0]) != nil {
+		t.Fatalf("the store has lost the entry from before the gap: %v", err)
 	}
 	r.sources[0].skips.Store(false)
 	r.sources[1].skips.Store(false)

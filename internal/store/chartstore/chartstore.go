@@ -33,7 +33,7 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// Folder is where in a data folder the store is. It may be deleted while the node is off.
+// Folder is where in a data folder the store is. It may be deleted while the node is off, unless that is a light node.
 const Folder = "keys-charts"
 
 const (
