@@ -6,7 +6,7 @@
 //	take.go     checks each response, and stores it
 //	compare.go  shows the roots to the other full nodes in turn, and so finds a source that lags
 //	folder.go   turns a scoped replica's data folder into a light node's
-//	own.go      keeps the node's own packs until the feed places them, and checks that it does
+//	own.go      keeps the node's own packs until the feed places them, and checks that it does; own_spill.go keeps a backlog of them on the disk
 //
 // The invariant: a View ends at a witnessed root whose block is on the store's own chain, and the store has every entry that the root says is owed.
 // Complete blocks leave the store only for age, for room, by damage, or because a recovery has given them up. Where no source can go on from
@@ -90,6 +90,7 @@ type Node struct {
 // New does no I/O.
 func New(config Config) *Node {
 	n := &Node{Config: config}
+	n.own.made, n.own.full = map[ledger.Hash]*madePack{}, await.NewSignal()
 	n.view.Store(&View{node: n, moved: make(chan struct{})})
 	return n
 }
@@ -135,6 +136,7 @@ func (n *Node) keep(ctx context.Context, cluster Cluster) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { f.compare(ctx) })
 	tasks.Go(func() { n.tend(ctx) })
+	tasks.Go(func() { n.keepSpilling(ctx) })
 	f.follow(ctx)
 	tasks.Wait()
 	f.saveWitness()
