@@ -41,7 +41,7 @@ func TestTheFeedGoesOnFromImportedBlocks(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	page := &chartstore.Page{Commit: *r.log.Commit(1, 2), Blocks: 2, Receipts: []ledger.Receipt{*r.log.Receipt(0)}}
+	page := &chartstore.Page{Commit: *r.log.Commit(1, base.Height), Blocks: int(base.Height), Receipts: []ledger.Receipt{*r.log.Receipt(0)}}
 	if store.Import(r.log.ID, page, true) != nil || store.EndImport() != nil {
 		t.Fatal(store.Failed().Err())
 	}
@@ -55,7 +55,7 @@ func TestTheFeedGoesOnFromImportedBlocks(t *testing.T) {
 	height, err := v.Locate(0)
 	if err != nil || v.Lists(height) {
 		t.Fatalf("block %d is lacking, or has a list: %v", height, err)
-	} else if page, _, err := v.Read(height, 0, 9, 1<<20); err != nil || page.Blocks != 2 || len(page.Receipts) != 1 || r.node.Lineage.CheckReceipt(&page.Receipts[0]) != nil {
-		t.Fatalf("the imported blocks are %+v: %v", page, err)
+	} else if page, _, err := v.Read(height, 0, 9, 1<<20); err != nil || page.Last().Height != base.Height || len(page.Receipts) != 1 || r.node.Lineage.CheckReceipt(&page.Receipts[0]) != nil {
+		t.Fatalf("the imported blocks cannot be read: %v", err)
 	}
 }
