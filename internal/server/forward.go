@@ -351,8 +351,15 @@ func (f forwarder) passRead(ctx context.Context, read passedRead, send func(*api
 	if !answered {
 		return err
 	}
+	probe := &api.ReadRequest{From: rest.From, Limit: 1, AfterBlock: read.AfterBlock}
+	if caller(ctx).Scoped { // a position that is not owed needs only its outline, which outlasts the discarded entries around it
+		probe.Limit, probe.Spans, probe.Selections, probe.Origin, probe.Key = 0, true, true, read.Origin, read.Key
+		if read.Limit > 0 {
+			probe.Limit = max(first+read.Limit, rest.From+1) - rest.From
+		}
+	}
 	_, err = confirm(ctx, f.upstream, from, err, logTimeout, func(ctx context.Context, a *acceptor) (*api.ReadResponse, error) {
-		return a.ReadPage(ctx, &api.ReadRequest{From: rest.From, Limit: 1, AfterBlock: read.AfterBlock})
+		return a.ReadPage(ctx, probe)
 	})
 	return cmp.Or(err, errUnconfirmed)
 }

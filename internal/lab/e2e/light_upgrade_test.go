@@ -197,14 +197,16 @@ func TestALightNodeKeepsItsStoreThroughAGapAndARestore(t *testing.T) {
 		c.wantStored(twinLight, resumed-20, c.end())
 		reader := c.dial(c.hospital.Profile, client.Options{Node: twinLight})
 		defer reader.Close()
+		due := c.owed(0)
 		for e, err := range reader.Read(c.ctx, client.Query{Fresh: true}) {
-			if errors.As(err, new(*client.GoneError)) {
+			if errors.As(err, new(*client.GoneError)) && due[0] >= had {
 				return
-			} else if err != nil || e.Position >= had {
-				t.Fatalf("a read of the whole log gives position %d, %v", e.Position, err)
+			} else if err != nil || e.Position != due[0] {
+				t.Fatalf("a read of the whole log gives position %d, want %d: %v", e.Position, due[0], err)
 			}
+			due = due[1:]
 		}
-		t.Fatal("a read of the whole log has passed over the gap")
+		t.Fatal("a read of the whole log has met no discard")
 	}
 	wantBothSides()
 	c.restoreAsItIs()
