@@ -274,6 +274,18 @@ func (v *View) Locate(position ledger.Position) (height ledger.Height, _ error) 
 	})
 }
 
+// IsLastBeforeGap reports whether the store has a position, and then a gap before any other.
+func (v *View) IsLastBeforeGap(position ledger.Position) (last bool) {
+	height, err := v.Locate(position)
+	return err == nil && v.reading(func(s *chartstore.Store) error {
+		if earlier, found := s.Coverage().Complete.Around(height); found && earlier.High < s.Coverage().Floor {
+			top := s.Header(earlier.High)
+			last = top != nil && top.End() == position+1
+		}
+		return nil
+	}) == nil && last
+}
+
 // Lists reports whether a block is one that a signed list covers. The earlier blocks are complete only on this node's own word.
 func (v *View) Lists(height ledger.Height) bool {
 	return v.reading(func(s *chartstore.Store) error {

@@ -298,19 +298,18 @@ func (f forwarder) readLight(ctx context.Context, req *api.ReadRequest, send fun
 		c, err := f.stored.open(ctx, read)
 		if err != nil {
 			return err
-		} else if c != nil {
-			first := c.emptyPage()
-			first.Fresh = read.proof
-			if err := send(first); err != nil {
-				return err
-			}
-			return c.follow(ctx, send)
+		} else if c != nil && !c.beginsAtGap() {
+			return c.answer(ctx, read, send)
 		}
+		atGap := c // until the acceptors have given a position
 		var stop *uint64
 		err = f.passRead(ctx, read, func(page *api.ReadResponse) error {
 			stop = cmp.Or(stop, new(page.From+read.Limit))
 			if err := send(page); err != nil {
 				return err
+			}
+			if page.Next > page.From {
+				atGap = nil
 			}
 			c = f.stored.after(read, page, *stop)
 			if c != nil {
@@ -320,9 +319,29 @@ func (f forwarder) readLight(ctx context.Context, req *api.ReadRequest, send fun
 		})
 		if errors.Is(err, errStoreReached) {
 			return c.follow(ctx, send)
+		} else if atGap != nil && api.FailureOf(err).GetReason() == api.Reason_REASON_GONE {
+			if ended := atGap.answer(ctx, read, send); !errors.Is(ended, errStoreGap) {
+				return ended
+			}
 		}
 		return err
 	})
+}
+
+// answer sends all of a read.
+func (c *storeCursor) answer(ctx context.Context, read passedRead, send func(*api.ReadResponse) error) error {
+	first := c.emptyPage()
+	first.Fresh = read.proof
+	if err := send(first); err != nil {
+		return err
+	}
+	return c.follow(ctx, send)
+}
+
+// beginsAtGap reports whether a read of spans begins with the last position before a gap. A reader that checks the chain asks again
+// from its own last position, so the store would only bring it to the gap once more.
+func (c *storeCursor) beginsAtGap() bool {
+	return c.request.Spans && c.stop > c.next+1 && c.view.IsLastBeforeGap(c.next)
 }
 
 // after returns a cursor for the rest of a read that follows the log, or nil. The page's last block must be the store's, and must end with the page.
@@ -346,7 +365,7 @@ func (s *lightReader) after(read passedRead, page *api.ReadResponse, stop uint64
 		return nil
 	}
 	last := lastOf(&commit)
-	if own := c.view.Header(last.Height); own == nil || *own != *last || last.End() != c.next {
+	if own := c.view.Header(last.Height); own == nil || *own != *last || last.End() != c.next || !c.view.Lists(last.Height+1) {
 		return nil
 	}
 	c.height = last.Height + 1

@@ -23,7 +23,10 @@ from outlines, or by a list. An upgrade, a gap and a restore all end in that one
 | a restore cuts to the last commit that stands | to the end of the epoch before | in a slow log an epoch lasts days, and what is discarded does not come again |
 | a drain needs most acceptors left that sign, but only if its node signs | count a node that does not sign as down | feeds that were broken everywhere would stop the roll that mends them |
 
-## A wrong guess
+## Wrong guesses
+
+A read that met a gap was first just told to ask again. The Go client asks from one position earlier, to see its own last block, so it met the gap for ever.
+Such a read is now passed on at once. It then showed an older fault: a discard was borne out by a read of one position, which succeeds if that is not owed.
 
 Earlier pages were first read by the positions in each block's tally. The base is both an earlier block and the start of the run, and the run's
 tally is empty there if the signers began at that block. The base's entries would have been left out in silence. Earlier pages now list the records.

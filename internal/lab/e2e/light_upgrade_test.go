@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/light"
 	"example.com/kestrel/internal/node/config"
+	"example.com/kestrel/internal/owed"
 	"example.com/kestrel/internal/scope"
 	"example.com/kestrel/internal/setup"
 	"example.com/kestrel/internal/store/disk"
@@ -171,6 +173,45 @@ func TestAScopedReplicaBecomesLightOnceOutlinesAreOff(t *testing.T) {
 	}
 }
 
+// The sources say that they have no lists for the gap, and still have its entries.
+func TestAReadAtALightNodeGoesThroughAGap(t *testing.T) {
+	slowtest.Mark(t)
+	c := newComparison(t, 0, 0)
+	c.order(100, 100)
+	c.match("some orders", 0)
+	c.disconnect()
+	c.stop(twinLight)
+	c.other = c.dial(c.ProfilePath(), client.Options{})
+	writer, err := c.other.NewWriter(c.ctx)
+	c.must(err)
+	c.writers = [2]*client.Writer{writer, writer}
+	c.order(50, 100)
+	for _, name := range []string{"n1", "n2", "n3", twinReplica} {
+		c.others = append(c.others, c.newFront(c.settings(name), c.settings(twinLight).Credentials))
+	}
+	fronts := append(c.others, c.front)
+	for _, f := range fronts {
+		f.play(func(res *api.FeedResponse) bool {
+			return relist(res, func(l *owed.List) { l.Start, l.Blocks, res.Skips = l.End(), nil, true })
+		})
+	}
+	resumed := c.end()
+	c.must(c.other.Close())
+	c.start(twinLight)
+	c.matchStore(resumed)
+	for _, f := range fronts {
+		f.play(nil)
+	}
+	c.connect()
+	c.writers[0] = c.writers[1] // no front passes packs on
+	c.order(50, 100)
+	c.match("a gap", resumed)
+	if _, err := c.readAtLight(c.ctx, &api.ReadRequest{Fresh: true}); err == nil || !strings.Contains(err.Error(), "has a gap") {
+		t.Fatalf("the store has no gap: %v", err)
+	}
+	c.wantStored(twinLight, 0, c.end())
+}
+
 func TestALightNodeKeepsItsStoreThroughAGapAndARestore(t *testing.T) {
 	slowtest.Mark(t)
 	c := newComparison(t, 8<<20, 0)
@@ -193,6 +234,7 @@ func TestALightNodeKeepsItsStoreThroughAGapAndARestore(t *testing.T) {
 	c.match("a gap", resumed)
 
 	wantBothSides := func() {
+		c.matchStore(c.end()) // so the store is in use
 		c.wantStored(twinLight, 0, had)
 		c.wantStored(twinLight, resumed-20, c.end())
 		reader := c.dial(c.hospital.Profile, client.Options{Node: twinLight})
