@@ -186,11 +186,10 @@ func TestAReadAtALightNodeGoesThroughAGap(t *testing.T) {
 	c.must(err)
 	c.writers = [2]*client.Writer{writer, writer}
 	c.order(50, 100)
-	for _, name := range []string{"n1", "n2", "n3", twinReplica} {
+	for _, name := range []string{"n1", "n2", "n3"} {
 		c.others = append(c.others, c.newFront(c.settings(name), c.settings(twinLight).Credentials))
 	}
-	fronts := append(c.others, c.front)
-	for _, f := range fronts {
+	for _, f := range append(c.others, c.front) {
 		f.play(func(res *api.FeedResponse) bool {
 			return relist(res, func(l *owed.List) { l.Start, l.Blocks, res.Skips = l.End(), nil, true })
 		})
@@ -199,11 +198,11 @@ func TestAReadAtALightNodeGoesThroughAGap(t *testing.T) {
 	c.must(c.other.Close())
 	c.start(twinLight)
 	c.matchStore(resumed)
-	for _, f := range fronts {
-		f.play(nil)
-	}
+	c.stop(twinLight)
+	c.others = nil
+	c.front.play(nil)
+	c.start(twinLight)
 	c.connect()
-	c.writers[0] = c.writers[1] // no front passes packs on
 	c.order(50, 100)
 	c.match("a gap", resumed)
 	if _, err := c.readAtLight(c.ctx, &api.ReadRequest{Fresh: true}); err == nil || !strings.Contains(err.Error(), "has a gap") {
