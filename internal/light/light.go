@@ -127,7 +127,7 @@ func (n *Node) keep(ctx context.Context, cluster Cluster) error {
 		_ = store.CutTo(nil) // a failure ends the store
 	}
 	_ = n.cut(nil, func() error { n.store = store; return nil }) // that cannot fail
-	defer n.cut(nil, func() error { n.store = nil; return nil })                   //nolint:errcheck // that cannot fail
+	defer n.cut(nil, func() error { n.store = nil; return nil }) //nolint:errcheck // that cannot fail
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

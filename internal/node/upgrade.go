@@ -186,7 +186,8 @@ func (u *upgrade) run(ctx context.Context) error {
 	if err == nil {
 		err = u.fill(ctx, store)
 		failure := context.Cause(store.Failed())
-		if store.Close(); failure == nil {
+		store.Close()
+		if failure == nil {
 			return err
 		}
 		err = failure

@@ -59,7 +59,8 @@ func (s *Store) Import(log ledger.Hash, p *Page, complete bool) error {
 	if complete {
 		c.Complete = c.Complete.With(disk.Range{Low: p.Commit.Proposals[0].Height, High: last.Height})
 	}
-	if c.Log = log; last.Height > c.Tip.Height {
+	c.Log = log
+	if last.Height > c.Tip.Height {
 		c.Tip = *last
 	}
 	s.top = max(s.top, last.Height)
@@ -71,7 +72,8 @@ func (s *Store) Import(log ledger.Hash, p *Page, complete bool) error {
 func (s *Store) EndImport() error {
 	tip := new(ledger.Header)
 	if complete := s.Coverage().Complete; len(complete) > 0 {
-		if tip = s.Header(complete[len(complete)-1].High); tip == nil {
+		tip = s.Header(complete[len(complete)-1].High)
+		if tip == nil {
 			return s.cause(errMalformed)
 		}
 	}
@@ -122,7 +124,8 @@ func (s *Store) Settle(highest ledger.Height, stands func(*ledger.Header) bool) 
 // commitAt returns the commit that begins with a block, or nil.
 func (r *reader) commitAt(height ledger.Height) (commit *ledger.Commit, _ error) {
 	if value := r.seek(keyOf(height, 0, commitRecord)); value != nil {
-		if commit = new(ledger.Commit); ledger.Unmarshal(value, commit) != nil || len(commit.Proposals) == 0 {
+		commit = new(ledger.Commit)
+		if ledger.Unmarshal(value, commit) != nil || len(commit.Proposals) == 0 {
 			return nil, errMalformed
 		}
 	}
