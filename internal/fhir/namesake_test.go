@@ -24,7 +24,7 @@ func TestALinkEndsAndHidesNoOrder(t *testing.T) {
 			if key, segments, isMessage := strings.Cut(step, " "); isMessage {
 				l.add("south", key, strings.Replace(hl7Order, "ann", key, 1)+segments)
 			} else {
-				l.link("bob", "ann")
+				l.link("ann", "bob")
 				l.chart.Links = []client.ChartLink{{Keys: [2]client.KeyHash(l.chart.Keys), Position: l.chart.Changed - 2}}
 			}
 		}
