@@ -71,7 +71,7 @@ func (c *reading) believedPage(ctx context.Context, asked pageRequest, asOf ledg
 	}
 	ask := func(ctx context.Context, n *node) (*History, error) { return askFor(ctx, n, false, false) }
 	check := func(ctx context.Context, n *node) (*History, error) { return askFor(ctx, n, asked.origin == "", false) }
-	mayAnswer := func(n *node) bool { return (c.named(n) || c.hasOwnWord(n)) && c.servesReads(n) }
+	mayAnswer := func(n *node) bool { return (c.named(n) || c.hasOwnWord(n)) && (c.servesReads(n) || c.isOwnLight(n)) }
 	brings := func(n *node) bool {
 		return asked.origin == "" && c.mayAskBeside(options) && c.trusts(n) && !c.suffices(panel{n}, options.OwnWord)
 	}

@@ -38,6 +38,7 @@ type list struct {
 type hearsay struct {
 	roles   *api.Member     // the word that stands on its roles and standing, or nil
 	ownWord uint64          // the height of its own last list
+	light   bool            // by its own word
 	goneBy  map[string]bool // the hospitals whose last lists have it released, or lack it
 
 	listedBy map[ledger.Key]bool // for each other node that has given a list: whether the last has it as a member
@@ -215,7 +216,7 @@ func (d *directory) hear(n *node, l list, m *api.Member, witness bool) {
 	case m == nil:
 	case l.from.Key == key:
 		n.roles = m
-		n.ownWord = l.GetHeight()
+		n.ownWord, n.light = l.GetHeight(), m.GetLight()
 		n.heard.Store(true)
 	case !inUse,
 		// A replacement may have been cancelled, or a drain ended. This can only make the node better to use.
@@ -290,7 +291,7 @@ func (d *directory) review() {
 		n.view.Store(&api.Member{
 			Name: e.Name, Hospital: e.Hospital, Key: e.Key[:], ClientAddress: n.address, Replica: n.info.Replica, GatewayOnly: n.info.GatewayOnly,
 			Acceptor: n.roles.GetAcceptor() || voting && !was.GetVoting(), Matchmaker: n.roles.GetMatchmaker(), Standing: n.roles.GetStanding(),
-			DrainedUntilMs: n.roles.GetDrainedUntilMs(), Voting: voting, Barred: len(d.barred[key]) >= d.enough,
+			DrainedUntilMs: n.roles.GetDrainedUntilMs(), Light: n.light, Voting: voting, Barred: len(d.barred[key]) >= d.enough,
 		})
 		return false
 	})

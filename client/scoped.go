@@ -53,7 +53,7 @@ func (c *core) servesReads(n *node) bool {
 	if !c.Scoped() {
 		return !n.info.Scoped
 	}
-	return (c.named(n) || c.hasOwnWord(n)) && (!n.info.Scoped || n.info.Enrolment.Hospital == c.credentials.Hospital)
+	return (c.named(n) || c.hasOwnWord(n) && !n.info.GatewayOnly) && (!n.info.Scoped || n.info.Enrolment.Hospital == c.credentials.Hospital)
 }
 
 // A scopeCheck is what a scoped read knows of the entries that it is owed.

@@ -28,7 +28,15 @@ func (c *core) namedOwn(n *node) bool {
 func (c *core) hasWord(n *node) bool { return c.namedOwn(n) || n.member.Load() }
 
 // hasOwnWord is hasWord, but rules out a gateway-only node unless it is namedOwn. It only repeats acceptors, and the client cannot tell which.
-func (c *core) hasOwnWord(n *node) bool { return c.namedOwn(n) || c.hasWord(n) && !n.info.GatewayOnly }
+// The hospital's own light node has a word, like a scoped replica.
+func (c *core) hasOwnWord(n *node) bool {
+	return c.namedOwn(n) || c.hasWord(n) && (!n.info.GatewayOnly || c.isOwnLight(n))
+}
+
+// isOwnLight reports whether a node is of this scoped client's hospital, and has itself said that it is a light one.
+func (c *core) isOwnLight(n *node) bool {
+	return n.view.Load().GetLight() && c.Scoped() && n.info.Enrolment.Hospital == c.credentials.Hospital
+}
 
 // believesAlone reports whether a node's refusal needs no second opinion.
 func (c *core) believesAlone(n *node) bool {

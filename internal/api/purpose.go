@@ -19,3 +19,6 @@ func CheckPurpose(user, purpose string) error {
 	}
 	return fmt.Errorf("give both a user and a purpose, each 1 to %d bytes of UTF-8 with no control character", ledger.MaxStringBytes)
 }
+
+// MarkPurpose is the purpose of the lookups by which a light node judges an old mark. Their user is the system that appends.
+const MarkPurpose = "to judge the mark of a conditional append"

@@ -10,9 +10,6 @@ import (
 	"example.com/kestrel/ledger"
 )
 
-// milestonesTried allows for a milestone with no row. Its block has no entry, as when every condition in it failed.
-const milestonesTried = 4
-
 // readKeys is the keys' [reader]. It needs only outlines. [state.Block.AppendRows] says what has a row.
 func (x *Index) readKeys(ctx context.Context, from ledger.Height, into *additions) ([]*ledger.Block, error) {
 	span, err := x.config.Log.Outlines(ctx, from, spanBytes)
@@ -41,8 +38,7 @@ func (x *Index) readKeys(ctx context.Context, from ledger.Height, into *addition
 // Milestone returns a block with one of the writer's runs, which has the sequence number or comes soon after it.
 // If the index knows of none below the given height, it returns that. It never waits for the index.
 func (x *Index) Milestone(w state.Writer, sequence uint64, below ledger.Height) ledger.Height {
-	for i := range uint64(milestonesTried) {
-		key := state.MilestoneKey(w, state.MilestoneFrom(sequence)+i*state.MilestoneEvery)
+	for key := range state.MilestonesAfter(w, sequence) {
 		if hits, _, ok := x.find(key, 0, noEnd, 1); ok && len(hits) > 0 {
 			return min(hits[0].Height, below)
 		}

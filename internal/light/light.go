@@ -5,6 +5,7 @@
 //	follow.go   takes the feed from one source after another
 //	take.go     checks each response, and stores it
 //	compare.go  shows the roots to the other full nodes in turn, and so finds a source that lags
+//	keys.go     finds the store's entries by key; charts.go says when those are a patient's whole chart
 //	own.go      keeps the node's own packs until the feed places them, and checks that it does
 //
 // The invariant: a View ends at a witnessed root whose block is on the store's own chain, and the store has every entry that the root says is owed.
@@ -71,7 +72,8 @@ type Cluster interface {
 // A Node is safe for concurrent use.
 type Node struct {
 	Config
-	own ownPacks
+	own  ownPacks
+	keys keyTable
 
 	mu    sync.RWMutex // held for reading while the store is read, and for writing while it loses blocks
 	store *chartstore.Store
@@ -125,6 +127,7 @@ func (n *Node) keep(ctx context.Context, cluster Cluster) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { f.compare(ctx) })
 	tasks.Go(func() { n.tend(ctx) })
+	tasks.Go(func() { n.keepKeys(ctx) })
 	f.follow(ctx)
 	tasks.Wait()
 	return context.Cause(store.Failed())
@@ -152,7 +155,7 @@ func (n *Node) publish(w *owed.Witness) {
 func (n *Node) tend(ctx context.Context) {
 	store := n.store
 	for savedAt := time.Now(); await.Sleep(ctx, await.Aligned(pace.SlowestRetry)); {
-		n.counts.bytes.Store(store.Bytes())
+		n.counts.bytes.Store(store.Bytes() + n.keys.bytes.Load())
 		if v := n.View(); v.Witness != nil {
 			var floor ledger.Height
 			expired := func(h *ledger.Header) (bool, error) { return h.Time < v.Root.Horizon*dayMillis, nil }

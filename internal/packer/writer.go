@@ -80,7 +80,7 @@ func (m *Packer) review(w *writer) {
 			w.held = true
 			m.held = append(m.held, w)
 		}
-	case w.waiting[0].awaitsEarlier(): // whose answer brings another review
+	case w.waiting[0].awaitsEarlier(), w.awaitsVerdict(): // whose answer brings another review
 	case !w.due:
 		w.due = true
 		m.due = append(m.due, w)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/ask"
@@ -35,6 +36,8 @@ func (s *appendServer) newPacker(config *Config) *packer.Packer {
 	c.OneWordWillDo = s.oneHospitalVotes
 	c.Sync = func() error { return s.commits.keptFolder.Append(context.Background()) }
 	if s.light != nil {
+		c.Advance, c.Milestone = nil, s.light.Milestone
+		c.Judge = &markJudge{host: s.host, commits: s.commits, freshness: s.freshness, recent: config.Recent, asking: semaphore.NewWeighted(maxMarksAsked)}
 		c.Made = s.light.NoteMade
 		c.Listed = func(l *packer.Listed) {
 			s.light.NoteOwn(&l.Commit.Proposals[0].Header, l.First, (&ledger.Listing{Pack: ledger.Pack{PackHeader: l.Pack.PackHeader}, Skips: l.Pack.Skips}).Taken())

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -32,6 +33,7 @@ type forwarder struct {
 	heads     *headServer
 	reads     *readServer
 	stored    *lightReader
+	charted   *lightLookups
 	lookups   *lookupServer
 	statuses  *statusServer
 	admin     *adminServer
@@ -160,6 +162,11 @@ func (f forwarder) Members(ctx context.Context, req *api.MembersRequest) (*api.M
 	res, err := pass(ctx, f.commits, upstreamTimeout, api.LogClient.Members, req)
 	if err == nil {
 		res.Node = f.credentials.Name
+		for _, m := range res.Members {
+			if bytes.Equal(m.GetKey(), f.credentials.Key[:]) { // a client takes that from no other node
+				m.Light = f.light != nil
+			}
+		}
 	}
 	return res, err
 }

@@ -65,8 +65,10 @@ func rule(procedure string, c *call) (uses resource, right string, has bool) {
 		return appendCalls, "a writer or a node", id.Writer || id.Node
 	case api.LogLastSequenceProcedure:
 		return appendCalls, "a writer", id.Writer
-	case api.LogReadProcedure, api.LogReadPageProcedure, api.LogLookupProcedure, api.LogReceiptProcedure:
+	case api.LogReadProcedure, api.LogReadPageProcedure, api.LogReceiptProcedure:
 		return readCalls, "a reader", id.Reader
+	case api.LogLookupProcedure: // a light node asks about old marks
+		return readCalls, "a reader", id.Reader || id.Node && id.Scoped && !c.passedOn()
 	case api.LogCopyIndexProcedure, api.LogCopyChartsProcedure, api.LogIndexBucketProcedure, api.LogCopyPatientsProcedure, api.LogEntriesProcedure:
 		return readCalls, "a node, on its own connection", id.Node && !c.passedOn()
 	case api.LogFeedProcedure:
@@ -80,7 +82,7 @@ func rule(procedure string, c *call) (uses resource, right string, has bool) {
 	case api.AdminSubmitOwnDrainProcedure:
 		return otherCalls, "a node, on its own connection", id.Node && !c.passedOn()
 	case api.LogGapsProcedure:
-		return otherCalls, "a writer, a reader or an operator", id.Writer || id.Reader || id.Operator
+		return otherCalls, "a writer, a reader or an operator", id.Writer || id.Reader || id.Operator || id.Node && id.Scoped
 	case api.AccessExchangeCertificatesProcedure:
 		return otherCalls, "a node or an operator, on its own connection", (id.Node || id.Operator) && !c.passedOn()
 	case api.LogReportProcedure, api.LogEvidenceProcedure:

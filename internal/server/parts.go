@@ -66,9 +66,10 @@ func assemble(config *Config) *server {
 		host: host, activity: activity, quotas: quotas, pacer: pacer, freshness: freshness,
 		rights: rights, records: config.Disclosures, searches: make(chan struct{}, 1),
 	}
+	stored := &lightReader{host: host, quotas: quotas, freshness: freshness}
 	forwarder := forwarder{
-		stored: &lightReader{host: host, quotas: quotas, freshness: freshness},
-		host:   host, activity: activity, quotas: quotas, commits: commits, pacer: pacer, freshness: freshness,
+		stored: stored, charted: &lightLookups{lightReader: stored, pacer: pacer, digest: config.Digest},
+		host: host, activity: activity, quotas: quotas, commits: commits, pacer: pacer, freshness: freshness,
 		heads: heads, reads: reads, lookups: lookups, statuses: statuses, appendHandler: appends, admin: admin,
 	}
 

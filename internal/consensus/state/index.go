@@ -3,6 +3,7 @@ package state
 import (
 	"crypto/sha512"
 	"errors"
+	"iter"
 	"slices"
 
 	"example.com/kestrel/internal/pack"
@@ -53,6 +54,18 @@ func (b *Block) AppendRows(rows []stretch.Row) []stretch.Row {
 // MilestoneFrom returns the first milestone at or after a sequence number.
 func MilestoneFrom(sequence uint64) uint64 {
 	return (sequence + MilestoneEvery - 1) / MilestoneEvery * MilestoneEvery
+}
+
+// MilestonesAfter yields the keys of the first few milestones at or after a sequence number. One may have no row, as when its condition failed.
+func MilestonesAfter(w Writer, sequence uint64) iter.Seq[pack.KeyHash] {
+	const tried = 4
+	return func(yield func(pack.KeyHash) bool) {
+		for i := range uint64(tried) {
+			if !yield(MilestoneKey(w, MilestoneFrom(sequence)+i*MilestoneEvery)) {
+				return
+			}
+		}
+	}
 }
 
 type milestone struct {

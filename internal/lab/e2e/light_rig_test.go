@@ -28,6 +28,7 @@ import (
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/dial"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/hl7"
 	"example.com/kestrel/internal/node"
 	"example.com/kestrel/internal/node/config"
 )
@@ -89,6 +90,7 @@ func (w *twins) settings(name string) *config.Node {
 func (w *twins) start(name string) {
 	machine := node.RealMachine()
 	machine.Now = func() time.Time { return time.Now().Add(time.Duration(w.skew.Load())) }
+	machine.RecentPositions, machine.Digest = 0, hl7.Digest // so that the hospital's nodes judge every mark
 	if name == twinLight {
 		fronts := append([]*front{w.front}, w.others...)
 		machine.Dial = func(ctx context.Context, address string) (net.Conn, error) {

@@ -386,7 +386,10 @@ func (c *comparison) beAwayForAnEpoch() {
 }
 
 // restore takes every full node back to a backup. The log so gives up entries that the light node has, one of which gained its hospital a patient.
-func (c *comparison) restore() {
+func (c *comparison) restore() { c.restoreAfter(func() {}) }
+
+// restoreAfter is restore, with a step while the log has the entries that it will give up.
+func (c *comparison) restoreAfter(step func()) {
 	backups := c.TempDir()
 	c.disconnect()
 	c.stopAll()
@@ -400,6 +403,7 @@ func (c *comparison) restore() {
 	c.append(0, "gained in vain")
 	c.order(50, 100)
 	c.match("orders that will be given up", 0)
+	step()
 	c.disconnect()
 	c.stopAll()
 	for _, name := range twinFullNodes {
@@ -477,6 +481,8 @@ func TestNoOneAcceptorCanHideAnEntryFromAReadThatALightNodePassesOn(t *testing.T
 func TestALightNodeGoesThroughADiscard(t *testing.T) {
 	slowtest.Mark(t)
 	c := newComparison(t, 8<<20, 0)
+	p, discarded := newPharmacy(c), c.append(0, "discharged")
+	p.lookUpAll("an order", "discharged")
 	hasFirstEntry := func(name string) bool {
 		_, err := c.callAt(name, c.ProfilePath()).Receipt(c.ctx, new(api.ReceiptRequest))
 		return api.FailureOf(err).GetReason() != api.Reason_REASON_GONE
@@ -485,6 +491,7 @@ func TestALightNodeGoesThroughADiscard(t *testing.T) {
 		c.order(100, 32<<10)
 		c.match("more orders", 0)
 	}
+	p.checkDiscarded("discharged", discarded)
 
 	// With an empty disk it can begin only after what is discarded. Earlier reads are passed on.
 	c.disconnect()
