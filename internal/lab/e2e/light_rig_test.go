@@ -43,7 +43,7 @@ var twinFullNodes = []string{"n1", "n2", "n3", twinSpare, twinReplica}
 
 // Twins is a cluster in this process, so that its clock can be moved. One hospital has a scoped node of each form.
 type twins struct {
-	*testing.T
+	testing.TB
 	*dev.Cluster
 	ctx      context.Context
 	hospital dev.Scoped
@@ -53,10 +53,10 @@ type twins struct {
 	others   []*front // likewise, from its next start
 }
 
-func startTwins(t *testing.T, retain int64, skew time.Duration) *twins {
+func startTwins(t testing.TB, retain int64, skew time.Duration) *twins {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*timeout)
 	t.Cleanup(cancel)
-	w := &twins{T: t, ctx: ctx, stops: map[string]func(){}}
+	w := &twins{TB: t, ctx: ctx, stops: map[string]func(){}}
 	dir := t.TempDir()
 	w.must(dev.Create(dev.Options{Dir: dir, Acceptors: 3, Spares: 1, Replicas: 1, Scoped: 1, Retain: retain}))
 	var err error

@@ -51,7 +51,7 @@ type follower struct {
 	err   error
 }
 
-func newComparison(t *testing.T, retain int64, skew time.Duration) *comparison {
+func newComparison(t testing.TB, retain int64, skew time.Duration) *comparison {
 	c := &comparison{twins: startTwins(t, retain, skew), rng: mathrand.New(mathrand.NewPCG(*twinSeed, 0)), linked: map[string]map[ledger.Position]string{}}
 	c.connect()
 	t.Cleanup(c.disconnect)
@@ -481,7 +481,11 @@ func TestNoOneAcceptorCanHideAnEntryFromAReadThatALightNodePassesOn(t *testing.T
 func TestALightNodeGoesThroughADiscard(t *testing.T) {
 	slowtest.Mark(t)
 	c := newComparison(t, 8<<20, 0)
-	p, discarded := newPharmacy(c), c.append(0, "discharged")
+	payload := make([]byte, 32<<10) // too large to ride in its block, which would stay
+	rand.Read(payload)
+	first, err := c.writers[0].Append(c.ctx, "discharged", payload)
+	c.must(err)
+	p := newPharmacy(c)
 	p.lookUpAll("an order", "discharged")
 	hasFirstEntry := func(name string) bool {
 		_, err := c.callAt(name, c.ProfilePath()).Receipt(c.ctx, new(api.ReceiptRequest))
@@ -491,7 +495,7 @@ func TestALightNodeGoesThroughADiscard(t *testing.T) {
 		c.order(100, 32<<10)
 		c.match("more orders", 0)
 	}
-	p.checkDiscarded("discharged", discarded)
+	p.checkDiscarded("discharged", first.Position)
 
 	// With an empty disk it can begin only after what is discarded. Earlier reads are passed on.
 	c.disconnect()
