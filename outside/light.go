@@ -31,7 +31,7 @@ func (c *cluster) logLight() {
 	}
 }
 
-// throughLight reports whether a lookup names its hospital's light node as a source. That node passes it on, as a gateway does.
+// throughLight reports whether a lookup names its hospital's light node as a source. That node may have passed it on, as a gateway does.
 func (s *scenario) throughLight(l *lookup) bool {
 	return slices.Contains(s.Light, l.Hospital) && slices.ContainsFunc(l.Sources, func(node string) bool {
 		return strings.TrimSuffix(node, "b") == fmt.Sprint("r", l.Hospital+1)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/client"
@@ -333,6 +334,7 @@ func (p pharmacy) checkDiscarded(key string, discarded ledger.Position) {
 		return nil
 	})
 	later := p.append(0, key)
+	p.readLog()
 	p.until("a lookup of the later entry", func(ctx context.Context) error {
 		given, last, err := lookUp(ctx, p.light, &api.LookupRequest{Key: key, Fresh: true, Links: true, From: uint64(later)})
 		if err == nil && !slices.Equal(given, []ledger.Position{later}) {
@@ -341,5 +343,50 @@ func (p pharmacy) checkDiscarded(key string, discarded ledger.Position) {
 			return errors.New("it was passed on")
 		}
 		return err
+	})
+}
+
+func TestNoOneAcceptorCanFalsifyASettlementOrAMark(t *testing.T) {
+	slowtest.Mark(t)
+	c := newComparison(t, 0, 0)
+	c.disconnect()
+	c.stop(twinLight)
+	for _, name := range []string{"n1", "n2", "n3"} {
+		c.others = append(c.others, c.newFront(c.settings(name), c.settings(twinLight).Credentials))
+	}
+	c.start(twinLight)
+	c.connect()
+	p := newPharmacy(c)
+	for i, liar := range c.others { // one of them is the node's upstream
+		liar.hidesPositions.Store(true)
+		referred, stranger := fmt.Sprint("referred-", i), fmt.Sprint("stranger-", i)
+		p.append(1, referred)
+		own := p.append(0, referred)
+		p.matchMark("a lie", stranger, p.append(1, stranger))
+		p.until("a settlement", func(ctx context.Context) error {
+			given, last, err := lookUp(ctx, p.light, &api.LookupRequest{Key: referred, Fresh: true, Links: true, User: "pharmacist", Purpose: "to dispense"})
+			if err == nil && !slices.Equal(given, []ledger.Position{own - 1, own}) {
+				t.Fatalf("the node gives %v, want %d and the entry before", given, own)
+			} else if err == nil && last.Node != twinLight {
+				return errors.New("it was all passed on")
+			}
+			return err
+		})
+		liar.hidesPositions.Store(false)
+	}
+
+	// The node's key is given only positions, and its question about a stranger is on record.
+	asNode := p.callAs(p.settings(twinLight).Credentials.ClientTLS(), p.settings("n1").ClientAdvertise)
+	req := &api.LookupRequest{Key: "stranger-0", Links: true, Selections: true, User: "pharmacist", Purpose: "to dispense"}
+	if _, err := asNode.Lookup(p.ctx, req); connect.CodeOf(err) != connect.CodePermissionDenied {
+		t.Errorf("the node's key asks for entries: %v", err)
+	}
+	p.until("the record", func(ctx context.Context) error {
+		for d, err := range p.other.Disclosures(ctx, client.DisclosureQuery{Key: "stranger-0"}) {
+			if err != nil || d.System == twinLight && d.OutOfScope && d.Purpose == api.MarkPurpose {
+				return err
+			}
+		}
+		return errors.New("there is none")
 	})
 }

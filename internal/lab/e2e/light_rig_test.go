@@ -198,6 +198,8 @@ type front struct {
 	trick   func(*api.FeedResponse) (changed bool)
 	played  int // times that the present trick has changed a response
 	streams int // that are open
+
+	hidesPositions atomic.Bool // of lookups
 }
 
 func (w *twins) newFront(source *config.Node, caller *enrol.Credentials) *front {
@@ -293,15 +295,22 @@ func (f *front) playOn(page *api.ReadResponse) {
 
 // changePage plays the trick on an answer to ReadPage. That call goes by the proxy, which keeps the header that names its caller.
 func (f *front) changePage(res *http.Response) error {
-	if res.Request.URL.Path != api.LogReadPageProcedure || res.StatusCode != http.StatusOK {
-		return nil
+	switch path := res.Request.URL.Path; {
+	case res.StatusCode != http.StatusOK:
+	case path == api.LogReadPageProcedure:
+		return changeBody(res, new(api.ReadResponse), f.playOn)
+	case path == api.LogLookupProcedure && f.hidesPositions.Load():
+		return changeBody(res, new(api.LookupResponse), func(page *api.LookupResponse) { page.Positions = nil })
 	}
-	page := new(api.ReadResponse)
+	return nil
+}
+
+func changeBody[M proto.Message](res *http.Response, page M, change func(M)) error {
 	body, err := io.ReadAll(res.Body)
 	if err = errors.Join(err, res.Body.Close(), proto.Unmarshal(body, page)); err != nil {
 		return err
 	}
-	f.playOn(page)
+	change(page)
 	body, err = proto.Marshal(page)
 	res.Body, res.ContentLength = io.NopCloser(bytes.NewReader(body)), -1
 	res.Header.Del("Content-Length")

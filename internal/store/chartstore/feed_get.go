@@ -1,6 +1,7 @@
 package chartstore
 
 import (
+	"bytes"
 	"cmp"
 
 	"example.com/kestrel/ledger"
@@ -67,24 +68,30 @@ func (s *Store) Receipts(rows []Row, maxBytes int) (groups [][]ledger.Receipt, e
 }
 
 // readCommit makes the reader's commit that of a block, and returns the last block of the write that has it.
+// It is most of a lookup's cost, so it seeks once for each block, and decodes only the signature of a block's fedRecord.
 func (r *reader) readCommit(height ledger.Height) (writeEnd ledger.Height, _ error) {
 	var earlier []ledger.Proposal
 	for ; ; height++ {
 		var block ledger.Proposal
-		header := r.seek(keyOf(height, 0, headerRecord))
-		if commit := r.seek(keyOf(height, 0, commitRecord)); commit != nil {
+		if !r.records.SeekGE(keyOf(height, 0, headerRecord)) || ledger.Unmarshal(r.records.Value(), &block.Header) != nil || block.Height != height {
+			return 0, errMalformed
+		}
+		kind := headerRecord
+		for kind != commitRecord && kind < fedRecord && r.records.Next() {
+			_, _, kind = r.at()
+		}
+		if !r.records.Valid() || !bytes.Equal(r.records.Key(), keyOf(height, 0, kind)) {
+			return 0, errMalformed
+		} else if kind == commitRecord {
 			r.commit = ledger.Commit{}
-			if err := ledger.Unmarshal(commit, &r.commit); err != nil || len(r.commit.Proposals) == 0 {
+			if err := ledger.Unmarshal(bytes.Clone(r.records.Value()), &r.commit); err != nil || len(r.commit.Proposals) == 0 {
 				return 0, errMalformed
 			}
 			r.commit.Proposals = append(earlier, r.commit.Proposals...)
 			return height, nil
+		} else if kind != fedRecord || copy(block.Signature[:], r.records.Value()) < len(block.Signature) {
+			return 0, errMalformed
 		}
-		fed, err := r.fed(height)
-		if err = cmp.Or(err, ledger.Unmarshal(header, &block.Header)); err != nil {
-			return 0, err
-		}
-		block.Signature = fed.signature
 		earlier = append(earlier, block)
 	}
 }
