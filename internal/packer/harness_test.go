@@ -25,6 +25,7 @@ type cluster struct {
 	*testing.T
 	leader *holdertest.Leader
 	signer *ledgertest.Member
+	judge  packer.Judge               // set before any packer starts
 	links  map[turn]ledger.WriterLink // that the writers keep: the one to send with each number
 
 	mu      sync.Mutex // guards the rest, and the homes' fields
@@ -134,7 +135,7 @@ func (c *cluster) must(err error) {
 // newPacker returns a running packer that has heard from every home.
 func (c *cluster) newPacker() *packer.Packer {
 	m := packer.New(packer.Config{
-		Log: c.leader.ID, Signer: c.signer.Enrolment, Key: c.signer.Private,
+		Log: c.leader.ID, Signer: c.signer.Enrolment, Key: c.signer.Private, Judge: c.judge,
 		Made: func(p *ledger.Pack) { c.do(func() { c.signed[p.ID()] = true }) },
 		Sync: func() (err error) {
 			c.do(func() { c.synced, err = c.checked, c.unsaved })

@@ -349,16 +349,14 @@ func (p pharmacy) checkDiscarded(key string, discarded ledger.Position) {
 func TestNoOneAcceptorCanFalsifyASettlementOrAMark(t *testing.T) {
 	slowtest.Mark(t)
 	c := newComparison(t, 0, 0)
-	c.disconnect()
-	c.stop(twinLight)
-	for _, name := range []string{"n1", "n2", "n3"} {
-		c.others = append(c.others, c.newFront(c.settings(name), c.settings(twinLight).Credentials))
-	}
-	c.start(twinLight)
-	c.connect()
 	p := newPharmacy(c)
-	for i, liar := range c.others { // one of them is the node's upstream
-		liar.hidesPositions.Store(true)
+	for i, name := range []string{"n1", "n2", "n3"} { // one of them is the node's upstream
+		c.disconnect()
+		c.stop(twinLight)
+		c.others = []*front{c.newFront(c.settings(name), c.settings(twinLight).Credentials)}
+		c.others[0].hidesPositions.Store(true)
+		c.start(twinLight)
+		c.connect()
 		referred, stranger := fmt.Sprint("referred-", i), fmt.Sprint("stranger-", i)
 		p.append(1, referred)
 		own := p.append(0, referred)
@@ -372,7 +370,6 @@ func TestNoOneAcceptorCanFalsifyASettlementOrAMark(t *testing.T) {
 			}
 			return err
 		})
-		liar.hidesPositions.Store(false)
 	}
 
 	// The node's key is given only positions, and its question about a stranger is on record.
@@ -382,10 +379,11 @@ func TestNoOneAcceptorCanFalsifyASettlementOrAMark(t *testing.T) {
 		t.Errorf("the node's key asks for entries: %v", err)
 	}
 	p.until("the record", func(ctx context.Context) error {
-		for d, err := range p.other.Disclosures(ctx, client.DisclosureQuery{Key: "stranger-0"}) {
-			if err != nil || d.System == twinLight && d.OutOfScope && d.Purpose == api.MarkPurpose {
-				return err
-			}
+		records, err := p.other.Disclosures(ctx, "stranger-0")
+		if err != nil || slices.ContainsFunc(records, func(d client.Disclosure) bool {
+			return d.System == twinLight && d.OutOfScope && d.Purpose == api.MarkPurpose
+		}) {
+			return err
 		}
 		return errors.New("there is none")
 	})
