@@ -49,7 +49,7 @@ The old form's figures grow with the log's rate, and an idle light node's only w
 
 ## What is left
 
-- Lookups, old marks and receipts go to the acceptors. The store has no index by key yet, and `chartstore.Store.Get` cannot read a block that has no commit of its own.
+- Receipts go to the acceptors. [Lookups and old marks](checks-at-a-light-node.md) no longer do.
 - Outlines are still given to any scoped key. `Query.Whole` with a key or an origin needs them, so the FHIR bridge does. A recovery's file has them too.
 - [The limit on gains](shared-limits.md) holds up a feed, since holders do not yet enforce it.
 - The log's discards do not shorten the store.
