@@ -90,6 +90,9 @@ func (s *lightLookups) chartsFor(ctx context.Context, req *api.LookupRequest) (_
 		}
 		until = until.Plain()
 	}
+	if req.Fresh || req.AsOf != "" { // a Go client's mark is that of a head which it has just been given
+		s.light.Hurry()
+	}
 	var fresh *ledger.Header
 	if req.Fresh || !s.storeCaughtUp.Load() {
 		asking, cancel := context.WithTimeoutCause(ctx, quorumTimeout, errNoQuorum)
