@@ -80,7 +80,8 @@ func (c *Charts) Block() *ledger.Header { return c.view.Block() }
 // Knows reports whether the hospital has written on a key, or has settled a chart that has it. Either may have lapsed.
 func (c *Charts) Knows(key pack.KeyHash) (knows bool) {
 	err := c.read(func(r *chartstore.KeysReader, _ ledger.Height) {
-		if _, knows = r.First(key, chartstore.OwnEntry, 0); !knows {
+		_, knows = r.First(key, chartstore.OwnEntry, 0)
+		if !knows {
 			_, knows = r.First(key, chartstore.Note, 0)
 		}
 	})
@@ -97,7 +98,8 @@ type Query struct {
 // Find returns a key's settlement, and the first of the chart's entries that the store has. It fails with [ErrUnsettled] if none holds.
 func (c *Charts) Find(key pack.KeyHash, q Query) (s *Settlement, hits []Hit, err error) {
 	err = c.read(func(r *chartstore.KeysReader, base ledger.Height) {
-		if s = c.settlementOf(r, base, key); s != nil {
+		s = c.settlementOf(r, base, key)
+		if s != nil {
 			hits = find(r, base, s.Keys, q)
 		}
 	})

@@ -51,7 +51,8 @@ func mostAgree[T any](ctx context.Context, s *host, same func(a, b T) bool, call
 			}
 			answers = append(answers, reply.Value)
 			agreeing := slices.DeleteFunc(slices.Clone(answers), func(other T) bool { return !same(other, reply.Value) })
-			if needed = min(needed, len(seats)/2+1-len(agreeing)); needed == 0 {
+			needed = min(needed, len(seats)/2+1-len(agreeing))
+			if needed == 0 {
 				return reply.Value, nil
 			}
 		}

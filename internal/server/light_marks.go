@@ -59,7 +59,8 @@ func (j *markJudge) Advance(ctx context.Context, system, key string, since ledge
 		return since.Position, false
 	}
 	defer j.asking.Release(1)
-	if end, known = j.end(); !known {
+	end, known = j.end()
+	if !known {
 		fresh, err := j.freshness.askFresh(ctx)
 		if err != nil {
 			return since.Position, false
