@@ -363,6 +363,11 @@ func (f forwarder) passRead(ctx context.Context, read passedRead, send func(*api
 	again := &api.ReadRequest{From: rest.From, Limit: 1, AfterBlock: read.AfterBlock}
 	if refusal := api.FailureOf(err); refusal.GetReason() == api.Reason_REASON_OUT_OF_SCOPE {
 		again = &api.ReadRequest{From: refusal.FirstPosition, Limit: 1, Follow: true, Key: filterOf(read.ReadRequest).key, Whole: read.Whole}
+	} else if caller(ctx).Scoped { // a position that is not owed needs only its outline, which outlasts the discarded entries around it
+		again.Limit, again.Spans, again.Selections, again.Origin, again.Key = 0, true, true, read.Origin, read.Key
+		if read.Limit > 0 {
+			again.Limit = max(first+read.Limit, rest.From+1) - rest.From
+		}
 	}
 	_, err = confirm(ctx, f.upstream, from, err, logTimeout, func(ctx context.Context, a *acceptor) (*api.ReadResponse, error) {
 		return a.ReadPage(ctx, again)

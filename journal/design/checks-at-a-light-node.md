@@ -32,6 +32,7 @@ At a patient's first lookup after the hospital's first entry, most acceptors giv
 
 - A block has a commit only at the end of the feed's page. So an entry that came while the node caught up has a proof of up to several hundred headers.
 - Entries from before the hospital's care are fetched at each lookup that covers them. A linked chart that has one is passed on whole.
+- The blocks that a node keeps [from its old form, or from before a gap](becoming-light.md), have no rows. So just after an upgrade every lookup is passed on, and those entries always are.
 - A chart is settled only by a lookup of a key that the hospital has itself written on.
 - Settling takes a majority with one answer. While most acceptors are still building their indexes, a lookup waits 3 s for that, and is then passed on.
 - Old marks on strangers who have entries since count against the node's limit on lookups out of scope.
