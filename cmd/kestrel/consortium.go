@@ -27,13 +27,13 @@ func consortiumCommand() *cobra.Command {
 func foundCommand(dir *string) *cobra.Command {
 	var name string
 	var founding setup.Founding
-	var inClear bool
+	var inClear, withOutlines bool
 	cmd := &cobra.Command{
 		Use:   "found --dir DIR --name NAME",
 		Short: "Make a consortium's root key, and the shares of its recovery and archive keys",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			founding.Sealed = !inClear
+			founding.Sealed, founding.OutlinesOff = !inClear, !withOutlines
 			c, err := founding.Found(*dir, name)
 			if err != nil {
 				return setupError(err)
@@ -55,6 +55,9 @@ func foundCommand(dir *string) *cobra.Command {
 	// Saves a fifth of a core at the peak, and the archive key's shares. Off, since any credential for a store then reads every order; turn it on
 	// only where the stores are trusted as the nodes are. See journal/design/sealed-archive.md.
 	cmd.Flags().BoolVar(&inClear, "unsealed", false, "make no archive key: the stores are given entries in the clear")
+	// Lets scoped programs of 55d34d04 read. Off, since any hospital can then tell where any patient was treated; turn it on
+	// only until those programs are upgraded. See journal/design/outlines-off.md.
+	cmd.Flags().BoolVar(&withOutlines, "outlines", false, "give scoped keys outlines, which earlier releases need, until kestrel outlines off")
 	cli.Require(cmd, "name")
 	return cmd
 }

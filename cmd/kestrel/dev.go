@@ -74,6 +74,8 @@ func (f *devFlags) upCommand() *cobra.Command {
 	flags.IntVar(&o.Replicas, "replicas", 0, "how many replicas")
 	flags.IntVar(&o.Scoped, "scoped", 0, "how many scoped nodes, each of a hospital of its own; dev status lists their profiles")
 	flags.BoolVar(&o.Light, "light", false, "make the scoped nodes light ones, which take no outlines") // off as light is in node.toml
+	// Shows scopes as a real consortium has them. Off, so that a trial can show the step, and serve earlier releases. See journal/design/outlines-off.md.
+	flags.BoolVar(&o.OutlinesOff, "outlines-off", false, "begin a new cluster with outlines off; its scoped nodes are then light")
 	flags.Var((*config.Size)(&o.Retain), "retain", "how much of the log each node keeps; without --archive, the rest is discarded for good")
 	stores := &storesFlag{main: &o.Archive, others: &o.Stores}
 	// Shows sealing as a real consortium has it. Off, so that a trial's archive can be read with no key. See journal/design/sealed-archive.md.

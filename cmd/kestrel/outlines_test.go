@@ -355,3 +355,16 @@ func TestOutlinesStayOffThroughARestoreThatGivesUpTheCommand(t *testing.T) {
 	kestrel(t, "", "node", "recover", "--config", filepath.Join(dir, c.scoped.Node, "node.toml"), filepath.Join(dir, "consortium", "recovery-1")).
 		exits(cli.ExitUsage, "takes no recovery")
 }
+
+func TestALogThatIsFoundedWithOutlinesOffNeverGivesOne(t *testing.T) {
+	t.Parallel()
+	c := startWithAStranger(t, dev.Options{OutlinesOff: true})
+	c.run("", "outlines").says("Outlines are off")
+	c.awaitStore(c.callNode(c.scoped.Profile, c.scoped.Node)) // it was set up as a replica
+	c.runScoped("", "read --fresh --raw --node "+c.scoped.Node).exits(0).prints("order\ncancellation\n")
+	check(t, c.Down())
+	hash := pack.HashKey(stranger)
+	if leaks := filesWith(t, filepath.Join(filepath.Dir(c.ProfilePath()), c.scoped.Node), string(hash[:])); len(leaks) > 0 {
+		t.Errorf("the scoped node has %v", leaks)
+	}
+}

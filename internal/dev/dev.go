@@ -50,6 +50,7 @@ type Options struct {
 	Acceptors, Spares, Replicas int
 	Scoped                      int               // each of a hospital of its own
 	Light                       bool              // the scoped nodes are light ones
+	OutlinesOff                 bool              // from the first block; scoped nodes then become light by themselves
 	Retain                      int64             // bytes on each node; without Archive, the rest is discarded
 	Archive                     string            // the main store; with no Stores and no Copies, the cluster adds [OwnStore]
 	Stores                      map[string]string // the archive's others

@@ -114,10 +114,26 @@ func (a *Authority) Issue(id Identity, hosts ...string) (*Grant, error) { return
 // This name is in the certificate of each full node of a consortium that was founded sealed. A node can lack any other file unseen.
 const archiveScheme, sealedMark = "kestrel-archive", "sealed"
 
-// IssueSealed is [Authority.Issue] for such a node.
-func (a *Authority) IssueSealed(id Identity, hosts ...string) (*Grant, error) {
-	return a.issue(id, hosts, &url.URL{Scheme: archiveScheme, Opaque: sealedMark})
+// Likewise, this one is in that of each node with the right to a seat, if the consortium was founded with outlines off.
+const outlinesScheme, offMark = "kestrel-outlines", "off"
+
+// Marks say which of those names a certificate has.
+type Marks struct{ Sealed, OutlinesOff bool }
+
+// IssueMarked is [Authority.Issue] for such a node.
+func (a *Authority) IssueMarked(id Identity, marks Marks, hosts ...string) (*Grant, error) {
+	var uris []*url.URL
+	if marks.Sealed {
+		uris = append(uris, &url.URL{Scheme: archiveScheme, Opaque: sealedMark})
+	}
+	if marks.OutlinesOff {
+		uris = append(uris, &url.URL{Scheme: outlinesScheme, Opaque: offMark})
+	}
+	return a.issue(id, hosts, uris...)
 }
+
+// BeginsWithOutlinesOff reports whether the holder is to turn outlines off, if it makes the log's first block.
+func (g *Grant) BeginsWithOutlinesOff() bool { return uriOf(g.Certificate, outlinesScheme) == offMark }
 
 // IsSealed reports whether the holder may store nothing in the clear.
 func (g *Grant) IsSealed() bool { return uriOf(g.Certificate, archiveScheme) == sealedMark }

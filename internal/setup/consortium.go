@@ -90,11 +90,8 @@ func (c *Consortium) Enrol(request *enrol.Request, hospital string, rights []str
 	if err != nil {
 		return err
 	}
-	issue := c.authority.Issue
-	if id.Node && !id.Scoped && c.mustSeal() {
-		issue = c.authority.IssueSealed
-	}
-	grant, err := issue(id, hosts...)
+	marks := enrol.Marks{Sealed: id.Node && !id.Scoped && c.mustSeal(), OutlinesOff: id.Seat && exists(filepath.Join(c.dir, outlinesOffFile))}
+	grant, err := c.authority.IssueMarked(id, marks, hosts...)
 	if err != nil {
 		return inputError{err}
 	}

@@ -15,6 +15,8 @@ type Founding struct {
 	WholeRecoveryKey bool
 	// Sealed also makes an archive key, which is kept as the recovery key is. The log's archive is then sealed from its first object.
 	Sealed bool
+	// OutlinesOff has the log begin with outlines off, so that no scoped key is ever given one.
+	OutlinesOff bool
 }
 
 // Found makes the consortium of a trial.
@@ -41,6 +43,9 @@ func (f Founding) Found(dir, name string) (*Consortium, error) {
 		{rootFile, enrol.EncodeCertificate(authority.Root), public},
 		{scopedFile, []byte(scopedText), public},
 		root.file,
+	}
+	if f.OutlinesOff {
+		files = append([]file{{outlinesOffFile, []byte(outlinesOffText), public}}, files...)
 	}
 	var dealt []file
 	if f.WholeRecoveryKey {

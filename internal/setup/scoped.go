@@ -18,6 +18,12 @@ const (
 	scopedText = "While this file is here, new replicas, gateways and readers are scoped unless the consortium's description says otherwise.\n"
 )
 
+// outlinesOffFile is in the folder of a consortium whose log begins with outlines off.
+const (
+	outlinesOffFile = "outlines-off"
+	outlinesOffText = "If this file is here when the first acceptors are enrolled, the log begins with outlines off.\n"
+)
+
 // mayBeScoped reports whether the member is a reader, or a node with no right to a seat.
 func (m *Member) mayBeScoped() bool {
 	return slices.Contains(m.Rights, "reader") || m.Node != nil && !slices.Contains(m.Rights, "seat")
