@@ -50,7 +50,7 @@ The old form's figures grow with the log's rate, and an idle light node's only w
 ## What is left
 
 - Lookups, old marks and receipts go to the acceptors. The store has no index by key yet, and `chartstore.Store.Get` cannot read a block that has no commit of its own.
-- Outlines are still given to any scoped key. `Query.Whole` with a key or an origin needs them, so the FHIR bridge does. A recovery's file has them too.
+- Outlines are given to any scoped key until [they are turned off](outlines-off.md).
 - [The limit on gains](shared-limits.md) holds up a feed, since holders do not yet enforce it.
 - The log's discards do not shorten the store.
 - A feed's pace is every signed root. Ten a second would do for a node that is owed nothing.

@@ -32,6 +32,7 @@ Clients of that release parse genesis, entries, pack headers, summaries, skip re
 | [Drains](drains.md#drains) | `Membership.Drains`, the deeds `Grant` and `Expire`, two commands that a node may sign for itself, three refusals, and two tagged fields of a heartbeat |
 | [Shared limits](shared-limits.md) | `Membership.Limits`, and a command of two hospitals |
 | [A removed hospital](removing-a-hospital.md) | `Membership.Removed`, a command of two hospitals, and three refusals |
+| [Outlines off](outlines-off.md) | `Membership.OutlinesOff`, a command of two hospitals, one refusal, the change `EndOutlines`, and a name in seatable nodes' certificates |
 | Forgetting | the change `Forget`, and two numbers at the end of the state. See [the journal](../bugs/recovery/bug-lost-outline-stops-a-restore.md#going-on-past-the-hole) |
 
 A disowned era and a revocation's note needed no field: the first is a later era, and the second an admin request that no block can hold.
@@ -56,11 +57,3 @@ Such a log goes on reading back until the settings are mended.
 **New verbs begin as no old one does.** `add the store x` would have parsed as adding three members, and an old block with that text must be refused for the same reason as before.
 
 **A store that is gone for good** cannot be compared with the others, so its drop would never end. That takes a command of its own, `drop --gone`.
-
-## What is not in it yet
-
-No field is added before its rule, since an unused field would have to be kept for ever. Version 9 is open until it is released, and these have their places:
-
-| For | Where |
-|---|---|
-| `outlines off` | the membership, by asks of two hospitals |

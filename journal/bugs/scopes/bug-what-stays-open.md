@@ -9,7 +9,7 @@ A review of the documents and the journal listed each of these. Each has a `Test
 | Visits are kept beyond the period and the retention (K93) | Operators may lengthen the period, and an old visit then grants entries again. A node that had dropped it would withhold orders, or refuse reads for the new period | `VisitsOutlastTheScopeAndTheRetention` |
 | A log that discarded before any node kept the sets refuses scoped reads for a period (K103) | Nothing is left that says whose patients were whose. A guess would leak orders or hide them. Logs that begin to discard today keep the sets | `ALogThatDiscardedBeforeItKeptTheSetsRefusesScopedReads` |
 | A hospital that gains patients too fast waits for its older patients' orders too (K104) | A read is promised to be in order, and to wait at that limit and skip nothing. Holding back only the new patients breaks that | `GainingTooFastHoldsUpOrdersOnOlderPatientsToo` |
-| Outlines show every hospital who treated whom (K58) | A scoped node proves from the keys' hashes that nothing is hidden from it. They are in signed summaries, so keyed hashes and salted leaves are a new format | `OutlinesShowWhoTreatedAnyPatient` |
+| Outlines show every hospital who treated whom (K58) | A scoped node proves from the keys' hashes that nothing is hidden from it. They are in signed summaries, so keyed hashes and salted leaves are a new format. It now lasts only until [outlines are off](../../design/outlines-off.md) | `OutlinesShowWhoTreatedAnyPatient` |
 | A pack's size confirms a guess at another system's order (K84) | Compressing each system apart is a new format of a body. Padding only takes more guesses, and not compressing would cost every link and disk what [compression](../../design/compression.md) saves | `APacksSizeConfirmsAGuessAtAnotherSystemsOrder` |
 
 ## What was tried
