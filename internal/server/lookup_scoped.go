@@ -125,6 +125,10 @@ func (s *lookupServer) grantLookup(ctx context.Context, req *api.LookupRequest, 
 	_, unowed := errors.AsType[outOfScopeError](err)
 	named := req.User != "" && !req.OwedOnly
 	switch {
+	case err != nil && !named && !unowed && !errors.Is(err, patients.ErrTooFast) && s.outlinesOff() && !s.treats(ctx, req.Key):
+		s.chargeStranger(ctx, req) // that the node cannot judge an entry shows that there is one
+		factsOf(ctx).refused.Store(true)
+		return err
 	case err == nil || !named && !unowed:
 		return err
 	case named && s.held != nil:

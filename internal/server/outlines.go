@@ -97,7 +97,9 @@ func (c *cursor) checkWhole(ctx context.Context, blocks []*ledger.Block) error {
 // readScoped is [readServer.readOwed] for a cursor, and decides whether the page may have outlines.
 // It asks after it has read them, so that it gives none of a block after the one that turned them off.
 func (c *cursor) readScoped(ctx context.Context, want choice) (found, int, error) {
-	f, blocks, err := c.server.readOwed(ctx, c.height, bytesFor(c.stop-c.next, filteredPageBytes), want)
+	key := c.filter.key
+	blind := key != "" && c.filter.origin != caller(ctx).Hospital && c.server.outlinesOff() && !c.server.lookups.treats(ctx, key)
+	f, blocks, err := c.server.readOwed(ctx, c.height, bytesFor(c.stop-c.next, filteredPageBytes), want, blind)
 	if err != nil {
 		return f, blocks, err
 	}

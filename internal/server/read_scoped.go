@@ -14,12 +14,13 @@ const outlineShare = 8
 
 // readOwed reads a page for a scoped caller. It returns how many of the span's blocks the page covers, which is at least one.
 // It stops before any block with an entry that it cannot give now.
-func (s *readServer) readOwed(ctx context.Context, from ledger.Height, maxBytes int, want choice) (_ found, blocks int, _ error) {
+// If blind, it judges every position whatever the filter, so that where it stops or fails does not show which blocks have a stranger's entries.
+func (s *readServer) readOwed(ctx context.Context, from ledger.Height, maxBytes int, want choice, blind bool) (_ found, blocks int, _ error) {
 	span, err := s.blocks.Outlines(ctx, from, maxBytes/outlineShare)
 	if err != nil {
 		return found{}, 0, err
 	}
-	positions, blocks, err := s.grantOwed(ctx, span.Blocks, want)
+	positions, blocks, err := s.grantOwed(ctx, span.Blocks, want, blind)
 	if blocks == 0 {
 		return found{}, 0, err
 	}
@@ -48,10 +49,10 @@ func readGranted(ctx context.Context, held Held, span *ledger.Span, blocks int, 
 }
 
 // grantOwed returns the positions that the caller is to be given of the first so many blocks. If those are none, the error says why.
-func (s *host) grantOwed(ctx context.Context, outlines []*ledger.Block, want choice) (positions []ledger.Position, blocks int, _ error) {
+func (s *host) grantOwed(ctx context.Context, outlines []*ledger.Block, want choice, blind bool) (positions []ledger.Position, blocks int, _ error) {
 	size := 0
 	for n, b := range outlines {
-		owed, err := s.owed(ctx, b, want)
+		owed, err := s.owed(ctx, b, want, blind)
 		if err != nil || size > filteredPageBytes && len(owed) > 0 {
 			return positions, n, err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/enrol"
@@ -81,13 +82,20 @@ func (s *host) grant(ctx context.Context, b *ledger.Block, positions []ledger.Po
 }
 
 // owed returns the positions of a block that a choice picks, and that the caller's hospital is owed. It fails unless all may be given now.
-func (s *host) owed(ctx context.Context, b *ledger.Block, want choice) ([]ledger.Position, error) {
+func (s *host) owed(ctx context.Context, b *ledger.Block, want choice, blind bool) ([]ledger.Position, error) {
 	if s.scopes == nil {
 		return nil, errNoScopes
 	}
 	positions, err := want.positions(b)
+	picked := positions
+	if blind && err == nil {
+		positions, err = choice{from: want.from, stop: want.stop}.positions(b)
+	}
 	if err == nil && len(positions) > 0 {
 		positions, err = s.scopes.Owed(ctx, caller(ctx).Hospital, b, positions)
+	}
+	if blind {
+		positions = slices.DeleteFunc(picked, func(p ledger.Position) bool { _, isOwed := slices.BinarySearch(positions, p); return !isOwed })
 	}
 	if err == nil && len(positions) > 0 {
 		_, err = s.scopes.Admit(ctx, caller(ctx).Hospital, b, positions)

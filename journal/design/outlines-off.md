@@ -33,6 +33,7 @@ A test lists the calls from the schema, and fails on one that has no class. It s
 ## Wrong guesses
 
 - **That a gateway confirms any refusal.** It asked a second acceptor for one plain entry, which succeeded, so a `whole` read could never have ended there. And two refusals that named different positions were joined into "discarded".
+- **That a read of a stranger's key tells nothing, since it gives nothing.** A node with a hole in its sets failed at just the blocks that had the key. Such a read now judges every position, and such a lookup is recorded.
 - **That a scoped replica would see the block.** Its parent stops relaying as it commits that block. So the list of members says that outlines are off.
 
 ## What is left
