@@ -53,7 +53,6 @@ The old form's figures grow with the log's rate, and an idle light node's only w
 - Outlines are given to any scoped key until [they are turned off](outlines-off.md).
 - [The limit on gains](shared-limits.md) holds up a feed, since holders do not yet enforce it.
 - The log's discards do not shorten the store.
-- A feed's pace is every signed root. Ten a second would do for a node that is owed nothing.
 
 ## The tests
 
