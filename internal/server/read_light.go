@@ -27,6 +27,7 @@ const storeWithin = time.Second
 var (
 	errNoOutlines = errors.New("this is a light node, which has no outlines, and its store cannot answer this read now: ask an acceptor")
 	errStoreLags  = errors.New("this light node's feed has fallen behind: ask again")
+	errStoreGap   = errors.New("this light node's store has a gap here: ask again, and it passes the read on")
 )
 
 // A lightReader answers a light node's reads.
@@ -138,7 +139,7 @@ func (s *lightReader) cursorFor(v *light.View, req *api.ReadRequest) *storeCurso
 	if c.next < c.stop && req.Limit > 0 {
 		c.stop = c.next + min(c.stop-c.next, ledger.Position(req.Limit))
 	}
-	if _, err := v.Locate(c.next); err != nil {
+	if height, err := v.Locate(c.next); err != nil || req.Outlined != nil && !v.Lists(height) {
 		return nil
 	}
 	return c
@@ -183,7 +184,9 @@ func (c *storeCursor) read(ctx context.Context) (_ *api.ReadResponse, err error)
 		}
 	}
 	page, witness, err := c.view.Read(c.height, c.next, c.stop, pageBytes)
-	if err != nil {
+	if errors.Is(err, chartstore.ErrNotFed) {
+		return nil, errStoreGap
+	} else if err != nil {
 		return nil, err
 	}
 	res := c.emptyPage()
@@ -295,19 +298,18 @@ func (f forwarder) readLight(ctx context.Context, req *api.ReadRequest, send fun
 		c, err := f.stored.open(ctx, read)
 		if err != nil {
 			return err
-		} else if c != nil {
-			first := c.emptyPage()
-			first.Fresh = read.proof
-			if err := send(first); err != nil {
-				return err
-			}
-			return c.follow(ctx, send)
+		} else if c != nil && !c.beginsAtGap() {
+			return c.answer(ctx, read, send)
 		}
+		atGap := c // until the acceptors have given a position
 		var stop *uint64
 		err = f.passRead(ctx, read, func(page *api.ReadResponse) error {
 			stop = cmp.Or(stop, new(page.From+read.Limit))
 			if err := send(page); err != nil {
 				return err
+			}
+			if page.Next > page.From {
+				atGap = nil
 			}
 			c = f.stored.after(read, page, *stop)
 			if c != nil {
@@ -317,9 +319,29 @@ func (f forwarder) readLight(ctx context.Context, req *api.ReadRequest, send fun
 		})
 		if errors.Is(err, errStoreReached) {
 			return c.follow(ctx, send)
+		} else if atGap != nil && api.FailureOf(err).GetReason() == api.Reason_REASON_GONE {
+			if ended := atGap.answer(ctx, read, send); !errors.Is(ended, errStoreGap) {
+				return ended
+			}
 		}
 		return err
 	})
+}
+
+// answer sends all of a read.
+func (c *storeCursor) answer(ctx context.Context, read passedRead, send func(*api.ReadResponse) error) error {
+	first := c.emptyPage()
+	first.Fresh = read.proof
+	if err := send(first); err != nil {
+		return err
+	}
+	return c.follow(ctx, send)
+}
+
+// beginsAtGap reports whether a read of spans begins with the last position before a gap. A reader that checks the chain asks again
+// from its own last position, so the store would only bring it to the gap once more.
+func (c *storeCursor) beginsAtGap() bool {
+	return c.request.Spans && c.stop > c.next+1 && c.view.IsLastBeforeGap(c.next)
 }
 
 // after returns a cursor for the rest of a read that follows the log, or nil. The page's last block must be the store's, and must end with the page.
@@ -343,7 +365,7 @@ func (s *lightReader) after(read passedRead, page *api.ReadResponse, stop uint64
 		return nil
 	}
 	last := lastOf(&commit)
-	if own := c.view.Header(last.Height); own == nil || *own != *last || last.End() != c.next {
+	if own := c.view.Header(last.Height); own == nil || *own != *last || last.End() != c.next || !c.view.Lists(last.Height+1) {
 		return nil
 	}
 	c.height = last.Height + 1
