@@ -31,10 +31,16 @@ Such a read is now passed on at once. It then showed an older fault: a discard w
 Earlier pages were first read by the positions in each block's tally. The base is both an earlier block and the start of the run, and the run's
 tally is empty there if the signers began at that block. The base's entries would have been left out in silence. Earlier pages now list the records.
 
+## Tried by hand
+
+A replica with 88,000 entries was killed at ten moments of its upgrade, once between the last two steps. It then gave the same read as before.
+A folder of `55d34d04` stayed a replica until the switch to version 9, and then became light, with a gap of three blocks in which the feeds began.
+With outlines off and every founder replaced, one replica that had been away and one with an empty disk became light, from one seed.
+
 ## What is left
 
 - Earlier blocks have no lists, so a Go client that does not name the node goes to the acceptors for them.
 - After a fork within one round, only hashes tell the branches apart. The store finds that at its tip, so blocks below a gap may be of the branch that was given up.
 - A block of which the replica lacked one entry is stored, but is a gap to readers.
 - The replica's own packs stay in `packs/`, and nothing ages them out.
-- The time of an upgrade with a large disk was not measured.
+- The time of an upgrade with a large disk was not measured. 88,000 small entries took 0.8 s, once.

@@ -205,9 +205,12 @@ func TestAReadAtALightNodeGoesThroughAGap(t *testing.T) {
 	c.connect()
 	c.order(50, 100)
 	c.match("a gap", resumed)
-	if _, err := c.readAtLight(c.ctx, &api.ReadRequest{Fresh: true}); err == nil || !strings.Contains(err.Error(), "has a gap") {
-		t.Fatalf("the store has no gap: %v", err)
-	}
+	c.until("a read that meets the gap", func(ctx context.Context) error { // any is passed on while the feed lags
+		if _, err := c.readAtLight(ctx, &api.ReadRequest{Fresh: true}); err == nil || !strings.Contains(err.Error(), "has a gap") {
+			return errors.Join(errors.New("it has met none"), err)
+		}
+		return nil
+	})
 	c.wantStored(twinLight, 0, c.end())
 }
 
@@ -238,16 +241,21 @@ func TestALightNodeKeepsItsStoreThroughAGapAndARestore(t *testing.T) {
 		c.wantStored(twinLight, resumed-20, c.end())
 		reader := c.dial(c.hospital.Profile, client.Options{Node: twinLight})
 		defer reader.Close()
-		due := c.owed(0)
-		for e, err := range reader.Read(c.ctx, client.Query{Fresh: true}) {
-			if errors.As(err, new(*client.GoneError)) && due[0] >= had {
-				return
-			} else if err != nil || e.Position != due[0] {
-				t.Fatalf("a read of the whole log gives position %d, want %d: %v", e.Position, due[0], err)
+		c.until("a read up to what is discarded of the gap", func(ctx context.Context) error {
+			due := c.owed(0)
+			for e, err := range reader.Read(ctx, client.Query{Fresh: true}) {
+				if errors.As(err, new(*client.GoneError)) && due[0] >= had {
+					return nil
+				} else if err != nil { // it is passed on while the feed lags
+					return err
+				} else if e.Position != due[0] {
+					t.Fatalf("a read of the whole log gives position %d, want %d", e.Position, due[0])
+				}
+				due = due[1:]
 			}
-			due = due[1:]
-		}
-		t.Fatal("a read of the whole log has met no discard")
+			t.Fatal("a read of the whole log has met no discard")
+			return nil
+		})
 	}
 	wantBothSides()
 	c.restoreAsItIs()
