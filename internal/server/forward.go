@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -32,6 +33,7 @@ type forwarder struct {
 	heads     *headServer
 	reads     *readServer
 	stored    *lightReader
+	charted   *lightLookups
 	lookups   *lookupServer
 	statuses  *statusServer
 	admin     *adminServer
@@ -160,6 +162,11 @@ func (f forwarder) Members(ctx context.Context, req *api.MembersRequest) (*api.M
 	res, err := pass(ctx, f.commits, upstreamTimeout, api.LogClient.Members, req)
 	if err == nil {
 		res.Node = f.credentials.Name
+		for _, m := range res.Members {
+			if bytes.Equal(m.GetKey(), f.credentials.Key[:]) { // a client takes that from no other node
+				m.Light = f.light != nil
+			}
+		}
 	}
 	return res, err
 }
@@ -356,6 +363,11 @@ func (f forwarder) passRead(ctx context.Context, read passedRead, send func(*api
 	again := &api.ReadRequest{From: rest.From, Limit: 1, AfterBlock: read.AfterBlock}
 	if refusal := api.FailureOf(err); refusal.GetReason() == api.Reason_REASON_OUT_OF_SCOPE {
 		again = &api.ReadRequest{From: refusal.FirstPosition, Limit: 1, Follow: true, Key: filterOf(read.ReadRequest).key, Whole: read.Whole}
+	} else if caller(ctx).Scoped { // a position that is not owed needs only its outline, which outlasts the discarded entries around it
+		again.Limit, again.Spans, again.Selections, again.Origin, again.Key = 0, true, true, read.Origin, read.Key
+		if read.Limit > 0 {
+			again.Limit = max(first+read.Limit, rest.From+1) - rest.From
+		}
 	}
 	_, err = confirm(ctx, f.upstream, from, err, logTimeout, func(ctx context.Context, a *acceptor) (*api.ReadResponse, error) {
 		return a.ReadPage(ctx, again)
