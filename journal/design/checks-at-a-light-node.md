@@ -28,6 +28,21 @@ At a patient's first lookup after the hospital's first entry, most acceptors giv
 - **That a node whose feed lags cannot tell whether a mark is old.** The first draft then drew a barrier for each conditional append. Its packer's receipts say how long the log is, so only the first after a start does.
 - **That a small first entry would be discarded with the rest.** A test waited for that through 290 MB of orders, with a retention of 8 MB. With a first entry of 32 KB it took 20 MB. The small one rides in its block; that was not traced further.
 
+## Measured
+
+`BenchmarkLookupsAtAHospitalsNode` has the whole cluster and 32 callers on four cores, of a machine with a load of 40 to 60. Entries have 1 KB, and each of a patient's is in a block of its own.
+"Proofs" is the plain call for selections. "Verified" is the Go client's fresh lookup at a named node. Each cell is lookups a second, and in brackets ms of processor for all concerned.
+
+| | 10, proofs | 10, verified | 100, proofs | 100, verified |
+|---|---|---|---|---|
+| light, at first: three runs | 1,563 to 2,355 (1.4 to 1.7) | 616 to 1,164 (2.6 to 3.3) | 311 to 373 (8.6 to 9.8) | 224 to 242 (13.9 to 14.6) |
+| light, with one seek for a block: three runs | 1,312 to 2,292 (1.4 to 1.7) | 513 to 1,183 (2.7 to 3.6) | 330 to 566 (6.6 to 8.1) | 152 to 296 (12.0 to 14.5) |
+| the old form: one run, beside the best of those | 2,574 (1.3) | 1,257 (2.4) | 427 (8.8) | 256 (14.4) |
+
+**The goals of 5,000 and 500 are missed,** but for one run of 100 with proofs. The two forms are alike.
+At first, putting commits together was 45% of the node's lookup: it made three seeks for each block, and decoded all its positions to get a signature. Ending that saved an eighth for 100 entries, in the two pairs of runs that took turns, and nothing that shows for 10.
+What remains is seeks for each entry, and the call itself. [Batches, and entries linked to one commit](lookups-at-the-peak.md#the-roofline) are still the way.
+
 ## What is left
 
 - A block has a commit only at the end of the feed's page. So an entry that came while the node caught up has a proof of up to several hundred headers.
