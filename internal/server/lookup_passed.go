@@ -54,6 +54,7 @@ func (f forwarder) passEarlier(ctx context.Context, req *api.LookupRequest, held
 	earlier, later := proto.CloneOf(req), proto.CloneOf(req)
 	earlier.Fresh, earlier.AsOf, earlier.ChartAt = false, ledger.Mark{Era: held.asOf.Era, Position: held.from}.String(), 0
 	later.Fresh, later.AsOf, later.From = false, held.asOf.String(), uint64(held.from)
+	later.Positions, later.SignedPositions = false, false // positions stand for all of a page's entries, and the earlier part has none
 	page, err := f.passWorking(ctx, earlier)
 	if err != nil {
 		return nil, err
