@@ -217,7 +217,7 @@ func (f *keyFiller) sweep() (err error) {
 		if (f.Base-f.Swept)*sweepPart <= f.Tip.Height-f.Swept {
 			return nil
 		}
-		f.sweepAt, f.sweepsTo = []byte{}, f.Base
+		f.sweepAt, f.sweepsTo = []byte{0}, f.Base
 	}
 	if err := f.table.Put(nil, &f.KeysCoverage); err != nil { // first, so that no crash leaves a base below missing rows
 		return err
