@@ -26,6 +26,13 @@ func TestKnownBugAResourcesIDHoldsItsPatientsIdentifier(t *testing.T) {
 	knownbug.Expect(t, broken, "the URL has")
 }
 
+// South has never treated ann.
+func TestKnownBugAnyHospitalCancelsAnothersFHIROrderWithNoUser(t *testing.T) {
+	l := new(fakeLog)
+	id := l.bridge(t, "north").create(order("1")).is(201).id()
+	knownbug.Expect(t, l.bridge(t, "south").update(id, "cancelled").unless(403), "the answer is 200")
+}
+
 func TestKnownBugOneWriterCanMakeAChartTooLarge(t *testing.T) {
 	const room = 1000 // entries
 	l := new(fakeLog)
