@@ -59,4 +59,4 @@ The judgements are unchanged, but for S06's.
 | The clinical day; refused lookups | Links are allowed first. There are three acceptors, and the 300 lookups share a connection |
 
 **Not run:** the scripts that only measure, and two buckets together: the second store was always a folder.
-The untrue lines that users had listed in the manual were all mended already.
+The untrue lines that users had listed in the manual were mended already, but for one in the changelog.
