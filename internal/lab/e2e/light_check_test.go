@@ -314,8 +314,15 @@ func (p pharmacy) beCutOff(patient, stranger string) {
 	for _, name := range twinFullNodes {
 		p.stop(name)
 	}
-	if given, _, err := lookUp(p.ctx, p.light, &api.LookupRequest{Key: patient, Links: true}); err != nil || !slices.Equal(given, p.chart(patient)) {
-		p.Fatalf("cut off, the node gives %v: %v", given, err)
+	// The nodes stop one by one, so the light node may hear of a block that gets no root. It then knows that it lags, and answers no read either.
+	given, _, err := lookUp(p.ctx, p.light, &api.LookupRequest{Key: patient, Links: true})
+	if err != nil {
+		if _, unread := p.light.ReadPage(p.ctx, &api.ReadRequest{Last: 1}); unread == nil {
+			p.Fatalf("cut off, the node answers a read, and no lookup: %v", err)
+		}
+		p.Log("the node lagged when it was cut off")
+	} else if !slices.Equal(given, p.chart(patient)) {
+		p.Fatalf("cut off, the node gives %v", given)
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, time.Second)
 	defer cancel()
