@@ -1,6 +1,6 @@
 # Is any old bug back?
 
-An independent check ran every reproduction of the earlier bugs and reported faults against f6794e27. **No loss or wrong answer is back.**
+An independent check ran every reproduction of the earlier bugs and reported faults against f6794e27. No loss or wrong answer was back there. **One came back later, [with outlines off](#with-outlines-off).**
 Up to eight scripts shared four cores of a very busy machine. Most nodes had one processor, and their disks were in memory. Only one control was run, V18's.
 
 ## Counts
@@ -26,6 +26,17 @@ Up to eight scripts shared four cores of a very busy machine. Most nodes had one
 
 C01, B21 and B22 ran out of time beside that C08, and were run again too.
 
+## With outlines off
+
+From 93654ceb a new consortium has no outlines, so its scoped replicas are light nodes. There 135 of the quicker runs were repeated: 128 were gone, and four stories have no verdict of their own.
+The other three are gone only in a consortium that is founded with `--outlines`.
+
+| Script | With a light node |
+|---|---|
+| O03 | **It shows again.** Twenty acknowledged orders survive only in the light node's folder. The recovery says that it gives them up, and `kestrel orphans` lists none and exits 1. No fix was tried |
+| V12 | Not staged: after a discard, a JSON lookup there is refused, though a read gives both entries. So its restore was not reached |
+| O13 | Not staged: a light node takes no recovery, and sets no folder aside |
+
 ## Users' stories
 
 | Story | What came |
@@ -40,7 +51,7 @@ C01, B21 and B22 ran out of time beside that C08, and were run again too.
 
 | Run | Verdict |
 |---|---|
-| `outside/upgrade.py` from `55d34d04` | Nothing was broken: 114,829 entries were read back, from each store too |
+| `outside/upgrade.py` from `55d34d04` | Nothing was broken: 114,829 entries were read back, from each store too. Nor on 93654ceb, with 52,763 |
 | What `0161e2d`, `0a5b7b2` and `55d34d04` stored: 400 entries each, with an archive, drops and a replacement | Archives, receipts and disks open, and the audit passes. Each log switched to 9 and filled a second store. The old programs still append, read and look up |
 
 ## What was ported
