@@ -9,6 +9,9 @@ its hospital's care, which came as entries, and joined its own part to that as p
 would then bear out a first node that had hidden just the earlier part. A joined page now has entries throughout.
 `TestALightNodesLookupOfAReferredPatientIsWholeAndTrulyRecorded` fails without that.
 
+**A sweep of the rows panicked under the race detector.** It began at an empty key, whose first byte Pebble's own checks read. Other builds do not run those checks.
+`TestALightNodesChecksOutliveItsAbsenceAGapAndAnUpgrade` met it in both of two runs with `-race`. It had been fixed meanwhile.
+
 ## Tried, with no fault
 
 | What | How |

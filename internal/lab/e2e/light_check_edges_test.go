@@ -55,13 +55,8 @@ func TestALightNodesLookupOfAReferredPatientIsWholeAndTrulyRecorded(t *testing.T
 	merge("owed only")
 	own := merge("unnamed")
 	p.settleAt(twinLight, &api.LookupRequest{Key: "named", Origin: p.hospital.Hospital, User: "pharmacist", Purpose: "to dispense"}, merge("named"))
-	_, err := p.light.Lookup(p.ctx, &api.LookupRequest{Key: "owed only", Fresh: true, Links: true, OwedOnly: true, User: "pharmacist", Purpose: "to dispense"})
-	if api.FailureOf(err).GetReason() != api.Reason_REASON_OUT_OF_SCOPE {
-		t.Fatalf("a lookup of only owed entries ends in %v", err)
-	}
-	unnamed := &api.LookupRequest{Key: "unnamed", Origin: p.hospital.Hospital, AsOf: fmt.Sprint(p.end()), Links: true} // as the HL7 bridge asks for each message
-	_, err = p.light.Lookup(p.ctx, unnamed)
-	p.must(err)
+	p.wantRefusal(p.light, &api.LookupRequest{Key: "owed only", Fresh: true, Links: true, OwedOnly: true, User: "pharmacist", Purpose: "to dispense"}, api.Reason_REASON_OUT_OF_SCOPE)
+	p.settleAt(twinLight, &api.LookupRequest{Key: "unnamed", Origin: p.hospital.Hospital}, own) // as the HL7 bridge asks for each message
 	for _, key := range []string{"unnamed", "named", "owed only"} {
 		records, err := p.other.Disclosures(p.ctx, key+" before")
 		p.must(err)
@@ -71,7 +66,6 @@ func TestALightNodesLookupOfAReferredPatientIsWholeAndTrulyRecorded(t *testing.T
 			}
 		}
 	}
-	p.settleAt(twinLight, unnamed, own)
 
 	earlier := p.append(1, "referred")
 	p.matchOwnAndAll(twinLight, "referred")
@@ -81,15 +75,33 @@ func TestALightNodesLookupOfAReferredPatientIsWholeAndTrulyRecorded(t *testing.T
 	for _, signed := range []bool{false, true} {
 		req := proto.CloneOf(whole)
 		req.Links, req.AsOf, req.Selections, req.Positions, req.SignedPositions = true, fmt.Sprint(p.end()), true, !signed, signed
-		page, err := p.light.Lookup(p.ctx, req)
-		p.must(err)
-		if len(page.Positions) == 1 {
-			t.Errorf("the positions %v lack %d", page.Positions, earlier)
+		p.until("a page with the node's own part", func(ctx context.Context) error {
+			page, err := p.light.Lookup(ctx, req)
+			if err != nil {
+				return err
+			} else if len(page.Positions) == 1 {
+				t.Fatalf("the positions %v lack %d", page.Positions, earlier)
+			} else if page.Node != twinLight {
+				return errors.New("it was all passed on")
+			}
+			return nil
+		})
+	}
+	p.wantRefusal(p.callAt(twinLight, p.ProfilePath()), whole, api.Reason_REASON_OTHER_HOSPITAL)
+}
+
+// wantRefusal waits out other failures. An answer fails the test.
+func (p pharmacy) wantRefusal(at api.LogClient, req *api.LookupRequest, want api.Reason) {
+	p.Helper()
+	p.until(want.String(), func(ctx context.Context) error {
+		_, err := at.Lookup(ctx, req)
+		if err == nil {
+			p.Fatalf("%v is answered, want %v", req, want)
+		} else if api.FailureOf(err).GetReason() == want {
+			return nil
 		}
-	}
-	if _, err := p.callAt(twinLight, p.ProfilePath()).Lookup(p.ctx, whole); api.FailureOf(err).GetReason() != api.Reason_REASON_OTHER_HOSPITAL {
-		t.Errorf("an unscoped reader's lookup ends in %v", err)
-	}
+		return err
+	})
 }
 
 // matchOwnAndAll requires the model's answer to a lookup of the hospital's own entries, and then of all, and then of its own again.
