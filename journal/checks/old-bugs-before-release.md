@@ -37,6 +37,8 @@ The other three are gone only in a consortium that is founded with `--outlines`.
 | V12 | Not staged: after a discard, a JSON lookup there is refused, though a read gives both entries. So its restore was not reached |
 | O13 | Not staged: a light node takes no recovery, and sets no folder aside |
 
+Of eight slower scripts with scoped keys, seven were gone. V15 was not staged, since the light node dropped nothing. The rest were not repeated.
+
 ## Users' stories
 
 | Story | What came |
