@@ -48,7 +48,7 @@ type chart struct {
 	ids          []uint64
 	numbers      []tag       // on a restored log: of the orders that the messages have a word on
 	undated      bool        // on a restored log: a message's word is unknown
-	cancelled    bool        // one of the messages ends an order, so only a lookup can judge a new order, a change or a dispense
+	cancelled    bool        // one of the messages may end an order, so only a lookup can judge a new order, a change or a dispense
 	mark         ledger.Mark // with its flag, if the key is linked
 	everLinked   bool
 	completeFrom ledger.Position // it lacks any earlier message
@@ -56,7 +56,7 @@ type chart struct {
 
 func (c *chart) add(id uint64, d *digest) {
 	c.ids = append(c.ids, id)
-	c.cancelled = c.cancelled || d.cancels() || d.word != nil && len(d.word.outcomes) > 0
+	c.cancelled = c.cancelled || d.cancels() || d.mayEnd()
 	switch {
 	case c.mark.Plain().Era == 0 || d.code == administration:
 	case d.word == nil:
@@ -135,7 +135,8 @@ func (s *server) check(payload []byte) (order, *answer) {
 	if o.since != nil && o.since.scoped && !s.scoped {
 		return unfit(codeDataType, "ZKC-1 was delivered by a bridge with a scoped key, so only such a bridge can judge it")
 	}
-	o.digest, o.needs = digestOf(m), m.needs(o.since != nil)
+	o.digest = wholeDigestOf(m, payload)
+	o.needs = slices.DeleteFunc(o.statements(), func(s orders.Statement) bool { return !o.needsOrderOf(s) })
 	return o, nil
 }
 

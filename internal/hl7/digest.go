@@ -21,6 +21,7 @@ type digest struct {
 	code     tag         // of its type
 	controls []control
 	word     *word // nil in an administration, and if a node of 55d34d04 made the digest
+	gist     *gist // nil if a node of 55d34d04 made the digest
 }
 
 // The first byte of an encoded digest is its kind.
@@ -63,7 +64,14 @@ func digestOf(m message) *digest {
 	return d
 }
 
-// Code leaves out the word.
+// wholeDigestOf adds the gist, which takes the most work.
+func wholeDigestOf(m message, payload []byte) *digest {
+	d := digestOf(m)
+	d.gist = gistOf(m, payload)
+	return d
+}
+
+// Code leaves out the word and the gist.
 func (d *digest) Code(c *ledger.Codec) {
 	c.Fixed(d.id[:])
 	c.Fixed(d.text[:])
@@ -86,8 +94,8 @@ func (c *control) codeNumbers(codec *ledger.Codec) {
 
 // stored returns the digest as a node keeps it.
 func (d digest) stored() []byte {
-	if d.word != nil {
-		d.controls = slices.Concat(d.controls, carriersOf(ledger.Marshal(storedWord{d.word, d.controls})))
+	if d.word != nil || d.gist != nil {
+		d.controls = slices.Concat(d.controls, carriersOf(ledger.Marshal(carried{&d})))
 	}
 	return ledger.Append([]byte{ownDigest}, &d)
 }
@@ -102,9 +110,9 @@ func readDigest(stored []byte) *digest {
 	if first < 0 {
 		return d
 	}
-	carried := bytesIn(d.controls[first:])
-	d.controls, d.word = slices.Clone(d.controls[:first]), new(word)
-	if ledger.Unmarshal(carried, storedWord{d.word, d.controls}) != nil {
+	data := bytesIn(d.controls[first:])
+	d.controls = slices.Clone(d.controls[:first])
+	if ledger.Unmarshal(data, carried{d}) != nil {
 		return nil
 	}
 	return d
@@ -149,7 +157,7 @@ func Digest(payload []byte, own bool) []byte {
 	case m == nil:
 		return nil
 	case own:
-		return digestOf(m).stored()
+		return wholeDigestOf(m, payload).stored()
 	default:
 		return []byte{foreignDigest, byte(classOf(tagOf(m.code()), m.cancels()))}
 	}

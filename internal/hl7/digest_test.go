@@ -19,7 +19,8 @@ import (
 func TestDigestsAreAsNodesHaveStoredThem(t *testing.T) {
 	message := []byte("MSH|^~\\&|CPOE|NORTH|||20270104||RDE^O11|17|P|2.5\rPID|||ann\rORC|CA|7^WARD\rORC|RE|8\rORC|NW\rOBR|1||9\r")
 	const want = "02154b9b978ae15f07deeacb834f9cc66f74815568496302c35409a5a0026768d80585d6146941eb5300000002018f95b2a1beb39a8179a99485c9b7cc8c804f000000000081daf3f3fdc487ac1900"
-	const wantWord = "00808080a08080808002808080808080808002e4febe9cfdad808002d8eac6f986bfe7aa030080e409000000"
+	const wantWord = "00808080a08080808002808080808080808002e4febe9cfdad808002d8eac6f986bfe7aa030092858080808080b90286808080a083af9103808080b0e080808102808080808080808002" +
+		"008cb3f58ed9f0fb80028080808080cbd89003808080808080808002808880808080808002008080808080808081028080808080400000" // and the gist
 	stored := Digest(message, true)
 	if got := hex.EncodeToString(earlierDigest(stored)); got != want {
 		t.Errorf("without its word, the digest is %s", got)
@@ -130,7 +131,7 @@ func TestNoResendIsAcknowledgedUntilItsFirstCopyIsRead(t *testing.T) {
 // earlierDigest returns what a node of 55d34d04 keeps in place of a digest.
 func earlierDigest(stored []byte) []byte {
 	if d := readDigest(stored); d != nil {
-		d.word = nil
+		d.word, d.gist = nil, nil
 		return d.stored()
 	}
 	return stored[:min(len(stored), 1)]

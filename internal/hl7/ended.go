@@ -1,17 +1,19 @@
 package hl7
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/bridge"
 	"example.com/kestrel/internal/orders"
 	"example.com/kestrel/ledger"
 )
 
-// A dispense or a change is refused if the hospital's own messages have ended its order. The bridge reads those as a chart does, from their digests.
+// A dispense or a change is refused if the hospital's own messages have ended its order. The bridge reads those as a chart does, from their digests' gists.
 //
 // The order's number may be placed again, and a copy of the refused message must stay out even then. A condition sees to that, since the placing fails it.
 // Any other refusal is final only if the order has still ended after the refusal's note. Each copy that sees a later placing then sees the note.
@@ -24,119 +26,117 @@ var refusedWhileEnded = answer{
 	text: "it was not tried, because it was refused while its order had ended: if it is for the order that was placed since, give it a new control id",
 }
 
-// needs returns a message's dispenses and changes, but for those of orders that it places itself.
-// A dispense with a mark is taken as a fact: its sender has seen how the order stands.
-func (m message) needs(hasMark bool) (needs []orders.Statement) {
-	var placed []orders.Numbers
-	for _, g := range m.groups() {
-		var s orders.Statement
-		s.Effect, s.Status, _ = g.meaning()
-		if s.Effect != orders.Places && (!s.NeedsItsOrder() || hasMark && s.Effect == orders.Dispenses) {
-			continue
-		}
-		c := g.control()
-		s.Numbers, s.IsChild = c.numbers(), c.child
-		if s.Effect == orders.Places {
-			placed = append(placed, s.Numbers)
-		} else if s.Numbers.Same(s.Numbers) && !slices.ContainsFunc(placed, s.Numbers.Same) {
-			needs = append(needs, s)
-		}
-	}
-	return needs
+// statements returns the order's own, as a later lookup will have them.
+func (o order) statements() []orders.Statement { return o.digest.statements(client.HashKey(o.key)) }
+
+// needsOrderOf takes a dispense with a mark as a fact: its sender has seen how the order stands.
+func (o order) needsOrderOf(s orders.Statement) bool {
+	return s.NeedsItsOrder() && (o.since == nil || s.Effect != orders.Dispenses)
 }
 
-// outcomes returns a [word]'s. Nodes ask that of each of their hospital's messages, so it first looks at the codes alone.
-func (m message) outcomes() (outcomes []control) {
-	isOutcome := func(effect orders.Effect, status orders.Status, known bool) bool {
-		return known && (effect == orders.Revives || effect < orders.Ends && status.State() == orders.Ended)
-	}
-	hasOne := slices.ContainsFunc(m, func(segment string) bool {
-		return piece(segment, "|", 0) == "ORC" &&
-			isOutcome(orders.Meaning(component(piece(segment, "|", orcControl), 0), component(piece(segment, "|", orcStatus), 0)))
-	})
-	if !hasOne {
+// statements returns what a digest shows of an entry with the key. One of 55d34d04 shows only the numbers that ORC-1 places and ends.
+func (d *digest) statements(key client.KeyHash) (statements []orders.Statement) {
+	if d.gist != nil {
+		return d.gist.statements(d.code, key)
+	} else if d.isOfASupply() {
 		return nil
 	}
-	groups := m.groups()
-	for _, g := range groups[:min(len(groups), maxStatements)] {
-		effect, status, known := g.meaning()
-		c := g.control()
-		if effect == orders.Places && !c.child || effect == orders.Ends { // a book takes the outcomes last, so none may be one that this overrules
-			outcomes = slices.DeleteFunc(outcomes, func(o control) bool { return o.cancels == (effect == orders.Places) && c.sameOrder(o) })
-		}
-		if isOutcome(effect, status, known) {
-			c.cancels = effect != orders.Revives
-			outcomes = append(outcomes, c)
-		}
-	}
-	return outcomes
-}
-
-// statements returns what a digest shows of its message's word on whole orders. It names no drug, and no hold.
-func (d *digest) statements() (statements []orders.Statement) {
-	add := func(c control, otherwise orders.Effect) {
-		s := orders.Statement{Effect: otherwise, Kind: uint64(d.code), Numbers: c.numbers(), IsChild: c.child}
+	for _, c := range d.controls {
+		s := orders.Statement{Effect: orders.Places, Kind: uint64(d.code), Numbers: c.numbers()}
 		if c.cancels {
 			s.Effect, s.Status = orders.Ends, orders.Cancelled
-		} else if otherwise == orders.Revives {
-			s.Status = orders.Active
 		}
 		statements = append(statements, s)
-	}
-	switch {
-	case d.code == dispense, d.code == give, d.code == administration:
-	case d.word == nil:
-		for _, c := range d.controls {
-			add(c, orders.Places)
-		}
-	default:
-		for _, i := range d.word.instructions {
-			if i.changes {
-				add(i.control, orders.Changes)
-			} else {
-				add(i.control, orders.Places)
-			}
-		}
-		for _, c := range d.word.outcomes {
-			add(c, orders.Revives)
-		}
 	}
 	return statements
 }
 
-// mayHideRevival holds of a digest of 55d34d04 that shows nothing of its message, which may thus be an "unable to cancel".
-func (d *digest) mayHideRevival() bool {
-	return d.word == nil && len(d.controls) == 0 && d.code != dispense && d.code != give && d.code != administration
+var dispense = tagOf("RDS")
+
+func (d *digest) isOfASupply() bool {
+	return d.code == dispense || d.code == give || d.code == administration
 }
 
-var dispense = tagOf("RDS")
+// isMute holds of a digest of 55d34d04 that shows nothing of its message, which may thus end an order by ORC-5, or revive one.
+func (d *digest) isMute() bool { return d.gist == nil && len(d.controls) == 0 && !d.isOfASupply() }
+
+// mayEnd reports whether a message may end an order, unless a digest of 55d34d04 shows that it places others.
+func (d *digest) mayEnd() bool { return d.mayEndOrder(orders.Numbers{}) }
+
+// mayEndOrder counts any number that another message could pair with these.
+func (d *digest) mayEndOrder(numbers orders.Numbers) bool {
+	mayBeIt := func(c control) bool {
+		return !c.placer.number().Contradicts(numbers.Placer) && !c.filler.number().Contradicts(numbers.Filler)
+	}
+	switch {
+	case d.isOfASupply():
+		return false
+	case d.gist == nil:
+		return d.isMute() || slices.ContainsFunc(d.controls, func(c control) bool { return c.cancels && mayBeIt(c) })
+	}
+	return slices.ContainsFunc(d.gist.remarks, func(r remark) bool { return storedStatuses[r.status].State() == orders.Ended && mayBeIt(r.order) })
+}
+
+var errOldDigests = errors.New("its order may have ended, and the patient's messages from before the upgrade could not be read, which may need the archive: see kestrel status")
+
+// withGists returns the history, with digests made anew in place of those of 55d34d04, if the answer may depend on what those leave out.
+// An entry that the log has discarded keeps its old one.
+func (s *server) withGists(ctx context.Context, o order, h *history) (*history, error) {
+	first := slices.IndexFunc(h.entries, func(e earlier) bool { return e.digest != nil && e.digest.gist == nil })
+	mayEndANeed := func(e earlier) bool {
+		return e.digest != nil && slices.ContainsFunc(o.needs, func(need orders.Statement) bool { return e.digest.mayEndOrder(need.Numbers) })
+	}
+	if first < 0 || !slices.ContainsFunc(h.entries, mayEndANeed) {
+		return h, nil
+	}
+	from := h.entries[first].position
+	options := client.LookupOptions{From: from, Origin: s.index.Hospital(), OwnWord: true}
+	read, err := s.resume(ctx, s.index, o.key, options, from)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", errOldDigests, err)
+	case read.asOf.Position <= h.entries[len(h.entries)-1].position || read.links.Changed != h.links.Changed:
+		return nil, errJudgeAgain
+	}
+	whole := *h
+	whole.entries = slices.Clone(h.entries)
+	for i, e := range whole.entries {
+		if j, found := slices.BinarySearchFunc(read.entries, e.position, func(r earlier, p ledger.Position) int { return cmp.Compare(r.position, p) }); found {
+			whole.entries[i].digest = read.entries[j].digest
+		}
+	}
+	return &whole, nil
+}
 
 // endOf returns the entry that has ended an order which the message needs, or nil.
 func (h *history) endOf(o order) *orders.Source {
-	if len(o.needs) == 0 {
-		return nil
-	}
-	book := orders.Book{Links: h.links.Links}
+	book, key := orders.Book{Links: h.links.Links}, client.HashKey(o.key)
 	hospital, mayReviveAt := "", ledger.Position(0)
 	for _, e := range h.entries {
 		if e.digest != nil {
-			hospital = e.origin
-			book.Add(&orders.Source{Position: e.position, Hospital: hospital}, e.key, e.digest.statements())
-			if e.digest.mayHideRevival() {
+			hospital, e.key = e.origin, cmp.Or(e.key, key)
+			book.Add(&orders.Source{Position: e.position, Hospital: hospital}, e.key, e.digest.statements(e.key))
+			if e.digest.isMute() {
 				mayReviveAt = e.position
 			}
 		}
 	}
-	for _, s := range o.needs {
-		if end := book.EndOf(hospital, s); end != nil && end.Position >= mayReviveAt {
-			return end
-		}
+	end := book.Try(&orders.Source{Position: h.asOf.Position, Hospital: hospital}, key, o.statements(), o.needsOrderOf)
+	if end == nil || end.Position < mayReviveAt {
+		return nil
 	}
-	return nil
+	return end
 }
 
 // refuseEnded returns the refusal of a dispense or a change whose order has ended, or nil.
 func (s *server) refuseEnded(ctx context.Context, o order, history *history) (*answer, error) {
+	if len(o.needs) == 0 {
+		return nil, nil
+	}
+	history, err := s.withGists(ctx, o, history)
+	if err != nil {
+		return nil, err
+	}
 	end := history.endOf(o)
 	if end == nil {
 		return nil, nil

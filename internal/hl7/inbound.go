@@ -294,6 +294,8 @@ func (s *server) answerError(err error) answer {
 		why = errUnconfirmed.Error()
 	case errors.Is(err, errLaterUnread):
 		why = errLaterUnread.Error()
+	case errors.Is(err, errOldDigests):
+		why = errOldDigests.Error()
 	case errors.Is(err, errEchoUnread):
 		why = errEchoUnread.Error()
 	case errors.Is(err, errUnread):

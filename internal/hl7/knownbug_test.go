@@ -103,12 +103,7 @@ func TestKnownBugAResendWhoseFirstCopyIsDiscardedNeedsAPerson(t *testing.T) {
 	expectKnown(t, strings.Contains(resend(t, s, anOrder, 1), "a person must settle it"), "the resend gets AR for good")
 }
 
-func TestKnownBugADigestDoesNotTellTwoDrugsOfOneNumberApart(t *testing.T) {
-	got := answerToLast(t, "RDE ORC|NW|7 / RXE||warfarin", "RDE ORC|NW|7 / RXE||aspirin", "RDE ORC|CA|7 / RXE||aspirin", "RDS ORC|RE|7 / RXD|1|warfarin")
-	expectKnown(t, got == "AE", "the open order's dispense is refused")
-}
-
-func TestKnownBugADigestDoesNotPairNumbersThatAreOnlyMentioned(t *testing.T) {
-	got := answerToLast(t, "ORM ORC|NW|7", "RDE ORC|RE|7|90", "ORM ORC|DC|7", "RDS ORC|RE||90")
+func TestKnownBugAnOldDigestHidesAnEndBesideAPlacing(t *testing.T) {
+	got := answerByOldDigests(t, false, "RDE ORC|NW|7", "RDE ORC|SC|7|||RP / ORC|RO|8", "RDS ORC|RE|7")
 	expectKnown(t, got == "AA", "the ended order's dispense is taken")
 }

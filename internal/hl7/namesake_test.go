@@ -33,8 +33,14 @@ func TestNoMessageEndsOrHidesItsOrdersNamesake(t *testing.T) {
 		{prescribed, warfarin, "ORM ORC|DC|7", prescribed, "RDE ORC|RE|7 / RXE||warfarin|2", "stopped warfarin; active warfarin 2"},
 
 		// The pharmacy repeats the end of an order whose number has been placed again.
-		{prescribed, warfarin, "ORM ORC|DC|7", prescribed, "RDE ORC|DC|7", "stopped warfarin; active anticoagulant"},
-		{prescribed, warfarin, "ORM ORC|DC|7", prescribed, "RDE ORC|DC|7", "RDE ORC|DC|7", "stopped warfarin; stopped anticoagulant"},
+		{prescribed, warfarin, "ORM ORC|DC|7", prescribed, "RDE ORC|DC|7", "stopped warfarin; active anticoagulant; unread 4"},
+		{prescribed, warfarin, "ORM ORC|DC|7", prescribed, "RDE ORC|DC|7 / RXE||warfarin", "stopped warfarin; active anticoagulant; unread 4"},
+		{prescribed, warfarin, "ORM ORC|DC|7", "ORM ORC|NW|7 / RXO|aspirin", "RDE ORC|DC|7 / RXE||warfarin", "stopped warfarin; active aspirin"},
+		{prescribed, warfarin, "ORM ORC|DC|7", "ORM ORC|NW|7 / RXO|aspirin", "RDE ORC|DC|7 / RXE||aspirin", "stopped warfarin; stopped aspirin"},
+		{prescribed, "RDE ORC|NW|7|90", "ORM ORC|DC|7", prescribed, "RDE ORC|DC|7|90", "stopped anticoagulant; active anticoagulant"},
+		{prescribed, "RDE ORC|NW|7|90", "ORM ORC|DC|7", prescribed, "RDE ORC|DC|7|91", "stopped anticoagulant; stopped anticoagulant"},
+		{prescribed, warfarin, "ORM ORC|DC|7", prescribed, "RDE ORC|RE|7|91", "RDE ORC|DC|7|91", "stopped warfarin; stopped anticoagulant"},
+		{prescribed, warfarin, "ORM ORC|DC|7", prescribed, "RDE ORC|DC|7", "RDE ORC|DC|7", "stopped warfarin; stopped anticoagulant; unread 4"},
 		{prescribed, warfarin, "ORM ORC|DC|7", prescribed, warfarin, "RDE ORC|DC|7", "stopped warfarin; stopped warfarin"},
 
 		{warfarin, "RDE ORC|CH|7|1", "RDE ORC|DC|7", "RDE ORC|UD|7", "active warfarin; active"},
@@ -69,6 +75,7 @@ func TestADigestKeepsTheTurnOfItsMessagesEnds(t *testing.T) {
 }
 
 func TestAnOldDigestMayHideThatAnOrderWasRevived(t *testing.T) {
+	change, _ := new(server).check([]byte(strings.Replace(typed(3, "RDE ORC|XO|7"), "^^^NHS", "", 1)))
 	for third, isEnded := range map[string]bool{"RDE ORC|UC|7": false, "RDE ORC|NW|8": true, "RAS ORC|RE|7": true} {
 		var h history
 		for i, payload := range typedAll("RDE ORC|NW|7", "RDE ORC|CA|7", third) {
@@ -77,7 +84,7 @@ func TestAnOldDigestMayHideThatAnOrderWasRevived(t *testing.T) {
 			h.entries = append(h.entries, earlier{position: h.asOf.Position, origin: "north", digest: readDigest(d.stored())})
 			h.asOf.Position = h.entries[i].position + 1
 		}
-		if end := h.endOf(order{needs: split(typed(3, "RDE ORC|XO|7")).needs(false)}); (end != nil) != isEnded {
+		if end := h.endOf(change); (end != nil) != isEnded {
 			t.Errorf("after %s the end is %v", third, end)
 		}
 	}

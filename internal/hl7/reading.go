@@ -1,6 +1,7 @@
 package hl7
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -16,6 +17,14 @@ const orcControl, orcStatus, orcTiming = 1, 5, 7
 // If it may say more than that, unread says why, and reads on from "the entry". The payload is one for [IsMessage].
 func Read(key string, payload []byte) (statements []orders.Statement, unread string) {
 	m := messageIn(payload)
+	statements, unread = m.read(payload)
+	if len(statements) > 0 && !slices.Contains(m.keys(), key) {
+		return nil, "does not have its own key in each PID-3"
+	}
+	return statements, unread
+}
+
+func (m message) read(payload []byte) (statements []orders.Statement, unread string) {
 	switch {
 	case !slices.Contains(inboundTypes, m.code()):
 		return nil, "is an HL7 message of another type than " + strings.Join(inboundTypes, ", ")
@@ -23,8 +32,6 @@ func Read(key string, payload []byte) (statements []orders.Statement, unread str
 		return nil, "is a training or test message"
 	case m.fragment(payload), hidesHeader(payload), hidesMessage(payload):
 		return nil, "may be part of a message, or hold a second one"
-	case !m.isAbout(key):
-		return nil, "does not have its own key in each PID-3"
 	}
 	groups := m.groups()
 	if len(groups) == 0 {
@@ -45,13 +52,20 @@ func Read(key string, payload []byte) (statements []orders.Statement, unread str
 	return statements, unread
 }
 
-// isAbout holds of all that a bridge takes. Any writer can append other messages.
-func (m message) isAbout(key string) bool {
+// keys returns the identifiers that each PID-3 has. A bridge appends a message under one of them, but any writer can append it under another.
+func (m message) keys() []string {
 	pids := slices.DeleteFunc(m.segments("PID"), func(pid string) bool { return pid == "PID" })
-	isAnothers := func(pid string) bool {
-		return !slices.ContainsFunc(strings.Split(piece(pid, "|", 3), "~"), func(id string) bool { return piece(id, "^", 0) == key })
+	var common map[string]bool
+	for _, pid := range pids {
+		found := map[string]bool{}
+		for id := range strings.SplitSeq(piece(pid, "|", 3), "~") {
+			if key := piece(id, "^", 0); common == nil || common[key] {
+				found[key] = true
+			}
+		}
+		common = found
 	}
-	return len(pids) > 0 && !slices.ContainsFunc(pids, isAnothers)
+	return slices.Sorted(maps.Keys(common))
 }
 
 // A group is an ORC segment, if there is one, and the segments that describe its order.
@@ -91,8 +105,7 @@ func (g group) field(name string, field int) string {
 	return ""
 }
 
-// meaning is all of a statement that nodes read for a digest, but for its numbers.
-// What a message says of one dispense or dose is no word on its order.
+// meaning takes what a message says of one dispense or dose for no word on its order.
 func (g group) meaning() (_ orders.Effect, _ orders.Status, known bool) {
 	effect, status, known := orders.Meaning(component(g.field("ORC", orcControl), 0), component(g.field("ORC", orcStatus), 0))
 	switch {

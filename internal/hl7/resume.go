@@ -23,7 +23,7 @@ const (
 	maxKeptBytes     = 128 << 20
 	keptEntryBytes   = 256 // beside its controls
 	keptControlBytes = 40
-	keptWordBytes    = 128 // for a word, and again for each of its instructions
+	keptWordBytes    = 128 // for a word, and again for each of its instructions and its gist's remarks
 
 	// slowShare is the part of a message's time, one in this many, from which a lookup that succeeds is kept too.
 	// The message's other lookup, its append or the rest of its batch may yet run out of time.
@@ -143,6 +143,9 @@ func (k *keptLookups) keep(read keptLookup) {
 		}
 		if e.digest != nil && e.digest.word != nil {
 			l.bytes += keptWordBytes * (1 + len(e.digest.word.instructions))
+		}
+		if e.digest != nil && e.digest.gist != nil {
+			l.bytes += keptWordBytes*len(e.digest.gist.remarks) + len(shortHash{})*len(e.digest.gist.keys)
 		}
 	}
 	if l.bytes > maxKeptBytes {

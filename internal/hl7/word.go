@@ -13,13 +13,11 @@ type word struct {
 	source       tag // of the sender and the message's type
 	sent         stamp
 	instructions []instruction
-	// outcomes are the orders that the message ends by ORC-5 alone, as cancellations, and those that it revives.
-	outcomes []control
 }
 
 func (m message) word() *word {
 	id := m.id()
-	return &word{source: tagOf(id[0] + "|" + id[1] + "|" + m.code()), sent: parseStamp(m.header(mshTime)), instructions: m.instructions(), outcomes: m.outcomes()}
+	return &word{source: tagOf(id[0] + "|" + id[1] + "|" + m.code()), sent: parseStamp(m.header(mshTime)), instructions: m.instructions()}
 }
 
 // A storedWord is a word beside its digest's controls, which it does not repeat.
@@ -50,16 +48,27 @@ func (w storedWord) Code(c *ledger.Codec) {
 		ledger.Varint(c, &w.source)
 		w.sent.Code(c)
 	}
-	if len(w.outcomes) > 0 || c.Decoding() && c.Left() > 0 { // few messages have any
-		ledger.Each(c, &w.outcomes, func(o *control) {
-			c.Bool(&o.cancels)
-			c.Bool(&o.child)
-			o.codeNumbers(c)
-		})
+}
+
+// carried is what a digest's carriers hold: its word, unless it is of an administration, and then its gist.
+type carried struct{ *digest }
+
+func (d carried) Code(c *ledger.Codec) {
+	if d.code != administration {
+		if c.Decoding() {
+			d.word = new(word)
+		}
+		storedWord{d.word, d.controls}.Code(c)
+	}
+	if c.Decoding() && c.Left() > 0 {
+		d.gist = new(gist)
+	}
+	if d.gist != nil {
+		d.gist.code(c, d.controls)
 	}
 }
 
-// A stored digest has its word in further controls, called carriers, whose tags are even. An order's number has an odd tag,
+// A stored digest has its word and its gist in further controls, called carriers, whose tags are even. An order's number has an odd tag,
 // so a carrier names no order. Bridges of 55d34d04 refuse any other form of digest, and pass over carriers.
 
 const (

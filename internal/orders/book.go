@@ -71,22 +71,32 @@ func (b *Book) AddUnread(from *Source, why string) {
 	b.Unread = append(b.Unread, &Unread{*from, why})
 }
 
-// EndOf returns the entry that has ended a statement's order. It is nil if the statement fits no order, or any that has not ended.
-func (b *Book) EndOf(hospital string, s Statement) *Source {
-	about := s.bestOf(b.namesakes(hospital, s))
-	if len(about) == 0 || about[0].State != Ended {
-		return nil
+// Try is Add, but stops at the first needy statement whose order an earlier entry has ended. It returns that entry, or nil.
+func (b *Book) Try(from *Source, key client.KeyHash, statements []Statement, isNeedy func(Statement) bool) *Source {
+	keys := b.chartAt(from.Position, key)
+	for ordinal, s := range statements {
+		about := s.bestOf(s.within(b.namesakes(from.Hospital, s), from, keys))
+		if isNeedy(s) && len(about) > 0 && about[0].State == Ended && about[0].Settled != from {
+			return about[0].Settled
+		}
+		b.add(from, keys, ordinal, s)
 	}
-	return about[0].Settled
+	return nil
+}
+
+// within leaves out the namesakes of other keys, and those that the statement's own entry has given another drug.
+func (s Statement) within(namesakes []*Order, from *Source, keys []client.KeyHash) []*Order {
+	return slices.DeleteFunc(namesakes, func(o *Order) bool {
+		return !slices.Contains(keys, o.key) || o.isOfAnotherDrug(s) && o.Position == from.Position
+	})
 }
 
 // add returns why a statement is not understood, or "".
 func (b *Book) add(from *Source, keys []client.KeyHash, ordinal int, s Statement) (why string) {
 	namesakes := b.namesakes(from.Hospital, s)
 	mayEndOne := s.ends() && slices.ContainsFunc(namesakes, func(o *Order) bool { return o.State != Ended })
-	about := s.bestOf(slices.DeleteFunc(namesakes, func(o *Order) bool {
-		return !slices.Contains(keys, o.key) || o.isOfAnotherDrug(s) && o.Position == from.Position
-	}))
+	namesakes = s.within(namesakes, from, keys)
+	about := s.bestOf(slices.Clone(namesakes))
 	isAmbiguous := countParents(about) > 1
 	switch {
 	case s.Effect == Places:
@@ -104,6 +114,8 @@ func (b *Book) add(from *Source, keys []client.KeyHash, ordinal int, s Statement
 		return "ends an order, and names another drug than that has"
 	case len(about) > 0 && about[0].State == Ended && s.reopens():
 		return "changes an order that had ended"
+	case len(about) > 0 && s.mayRepeatEndOf(about[0]) && slices.ContainsFunc(namesakes, func(o *Order) bool { return s.mayEndInsteadOf(o, about[0]) }):
+		why = "may repeat the end of an order, or end the open one that has its number"
 	}
 	if len(about) == 0 {
 		about = []*Order{b.begin(from, keys[0], ordinal, s)}
@@ -121,7 +133,23 @@ func (b *Book) add(from *Source, keys []client.KeyHash, ordinal int, s Statement
 		}
 		b.Dispenses = append(b.Dispenses, d)
 	}
-	return ""
+	return why
+}
+
+// mayRepeatEndOf reports whether a statement is the first end of an ended order in a kind of message that had placed it.
+func (s Statement) mayRepeatEndOf(o *Order) bool {
+	return s.ends() && o.State == Ended && !o.isChild && slices.Contains(o.placedBy, s.Kind) && !slices.Contains(o.endedBy, s.Kind)
+}
+
+// mayEndInsteadOf reports whether neither the filler's number nor the drug tells an open order from an ended one.
+func (s Statement) mayEndInsteadOf(open, ended *Order) bool {
+	isSameDrug := s.Drug.Text == "" || open.Drug.Text == "" || open.hasHad(s.Drug) || ended.hasHad(open.Drug) || !ended.hasHad(s.Drug)
+	return open.State != Ended && !open.isChild && isSameDrug && !s.singlesOut(ended, open)
+}
+
+// singlesOut reports whether only the first of two namesakes has a statement's filler's number.
+func (s Statement) singlesOut(o, other *Order) bool {
+	return s.Numbers.Filler.ID != 0 && o.numbers.Filler.ID != 0 && other.numbers.Filler.ID == 0
 }
 
 // NeedsItsOrder reports whether a statement is a dispense or a change, and so is refused once its order has ended.
@@ -175,9 +203,12 @@ func (s Statement) bestOf(found []*Order) []*Order {
 	}
 	found = preferring(found, func(o *Order) bool { return s.Effect != Places && o.hasHad(s.Drug) })
 	isPlacedAnew := slices.ContainsFunc(found, func(o *Order) bool { return o.State != Ended && slices.Contains(o.placedBy, s.Kind) })
-	found = preferring(found, func(o *Order) bool {
-		return s.ends() && !isPlacedAnew && o.State == Ended && !o.isChild && slices.Contains(o.placedBy, s.Kind) && !slices.Contains(o.endedBy, s.Kind)
-	})
+	if !isPlacedAnew && s.ends() {
+		open := slices.DeleteFunc(slices.Clone(found), func(o *Order) bool { return o.State == Ended || o.isChild })
+		found = preferring(found, func(o *Order) bool {
+			return s.mayRepeatEndOf(o) && !slices.ContainsFunc(open, func(next *Order) bool { return s.singlesOut(next, o) })
+		})
+	}
 	found = preferring(found, func(o *Order) bool { return o.State != Ended })
 	found = preferring(found, func(o *Order) bool { return s.Effect == Places && o.hasHad(s.Drug) })
 	found = preferring(found, func(o *Order) bool { return o.numbers.NamesAll(s.Numbers) })

@@ -3,7 +3,7 @@ package orders
 // An Effect is what a statement does to its order.
 type Effect int
 
-// Only the effects up to Revives can change an order.
+// Only the effects up to Revives can change an order. Nodes store their numbers, in their digests.
 const (
 	Mentions Effect = iota
 	Places
