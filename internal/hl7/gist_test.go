@@ -81,8 +81,8 @@ func chartFindsAnEnd(payloads []string) bool {
 }
 
 func TestTheBridgeAndTheChartReachOneVerdict(t *testing.T) {
-	verdicts := map[bool]int{}
-	for seed := range uint64(3000) {
+	verdicts, judge := map[bool]int{}, new(lateLog).bridge()
+	for seed := range uint64(5000) {
 		r, l := rand.New(rand.NewPCG(seed, 0)), new(lateLog)
 		var specs []string
 		for range 1 + r.IntN(8) {
@@ -103,8 +103,16 @@ func TestTheBridgeAndTheChartReachOneVerdict(t *testing.T) {
 		l.archivedTo = l.digestedTo
 		isEnded := chartFindsAnEnd(payloads)
 		verdicts[isEnded]++
-		if got := l.bridge().statuses(t, payloads[len(specs)]); got != map[bool]string{true: "AE", false: "AA"}[isEnded] {
-			t.Fatalf("seed %d: after %q, %q gets %s", seed, specs, last, got)
+		o, _ := judge.check([]byte(payloads[len(specs)]))
+		found, err := l.Lookup(t.Context(), "ann", client.LookupOptions{Briefs: client.BriefDigests})
+		check(t, err)
+		history, err := summarize(found, "north")
+		check(t, err)
+		if end := history.endOf(o); (end != nil) != isEnded {
+			t.Fatalf("seed %d: after %q, the order of %q has the end %v", seed, specs, last, end)
+		}
+		if seed < 150 { // a whole bridge takes long to make
+			l.bridge().wants(t, payloads[len(specs)], map[bool]string{true: "AE", false: "AA"}[isEnded])
 		}
 	}
 	if min(verdicts[true], verdicts[false]) < 300 {

@@ -36,12 +36,18 @@ func (m message) textReader() textReader {
 }
 
 func (r textReader) component(field string, i int) string {
-	return r.decode(unmask(component(field, i)))
+	if value := component(field, i); value != "" {
+		return r.decode(unmask(value))
+	}
+	return ""
 }
 
 // concept returns the words of a coded field, or else its code.
 func (r textReader) concept(field string) string {
 	const code, text, otherCode, otherText, original = 0, 1, 3, 4, 8
+	if field == "" { // as most are
+		return ""
+	}
 	for _, i := range []int{text, original, otherText, code, otherCode} {
 		if words := r.component(field, i); words != "" {
 			return words
