@@ -22,9 +22,9 @@ The checker read [the model](../design/orders.md), and wrote sequences of messag
 
 ## What is left
 
-- The HL7 bridge judges by digests, which name no drug and list no mere mention. Both have a `TestKnownBug`. No fix was built: it would lengthen the digest of nearly every message.
+- The HL7 bridge judges by digests, which name no drug and list no mere mention. That has [since been fixed](../design/gists-in-digests.md).
 - A bridge of `55d34d04` takes a dispense that a new one has refused with `AE`. The changelog says so.
-- If a pharmacy never repeats an end, and the number is placed again, its first own end goes to the old order. The new one then shows as open.
+- If a pharmacy never repeats an end, and the number is placed again, its first own end goes to the old order. The new one then shows as open, and the end is now listed as unread.
 
 ## Tried, with no find
 

@@ -40,6 +40,5 @@ On four cores of a busy machine, with three acceptors, three runs each:
 
 ## What is left
 
-- The HL7 bridge sees no drug in a digest. If one number stands for two drugs, it refuses a dispense of either once one has ended, until that comes with a mark.
-- A digest that a node of `55d34d04` made shows no end by ORC-5, so such an order's dispense is taken.
+- Digests named no drug, and listed ends by ORC-5 apart. They have since been given [gists](gists-in-digests.md), whose entry says what those of `55d34d04` still hide.
 - A FHIR client cannot cancel an HL7 order.
