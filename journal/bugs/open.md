@@ -23,7 +23,7 @@ An attempt means that code was written or run. A test that shows a bug is no att
 | A very old resend can be stored twice | partly fixed | [Fixed as far as the index goes, and beyond it for a resend that keeps its time](hl7/bug-old-resend-landed-twice.md#what-is-left). The rest was not tried |
 | Entries just before a lost segment can be unreadable | partly fixed | [Fixed while a spine is left](archive/bug-lost-segment-hid-earlier-entries.md#what-is-left). The rest was only reasoned about |
 | A restore can forget a revocation | partly fixed | [It goes on past the hole](recovery/bug-lost-outline-stops-a-restore.md#what-is-left). The journal argues that the true state cannot be worked out |
-| The HL7 bridge can misjudge a dispense | not tried | [Listed since this count](../checks/check-the-chart.md#what-is-left) |
+| The HL7 bridge can misjudge a dispense | partly fixed | [Fixed since this count](../design/gists-in-digests.md), but for an end that a digest of `55d34d04` hides |
 | Three gaps in the wait for a second hospital | partly fixed | [Fixed since this count](../design/covered-answers.md#the-three-gaps-closed-later), unless every third hospital is away. To wait for one was built, and removed |
 | A slow clock drops records of access early | partly fixed | [Fixed since this count](scopes/bug-slow-clock-dropped-records.md) |
 | An accepted copy of the sets is unchecked | partly fixed | [Fixed since this count](scopes/bug-accepted-copy-was-unchecked.md) |
