@@ -21,7 +21,7 @@ import (
 )
 
 // nodeStores is the folders of a data folder that its stores read, or that hold no evidence. docs/design/storage.md lists them.
-var nodeStores = []string{"access", "blanks", "chunks", "feeds", "index", "keys", "keys-charts", "keys-copy", "keys-digests", "lost+found", "packs", "scope", "segments"}
+var nodeStores = []string{"access", "blanks", "chunks", "cut-entries", "feeds", "index", "keys", "keys-charts", "keys-copy", "keys-digests", "lost+found", "packs", "scope", "segments"}
 
 // headersSuffix ends the name of each page of headers in a data folder's evidence/.
 const headersSuffix = ".proposals"

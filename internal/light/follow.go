@@ -78,7 +78,7 @@ func (f *follower) follow(ctx context.Context) {
 			}
 			continue
 		}
-		_ = f.heedEra() // a failure ends the store
+		_ = f.heedEra() // a failure ends the store, or the stream
 		source, tip := sources[i], f.store.Coverage().Tip
 		err := f.stream(ctx, source, silence.Wait())
 		if f.store.Coverage().Tip.Height > tip.Height {
@@ -171,8 +171,11 @@ func (f *follower) heedEra() error {
 	if era == f.heeded && !f.overridden(w) && (tip.Height == 0 || f.Lineage.Overrider(tip) == nil) {
 		return nil
 	}
-	f.heeded = era // the tip's commit may go on above a recovery's base
-	return cmp.Or(f.cutBack(chartstore.Top), errNewEra)
+	if err := f.cutBack(chartstore.Top); err != nil { // the tip's commit may go on above a recovery's base
+		return err
+	}
+	f.heeded = era
+	return errNewEra
 }
 
 func (f *follower) overridden(w *owed.Witness) bool {

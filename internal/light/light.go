@@ -10,8 +10,9 @@
 //	own.go      keeps the node's own packs until the feed places them, and checks that it does; own_spill.go keeps a backlog of them on the disk
 //
 // The invariant: a View ends at a witnessed root whose block is on the store's own chain, and the store has every entry that the root says is owed.
-// Complete blocks leave the store only for age, for room, by damage, or because a recovery has given them up. Where no source can go on from
-// its tip, the store leaves a gap, and reads of that gap are passed on.
+// Complete blocks leave the store only for age, for room, by damage, or because a recovery has given them up, and then their entries
+// are set aside first. Where no source can go on from its tip,
+// the store leaves a gap, and reads of that gap are passed on.
 package light
 
 import (
@@ -125,6 +126,7 @@ func (n *Node) keep(ctx context.Context, cluster Cluster) error {
 		return err
 	}
 	defer store.Close()
+	store.SetAsideIn(n.FS, n.FS.PathJoin(n.FS.PathDir(n.Dir), chartstore.AsideFolder))
 	if store.Coverage().Log != n.Lineage.ID() {
 		_ = store.CutTo(nil) // a failure ends the store
 	}
@@ -174,6 +176,7 @@ func (n *Node) tend(ctx context.Context) {
 	for savedAt := time.Now(); await.Sleep(ctx, await.Aligned(pace.SlowestRetry)); {
 		n.counts.bytes.Store(store.Bytes() + n.keys.bytes.Load())
 		if v := n.View(); v.Witness != nil {
+			_ = v.reading(func(s *chartstore.Store) error { s.DropRegained(); return nil }) // a later view follows a cut
 			var floor ledger.Height
 			expired := func(h *ledger.Header) (bool, error) { return h.Time < v.Root.Horizon*dayMillis, nil }
 			if first := store.First(); first != nil && first.Time < v.Root.Horizon*dayMillis {

@@ -269,6 +269,9 @@ func (o *Orphans) addFolder(f *folder) error {
 		}
 	}
 	o.addPending(f)
+	if err := o.addLight(f); err != nil {
+		return err
+	}
 	if err := o.addSuperseded(f); err != nil {
 		return err
 	}

@@ -89,11 +89,17 @@ type Store struct {
 	top       ledger.Height // of the saved coverage; no record is higher. Guarded by writing.
 	coverage  atomic.Pointer[Coverage]
 	unflushed atomic.Int64 // bytes put since the last call of Flush
+	readOnly  bool
+	asideFS   vfs.FS // nil unless cuts are set aside
+	asideDir  string
 }
 
 // Open makes the store if there is none. A new store's coverage is zero.
-func Open(fs vfs.FS, dir string) (*Store, error) {
+func Open(fs vfs.FS, dir string) (*Store, error) { return openStore(fs, dir, false) }
+
+func openStore(fs vfs.FS, dir string, readOnly bool) (*Store, error) {
 	options := &pebble.Options{
+		ReadOnly:  readOnly,
 		CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: unflushedTables, MaxOpenFiles: maxOpenFiles,
 		L0CompactionThreshold: 1, L0StopWritesThreshold: 24, // a file that leaves level 0 alone is moved, not written again
 	}
@@ -104,7 +110,7 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, c := &Store{db: db}, new(Coverage)
+	s, c := &Store{db: db, readOnly: readOnly}, new(Coverage)
 	if !s.read(func(r *reader) (err error) {
 		s.top, err = r.lastCoverage(c)
 		return err
@@ -126,6 +132,10 @@ func (s *Store) Failed() context.Context { return s.db.Failed }
 
 // Close saves what it can.
 func (s *Store) Close() {
+	if s.readOnly {
+		_ = s.db.Close() // nothing can be lost
+		return
+	}
 	select {
 	case <-s.Flush():
 	case <-s.db.Failed.Done():

@@ -20,7 +20,7 @@ import (
 // IsDamage reports whether a store that has failed is of no more use. What the system has refused may work later, as when a disk is full.
 func IsDamage(failure error) bool {
 	_, refused := errors.AsType[syscall.Errno](failure)
-	return !refused || errors.Is(failure, fs.ErrNotExist)
+	return (!refused || errors.Is(failure, fs.ErrNotExist)) && !errors.Is(failure, ErrNotSetAside)
 }
 
 // settled returns the highest block that is complete, or else the base.
@@ -110,6 +110,8 @@ func (s *Store) Settle(highest ledger.Height, stands func(*ledger.Header) bool) 
 		return nil
 	})
 	if err := s.cause(nil); err != nil {
+		return err
+	} else if err := s.setAside(tip.Height); err != nil {
 		return err
 	}
 	return s.feed(func(c *Coverage, batch *pebble.Batch) (err error) {

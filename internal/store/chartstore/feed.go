@@ -63,6 +63,9 @@ func (p *Page) Last() *ledger.Header { return &p.Commit.Proposals[p.Blocks-1].He
 
 // Begin begins a new run, from a witnessed block above the tip. The chain is the hospital's at that block. The complete blocks stay.
 func (s *Store) Begin(log ledger.Hash, w *owed.Witness, chain owed.Chain) error {
+	if err := s.setAside(s.Coverage().settled()); err != nil {
+		return err
+	}
 	return s.feed(func(c *Coverage, batch *pebble.Batch) error {
 		base := &w.Commit.Proposals[0]
 		out := recordWriter{batch: batch, err: batch.DeleteRange(keyOf(c.settled()+1, 0, headerRecord), keyOf(Top, 0, headerRecord), nil)}
