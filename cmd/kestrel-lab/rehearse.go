@@ -26,7 +26,7 @@ func planCommand(dir *string) *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&p.Seats, "seats", nil, "nine machines, as `HOST@SITE`, for the acceptors and the spares")
-	flags.StringSliceVar(&p.Hospitals, "hospitals", nil, "up to sixty, the busiest first, each for a hospital's node and its load")
+	flags.StringSliceVar(&p.Hospitals, "hospitals", nil, "a machine for each hospital's node and load, the busiest first; a machine may be given many times")
 	flags.StringSliceVar(&p.Replicas, "replicas", nil, "a machine for each further replica")
 	flags.StringVar(&p.Desk, "desk", "", "the machine for the operator")
 	flags.StringSliceVar(&p.Stores, "stores", nil, "a machine for each store of the archive (default: two stores at the desk)")
@@ -38,6 +38,7 @@ func planCommand(dir *string) *cobra.Command {
 	flags.Float64Var(&p.Checks, "checks", 0, "pharmacies' checks a second, in all: each a fresh lookup and its conditional append")
 	flags.DurationVar(&p.Stay, "stay", bench.Defaults().Stay, "how long a pharmacy's patient keeps coming back; it must be under --expire")
 	flags.IntVar(&p.Writers, "writers", 10_000, "ordered sequences of appends, in all")
+	flags.IntVar(&p.Clients, "clients", 0, "the writers' clients, in all (default: one for each hospital)")
 	flags.DurationVar(&p.Duration, "duration", 10*time.Minute, "how long to offer load")
 	flags.DurationVar(&p.Surge.For, "surge-for", 0, "overload the log for this long")
 	flags.DurationVar(&p.Surge.At, "surge-at", 10*time.Second, "when the surge begins")
@@ -48,6 +49,9 @@ func planCommand(dir *string) *cobra.Command {
 	// Off, since it only chooses a scenario: turn it on for a soak. journal/design/real-and-sham-replacements.md says what shams are for.
 	flags.BoolVar(&p.NoShams, "no-shams", false, "replace in every slot")
 	flags.DurationVar(&p.RestartEvery, "restart-every", 2*time.Minute, "kill and restart one hospital's node this often, the busiest first; 0 is never")
+	flags.IntVar(&p.Kill.OneIn, "kill-one-in", 0, "kill the node of one hospital in this many, all at once; 0 is none")
+	flags.DurationVar(&p.Kill.At, "kill-at", time.Minute, "when they are killed")
+	flags.DurationVar(&p.Kill.For, "kill-for", 10*time.Second, "how long they stay down")
 	flags.Var(&p.Retain, "retain", "how much of the log each node keeps")
 	flags.Var(&p.Preallocate, "preallocate", "how much each acceptor and spare fills with blank files at its start")
 	flags.Var(&p.Link, "link", "what each node is told that its link carries in a second; nothing is capped")

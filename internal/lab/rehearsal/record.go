@@ -22,7 +22,10 @@ import (
 	"example.com/kestrel/internal/tools/scratch"
 )
 
-const recordPrefix = "record-"
+const (
+	recordPrefix = "record-"
+	crowdedEvery = 10 // seconds, between the readings of a crowded node
+)
 
 // A Record is what one machine and its nodes did in each second of the load. Its times are by its own clock, in µs from the load's start.
 type Record struct {
@@ -132,6 +135,9 @@ func (m *Machine) recordNodes(ctx context.Context, r *Record) (err error) {
 	m.eachSecond(ctx, m.lastSecond()+drained, func(second int) {
 		for key, value := range m.running.Range {
 			pid, n := key.(int), value.(node)
+			if n.crowded && (m.lastSecond()-second)%crowdedEvery != n.port/2%crowdedEvery && second != m.lastSecond()+drained {
+				continue
+			}
 			// A node that is starting or has just ended does not answer, and has a gap in its record.
 			var page stage.Page
 			if data, err := n.get(ctx, operator, fmt.Sprint("/debug/stages?from=", next[pid])); err == nil && json.Unmarshal(data, &page) == nil {
@@ -140,7 +146,9 @@ func (m *Machine) recordNodes(ctx context.Context, r *Record) (err error) {
 			}
 			if data, err := n.get(ctx, operator, "/metrics"); err == nil && second >= 0 {
 				scrapes[n.name] = data
-				r.addMetrics(n.name, second, data)
+				if !n.crowded {
+					r.addMetrics(n.name, second, data)
+				}
 			}
 		}
 	})

@@ -1,6 +1,7 @@
 package rehearsal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +16,9 @@ import (
 type Report struct {
 	*bench.Sum
 	MedianSecondP99MS float64 `json:"median_second_p99_ms"`
+
+	// Spared is the waits and deliveries of the hospitals whose nodes a [Kill] did not hit. The whole has the verdict.
+	Spared *Spared `json:"spared,omitempty"`
 
 	Seed       uint64     `json:"seed"`
 	Slots      []Outcome  `json:"slots"`
@@ -32,6 +36,24 @@ type Report struct {
 	Time *Breakdown `json:"time"`
 
 	missing error
+}
+
+// Spared is the figures of some hospitals.
+type Spared struct {
+	bench.Figures
+	FreshP99MS    float64        `json:"fresh_p99_ms"`
+	DeliveryP50MS float64        `json:"delivery_p50_ms"`
+	DeliveryP99MS float64        `json:"delivery_p99_ms"`
+	Series        []bench.Second `json:"series"`
+}
+
+func (k Kill) spared(shares []*bench.Result) *Spared {
+	rest := slices.DeleteFunc(slices.Clone(shares), func(r *bench.Result) bool { return k.hits(r.Tally.Hospital) })
+	if len(rest) == len(shares) || len(rest) == 0 {
+		return nil
+	}
+	sum := bench.Add(rest, len(shares))
+	return &Spared{sum.Figures, sum.FreshP99MS, sum.DeliveryP50MS, sum.DeliveryP99MS, sum.Series}
 }
 
 // results is what the machines have left.
@@ -82,7 +104,7 @@ func (p *Plan) Gather(dir string) (*Report, error) {
 		return nil, fmt.Errorf("there is no hospital's result below %s", dir)
 	}
 	r := &Report{
-		Sum: bench.Add(found.shares, len(p.Hospitals)), Seed: p.Seed,
+		Sum: bench.Add(found.shares, len(p.Hospitals)), Spared: p.Kill.spared(found.shares), Seed: p.Seed,
 		Usage: byRole(found.usages), Stolen: found.thefts, Archive: joinArchives(found.archives), Time: p.breakDown(&found),
 	}
 	if last := found.desk.Last; len(found.shares) != len(p.Hospitals) || last == nil {
@@ -125,12 +147,28 @@ func (r *Report) Err() error {
 	return err
 }
 
+// notable returns the hospitals that are worth a line: all of sixty, and of more the busiest and those with the worst seconds.
+func notable(hospitals []bench.Hospital) []bench.Hospital {
+	const each = 10
+	if len(hospitals) <= bench.Hospitals {
+		return hospitals
+	}
+	rest := slices.SortedFunc(slices.Values(hospitals[each:]), func(a, b bench.Hospital) int {
+		return cmp.Compare(b.WorstSecondP99MS, a.WorstSecondP99MS)
+	})
+	return slices.Concat(hospitals[:each], rest[:each])
+}
+
 // String lays the report out for people.
 func (r *Report) String() string {
 	w := new(strings.Builder)
 	fmt.Fprintf(w, "%v\n  archive lag    %.1f s at most\n", &r.Result, r.LagMaxS)
+	if s := r.Spared; s != nil {
+		fmt.Fprintf(w, "  not killed     median %.1f ms, p99 %.1f ms, worst second %.1f ms, worst window %.1f%%, delivery's p99 %.1f ms\n",
+			s.P50MS, s.P99MS, s.WorstSecondP99MS, 100*s.WorstWindowRatio, s.DeliveryP99MS)
+	}
 	fmt.Fprint(w, "\n  hospital        median  worst second  longest gap")
-	for _, h := range r.Hospitals {
+	for _, h := range notable(r.Hospitals) {
 		fmt.Fprintf(w, "\n  %s %7.0f ms %10.0f ms %9.0f ms, at %d s", h.Name, h.P50MS, h.WorstSecondP99MS, h.LongestGapMS, h.LongestGapAtS)
 	}
 	if len(r.Slots) > 0 {

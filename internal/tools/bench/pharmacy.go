@@ -50,21 +50,23 @@ type counter struct {
 	source *source
 }
 
-// newPharmacy gives each client a counter. With a Share, the one client is one of several hospitals'.
+// newPharmacy gives each client a counter. A Share has one counter, among those of several hospitals.
 func (l *Load) newPharmacy(ctx context.Context) (*pharmacy, error) {
 	p := &pharmacy{load: l, counters: map[int]*counter{}}
 	seed, first, shares := uint64(rand.Uint32()), 0, make([]float64, l.config.Clients)
 	for hospital := range Hospitals {
 		shares[hospital%len(shares)] += 1 / float64(hospital+1)
 	}
+	clients := l.connections[:l.config.Clients]
 	if s := l.config.Share; s != nil {
+		clients = clients[:1]
 		seed, first, shares = uint64(s.Start.Unix()), s.Hospital, nil
 		for hospital := range s.Hospitals {
 			shares = append(shares, ShareOf(hospital, s.Hospitals))
 		}
 	}
 	p.plan = newVisitPlan(seed, shares, l.config.Stay)
-	for i, c := range l.connections[:l.config.Clients] {
+	for i, c := range clients {
 		name, send, err := c.newWriter(ctx)
 		if err != nil {
 			return nil, err

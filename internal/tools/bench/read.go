@@ -64,10 +64,12 @@ func (l *Load) probe(ctx context.Context) {
 	if l.config.Rate > 0 { // each makes a block, so they must not outnumber the appends
 		interval = max(interval, time.Duration(float64(time.Second)/l.config.Rate))
 	}
-	if l.config.Share != nil {
+	var first time.Duration
+	if share := l.config.Share; share != nil {
 		interval = max(interval, shareFreshInterval)
+		first = share.turnIn(shareFreshInterval)
 	}
-	for n := 0; l.awaitDue(ctx, time.Duration(n)*interval); n++ {
+	for n := 0; l.awaitDue(ctx, first+time.Duration(n)*interval); n++ {
 		if lag := l.unread(); lag > maxUnread {
 			l.fail(fmt.Errorf("the reader fell %d appends behind", lag))
 			l.Stop()
@@ -82,7 +84,7 @@ func (l *Load) probe(ctx context.Context) {
 			}
 			l.mu.Lock()
 			defer l.mu.Unlock()
-			l.freshWaits.add(answered-time.Duration(n)*interval, 1)
+			l.freshWaits.add(answered-first-time.Duration(n)*interval, 1)
 			<-turns
 		})
 	}

@@ -84,7 +84,9 @@ func Add(shares []*Result, planned int) *Sum {
 			sum.failure = errors.Join(sum.failure, errors.New(t.Failure))
 		}
 	}
-	slices.SortFunc(sum.Hospitals, func(a, b Hospital) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(sum.Hospitals, func(a, b Hospital) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
 	if len(checks) > 0 {
 		sum.Checks = addChecks(checks...)
 		if len(checks) == planned && sum.failure == nil { // no share has stopped early

@@ -11,8 +11,12 @@ import (
 	"time"
 )
 
-// Hospitals is how many hospitals the traffic comes from.
-const Hospitals = 60
+const (
+	// Hospitals is how many hospitals the traffic of one load comes from.
+	Hospitals = 60
+	// MaxShares is how many hospitals may each offer a [Share].
+	MaxShares = 4000
+)
 
 const (
 	patientsPerHospital = 20_000
@@ -37,9 +41,9 @@ const (
 func HospitalName(hospital int) string { return hospitalNames[hospital] }
 
 // Hospital n, counting from 1, is 1/n as busy as the first.
-var hospitalNames, hospitalShares = func() (names [Hospitals]string, running [Hospitals]float64) {
+var hospitalNames, hospitalShares = func() (names [MaxShares]string, running [MaxShares]float64) {
 	total := 0.0
-	for i := range Hospitals {
+	for i := range MaxShares {
 		total += 1 / float64(i+1)
 		names[i] = fmt.Sprintf("hospital-%02d", i+1)
 		running[i] = total
@@ -48,7 +52,7 @@ var hospitalNames, hospitalShares = func() (names [Hospitals]string, running [Ho
 }()
 
 func pickHospital(random *mathrand.Rand) int {
-	i, _ := slices.BinarySearch(hospitalShares[:], random.Float64()*hospitalShares[Hospitals-1])
+	i, _ := slices.BinarySearch(hospitalShares[:Hospitals], random.Float64()*hospitalShares[Hospitals-1])
 	return i
 }
 
@@ -61,17 +65,32 @@ const (
 
 var (
 	sharedAmong = [...]int{2, 3, 2, 4, 2, 20, 2, 3, 2, 5, 2, 3, 2, 10, 2, 4} // each divides Hospitals
-	// The hospitals that share a patient are neighbours, once their numbers are multiplied by one of these. Each is prime to Hospitals.
+	// The hospitals that share a patient are neighbours, once their numbers are multiplied by one of these. Each is 1 or a prime.
 	sharedStrides = [...]int{1, 7, 1, 13, 1, 23, 17}
 )
 
+// A ring is the number of places among which patients are shared. It is a multiple of Hospitals, and prime to every stride.
+type ring int
+
+// ringFor returns the least ring with a place for each of so many hospitals.
+func ringFor(hospitals int) ring {
+	places := Hospitals
+	for places < hospitals || slices.ContainsFunc(sharedStrides[:], func(stride int) bool { return stride > 1 && places%stride == 0 }) {
+		places += Hospitals
+	}
+	return ring(places)
+}
+
+// patientKey returns the key of a patient of one of the first Hospitals.
+func patientKey(hospital, patient int) string { return ring(Hospitals).patientKey(hospital, patient) }
+
 // patientKey returns the key of one of a hospital's patients.
-func patientKey(hospital, patient int) string {
+func (r ring) patientKey(hospital, patient int) string {
 	if patient%sharedEvery != sharedEvery/2 {
 		return "patient-" + strconv.Itoa((hospital+1)*100_000+patient)
 	}
 	n := patient / sharedEvery
-	place := (hospital*sharedStrides[n%len(sharedStrides)] + n/2) % Hospitals
+	place := (hospital*sharedStrides[n%len(sharedStrides)] + n/2) % int(r)
 	return sharedPrefix + strconv.Itoa((place/sharedAmong[n%len(sharedAmong)]+1)*100_000+patient)
 }
 
@@ -92,7 +111,8 @@ type source struct {
 	kind   Payload
 	bytes  *mathrand.ChaCha8
 	random *mathrand.Rand
-	open   [Hospitals][]order
+	ring   ring
+	open   map[int][]order // by hospital
 }
 
 // newSource never repeats another's output, so no layer below can save work by noticing a repeat.
@@ -100,7 +120,7 @@ func newSource(kind Payload) *source {
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // never fails
 	bytes := mathrand.NewChaCha8(seed)
-	return &source{kind: kind, bytes: bytes, random: mathrand.New(bytes)}
+	return &source{kind: kind, bytes: bytes, random: mathrand.New(bytes), ring: Hospitals, open: map[int][]order{}}
 }
 
 // next returns a hospital's next event: the patient as its key, and its payload appended to buf.
@@ -108,7 +128,7 @@ func (s *source) next(buf []byte, hospital int, at time.Time) (key string, paylo
 	spread := math.Exp(payloadSigma*s.random.NormFloat64() - payloadSigma*payloadSigma/2)
 	size := min(int(meanPayloadBytes*spread), maxPayloadBytes)
 	event, o := s.nextEvent(hospital)
-	key = patientKey(hospital, o.patient)
+	key = s.ring.patientKey(hospital, o.patient)
 	if s.kind == Random {
 		payload = slices.Grow(buf, size)[:len(buf)+size]
 		_, _ = s.bytes.Read(payload[len(buf):]) // never fails
