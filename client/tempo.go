@@ -101,7 +101,7 @@ func (t *tempo) spread(d time.Duration) time.Duration { return time.Duration(t.d
 // nextHedge returns the wait before one more node is tried, given the wait before the last.
 func (t *tempo) nextHedge(last time.Duration) time.Duration {
 	if t.busy() {
-		return hedgeDelay
+		return max(hedgeDelay, min(last, maxHedgeDelay))
 	}
 	return max(hedgeDelay, min(2*last, t.spread(leastPatience)/2, t.longest))
 }

@@ -40,6 +40,7 @@ func planCommand(dir *string) *cobra.Command {
 	flags.IntVar(&p.Writers, "writers", 10_000, "ordered sequences of appends, in all")
 	flags.IntVar(&p.Clients, "clients", 0, "the writers' clients, in all (default: one for each hospital)")
 	flags.DurationVar(&p.Duration, "duration", 10*time.Minute, "how long to offer load")
+	flags.DurationVar(&p.Ramp, "ramp", 0, "raise the rate from nothing in this time, to find the most that is carried")
 	flags.DurationVar(&p.Surge.For, "surge-for", 0, "overload the log for this long")
 	flags.DurationVar(&p.Surge.At, "surge-at", 10*time.Second, "when the surge begins")
 	flags.Float64Var(&p.Surge.Times, "surge-times", 4, "how many times the rate is offered in the surge")

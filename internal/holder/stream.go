@@ -79,6 +79,9 @@ func (s *stream) submit(ctx context.Context, p *ledger.Pack, task mempool.Task) 
 		return err
 	}
 	h := s.holder
+	if p.Body != nil {
+		h.noteArrival(p)
+	}
 	if p.Body != nil && !h.config.Room.TakeNew(len(p.Body)) {
 		task.NoRoom = true
 		s.unheld.Store(true)

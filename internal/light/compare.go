@@ -56,12 +56,15 @@ func (f *follower) compare(ctx context.Context) {
 				calls.Go(func() { c.show(ctx, other, w, turn) })
 			}
 		}
-		if !await.Sleep(ctx, compareEvery) {
+		if !await.Sleep(ctx, c.turnLength()) {
 			return
 		}
 		c.review()
 	}
 }
+
+// turnLength is longer on a crowded log. A thousand nodes that all left their sources, or passed their reads on, would stop the appends.
+func (f *follower) turnLength() time.Duration { return compareEvery + 4*f.cluster.Crowding() }
 
 // toShow returns the newest witness, which may be nil, and the last of its previous epoch if that is still to be shown.
 func (c *comparer) toShow() []*owed.Witness {
@@ -174,7 +177,7 @@ func (c *comparer) review() {
 
 // patience is how long a new source has to show that it gains. If the node's own link is what is slow, a move only loses the page on its way.
 func (c *comparer) patience() time.Duration {
-	return 2 * compareEvery << min(c.limped, maxLimpDoublings)
+	return 2 * c.turnLength() << min(c.limped, maxLimpDoublings)
 }
 
 const maxLimpDoublings = 5

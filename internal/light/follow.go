@@ -129,7 +129,7 @@ func (f *follower) stream(ctx context.Context, source Source, silence time.Durat
 		if err := t.take(ctx, call.Msg()); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
-		limit.Reset(silence)
+		limit.Reset(silence + f.turnLength() - compareEvery)
 	}
 	return cmp.Or(context.Cause(ctx), call.Err(), io.ErrUnexpectedEOF)
 }

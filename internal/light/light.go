@@ -66,6 +66,8 @@ type Cluster interface {
 	Forked(...*ledger.Commit)
 	// Barred reports whether a node's key is known to be revoked or convicted.
 	Barred(ledger.Key) bool
+	// Crowding is the gap between packs that the acceptors ask for, which is 0 unless very many hospitals write at once.
+	Crowding() time.Duration
 	// ReleasedBy reports whether a leaver is said to have been released by the block at a height.
 	ReleasedBy(ledger.Key, ledger.Height) bool
 }

@@ -186,9 +186,11 @@ func (r *rig) serve(b *branch) {
 	}
 }
 
-func (r *rig) Acceptors() []Source                             { return slices.Clone(r.reach) }
-func (*rig) Replicas([][]byte) []Source                        { return nil }
-func (r *rig) Forked(...*ledger.Commit)                        { r.forks.Add(1) }
+func (r *rig) Acceptors() []Source      { return slices.Clone(r.reach) }
+func (*rig) Replicas([][]byte) []Source { return nil }
+func (r *rig) Forked(...*ledger.Commit) { r.forks.Add(1) }
+func (r *rig) Crowding() time.Duration  { return 0 }
+
 func (r *rig) ReleasedBy(key ledger.Key, h ledger.Height) bool { return r.released.By(key, h) }
 
 func (r *rig) Barred(key ledger.Key) bool { return key == r.revoked && key != ledger.Key{} }

@@ -24,6 +24,17 @@ func (m *Packer) askedGap() time.Duration {
 	return gaps[(len(gaps)-1)/2]
 }
 
+// heedGap follows each change of what an acceptor asks for.
+func (m *Packer) heedGap() {
+	gap := m.askedGap()
+	m.crowding.Store(int64(gap))
+	m.router.SetCrowding(gap)
+}
+
+// Crowding returns the gap that most acceptors last asked for. It is 0 unless very many hospitals write at once.
+// Whatever each of those does on a timer, or because an answer is late, the acceptors get a thousand times, so such waits grow with it.
+func (m *Packer) Crowding() time.Duration { return time.Duration(m.crowding.Load()) }
+
 // packAt returns the earliest time for the next pack. A pack of enoughBytes waits only after expiries.
 func (m *Packer) packAt() (at time.Time) {
 	small := m.unpackedBytes < enoughBytes

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"time"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/follow"
@@ -40,6 +41,8 @@ func (c lightCluster) Judge(ctx context.Context, from api.LogClient, commit *led
 }
 
 func (c lightCluster) Forked(commits ...*ledger.Commit) { c.raiseAlarm(commits...) }
+
+func (c lightCluster) Crowding() time.Duration { return c.upstream.crowding() }
 
 func (c lightCluster) Barred(node ledger.Key) bool { return c.upstream.barred(node) }
 

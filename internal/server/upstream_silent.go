@@ -21,9 +21,12 @@ const (
 	pingHeadStart = 100 * time.Millisecond
 )
 
+// stretched lengthens a wait on a crowded log, where a thousand nodes would all ping and ask again at the same moment.
+func (u *upstream) stretched(wait time.Duration) time.Duration { return wait + 2*u.crowding() }
+
 // watch sends a live acceptor to found if the given one falls silent before ctx ends. Calls that wait together share their pings.
 func (u *upstream) watch(ctx context.Context, asked follow.Contact, found chan<- follow.Contact) {
-	for waiting := true; waiting; waiting = await.Sleep(ctx, pingEvery) {
+	for waiting := true; waiting; waiting = await.Sleep(ctx, u.stretched(pingEvery)) {
 		race := u.pings.DoChan(string(asked.Key[:]), func() (any, error) { return u.firstToAnswer(ctx, asked), nil })
 		select {
 		case <-ctx.Done():
@@ -39,14 +42,14 @@ func (u *upstream) watch(ctx context.Context, asked follow.Contact, found chan<-
 
 // firstToAnswer returns the acceptor that answers a ping first, or the favourite if none does.
 func (u *upstream) firstToAnswer(ctx context.Context, favourite follow.Contact) follow.Contact {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), upstreamTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), u.stretched(upstreamTimeout))
 	defer cancel()
 	defer context.AfterFunc(u.open, cancel)()
 	all := u.acceptors()
 	answered := make(chan follow.Contact, len(all))
 	for _, to := range all {
 		go func() {
-			if (to == favourite || await.Sleep(ctx, pingHeadStart)) && u.ping(caller(ctx).Hospital, to) {
+			if (to == favourite || await.Sleep(ctx, u.stretched(pingHeadStart))) && u.ping(caller(ctx).Hospital, to) {
 				answered <- to
 			}
 		}()

@@ -43,7 +43,8 @@ type Record struct {
 type Series map[string][]float64
 
 func (s Series) set(name string, second int, value float64) {
-	s[name] = append(append(s[name], make([]float64, second-len(s[name]))...), thousandths(value))
+	s[name] = append(s[name], make([]float64, max(0, second+1-len(s[name])))...)
+	s[name][second] = thousandths(value) // a node that is restarted may be read twice in a second
 }
 
 func (s Series) at(name string, second int) float64 {

@@ -12,6 +12,8 @@ const (
 	StallAfter = 150 * time.Millisecond
 	// retryAfter is the pause between one remedy and the next probe.
 	retryAfter = time.Second
+	// A probe and a remedy each cost the acceptors more than the pack did. So on a crowded log, both wait this many gaps longer.
+	gapsPerStall = 4
 )
 
 // A stall is the wait for the next pack to be listed.
@@ -23,10 +25,15 @@ type stall struct {
 
 	probe    uint64 // counts the probes
 	required uint64 // an acceptor that has not answered this one is adrift
+
+	grace time.Duration // is added to each dueAt
 }
 
+// SetCrowding takes the gap between packs that the acceptors ask for.
+func (r *Router) SetCrowding(gap time.Duration) { r.stall.grace = gapsPerStall * gap }
+
 func (s *stall) restart(now time.Duration) {
-	*s = stall{dueAt: now + StallAfter, probe: s.probe, required: s.required}
+	*s = stall{dueAt: now + StallAfter, probe: s.probe, required: s.required, grace: s.grace}
 }
 
 func (s *stall) notePassed(probe uint64, now time.Duration) {
@@ -39,7 +46,7 @@ func (s *stall) notePassed(probe uint64, now time.Duration) {
 // Tick takes the next step against a stall, if one is due. Call it a few times in each StallAfter.
 func (r *Router) Tick() {
 	switch s := &r.stall; {
-	case len(r.flights) == 0 || r.now < s.dueAt:
+	case len(r.flights) == 0 || r.now < s.dueAt+s.grace:
 	case r.uplink.full(r.now): // the packs have not left yet, and more copies would only queue behind them
 	case !s.probing:
 		s.probe++

@@ -28,6 +28,7 @@ type Config struct {
 	Conditional bool
 	Clients     int // among which the hospitals are shared out
 	Surge       Surge
+	Ramp        time.Duration // in which the rate climbs from nothing; it does not go with a Surge
 
 	// Checks is how many fresh lookups, each with its conditional append, the pharmacies make in a second. With a Share it is all hospitals' rate.
 	Checks float64

@@ -52,6 +52,24 @@ func warp(share, burstAt float64) float64 {
 	}
 }
 
+// ramp is schedule for a rate that climbs to its full height in equal steps of a second.
+func ramp(random *rand.Rand, rate float64, climb, duration time.Duration) iter.Seq[time.Duration] {
+	return func(yield func(time.Duration) bool) {
+		var from time.Duration
+		for length := time.Second; from < duration; from += length {
+			if from >= climb {
+				length = duration - from
+			}
+			part := rand.New(rand.NewPCG(random.Uint64(), 0)) // so that shares of different rates keep the same bursts
+			for due := range schedule(part, rate*min(1, float64(from+time.Second)/float64(climb)), min(length, duration-from)) {
+				if !yield(from + due) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // A Surge multiplies the rate for a part of a run.
 type Surge struct {
 	At, For time.Duration
