@@ -17,9 +17,10 @@ func TestAGapIsAskedOnlyOfVeryManyBusyOrigins(t *testing.T) {
 		want                    time.Duration
 	}{
 		{60, 200, 10, 0},
-		{1000, 30, 4, 125 * time.Millisecond},
-		{1000, 8, 15, 125 * time.Millisecond}, // as it is once they heed that
-		{1000, 2, 100, 0},
+		{1000, 30, 4, 250 * time.Millisecond},
+		{1000, 4, 30, 250 * time.Millisecond}, // as it is once they heed that
+		{500, 30, 4, 125 * time.Millisecond},
+		{500, 2, 100, 0},
 		{4000, 4, 10, 250 * time.Millisecond},
 		{1000, 4, 1, 0},
 		{1, 30_000, 1, 0},

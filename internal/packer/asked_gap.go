@@ -24,6 +24,18 @@ func (m *Packer) askedGap() time.Duration {
 	return gaps[(len(gaps)-1)/2]
 }
 
+// longestCrowdedGap bounds [Packer.crowdedGap].
+const longestCrowdedGap = 2 * time.Second
+
+// crowdedGap is askedGap, or longer while packs wait for long. A thousand packers that kept their pace in a stall would leave a backlog that prolongs it.
+func (m *Packer) crowdedGap() time.Duration {
+	gap := m.askedGap()
+	if gap > 0 && len(m.flights) > 0 {
+		gap = max(gap, min(m.now.Sub(m.flights[0].signedAt), longestCrowdedGap))
+	}
+	return gap
+}
+
 // heedGap follows each change of what an acceptor asks for.
 func (m *Packer) heedGap() {
 	gap := m.askedGap()

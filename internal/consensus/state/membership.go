@@ -1,7 +1,9 @@
 package state
 
 import (
+	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
 	"example.com/kestrel/ledger"
 )
@@ -77,10 +79,19 @@ func (r *Membership) Member(key ledger.Key) *Member {
 	return nil
 }
 
+// placeHints has where a key was last found, by its first two bytes. Every pack's signer is looked up several times, among thousands.
+// A hint is checked before it is used, so it changes no result, and every copy of every membership can share it.
+var placeHints [1 << 16]atomic.Int32
+
 // Index returns the member's place, which does not change until long after its release, or -1.
 func (r *Membership) Index(key ledger.Key) int {
+	hint := &placeHints[binary.LittleEndian.Uint16(key[:])]
+	if i := int(hint.Load()); i < len(r.Members) && r.Members[i].Enrolment.Key == key {
+		return i
+	}
 	for i := range r.Members {
 		if k := &r.Members[i].Enrolment.Key; k[0] == key[0] && *k == key { // the first byte nearly always decides
+			hint.Store(int32(i)) //nolint:gosec // members are far fewer
 			return i
 		}
 	}
