@@ -20,6 +20,14 @@ const (
 	// It adds one after widenAfter with no answer, and each time that the wait has doubled.
 	firstContacts = 2
 	widenAfter    = 400 * time.Millisecond
+
+	// A log whose answers usually take over slowLog may be crowded. If its clients all signed for themselves at the first hitch, the
+	// acceptors would have twice the packers, and every entry again. So the excess, up to mostExcess, lengthens both limits many times over.
+	slowLog            = 120 * time.Millisecond
+	mostExcess         = 250 * time.Millisecond
+	excessesForSilence = 8
+	excessesForStall   = 32
+	usualAnswers       = 8 // the usual wait is a mean over about so many
 )
 
 // streamLimits returns how long the present stream may be silent, and how long it may answer nothing. Its oldest entry was sent so long ago.
@@ -35,9 +43,15 @@ func (a *appender) streamLimits(sent time.Duration) (silence, stall time.Duratio
 		if !c.bearsWith(a.longestWait()) {
 			stall = moveTimeout
 		}
-		return silence, stall
+		excess := min(max(a.usualWait-slowLog, 0), mostExcess)
+		return max(silence, excessesForSilence*excess), max(stall, excessesForStall*excess)
 	}
 	return silence, siblingAfter
+}
+
+// noteWait takes how long the oldest entry waited for its answer. One stall counts for little, so it cannot pass for a crowded log.
+func (a *appender) noteWait(waited time.Duration) {
+	a.usualWait += (min(waited, 2*(slowLog+mostExcess)) - a.usualWait) / usualAnswers
 }
 
 // bearsWith reports whether the client still has patience for nodes that are alive, when its oldest entry has waited so long.

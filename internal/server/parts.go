@@ -58,7 +58,7 @@ func assemble(config *Config) *server {
 	statuses.endorsements = &endorsementFetcher{host: host, last: new(endorsed)}
 	appends := &appendServer{host: host, activity: activity, quotas: quotas, commits: commits, rights: rights, freshness: freshness}
 	appends.packer = appends.newPacker(config)
-	host.upstream.crowding = appends.packer.Crowding
+	host.upstream.packerCrowding = appends.packer.Crowding
 	appends.news = &newsDesk{host: host, quotas: quotas, heads: heads, statuses: statuses, editions: map[string]*edition{}}
 	admin := &adminServer{
 		host: host, activity: activity, quotas: quotas, commits: commits, rights: rights, freshness: freshness,

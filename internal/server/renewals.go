@@ -44,6 +44,7 @@ type renewals struct {
 
 	mu     sync.RWMutex
 	latest map[ledger.Key]*renewal // a value never changes
+	held   map[string]bool         // the encodings of those
 	serial uint64                  // counts the changes of this run
 }
 
@@ -79,7 +80,7 @@ func (s *savedRenewal) Code(c *ledger.Codec) {
 
 // loadRenewals reads what was saved. No failure stops the node, which learns the certificates again from the others.
 func loadRenewals(folder *disk.Folder, logger *slog.Logger) *renewals {
-	r := &renewals{folder: folder, logger: logger, unsaved: await.NewSignal(), latest: map[ledger.Key]*renewal{}}
+	r := &renewals{folder: folder, logger: logger, unsaved: await.NewSignal(), latest: map[ledger.Key]*renewal{}, held: map[string]bool{}}
 	r.run, r.unshared, r.exchanged = rand.Uint64(), await.NewSignal(), make(chan struct{}) //nolint:gosec // no secret
 	r.noteExchanged = sync.OnceFunc(func() { close(r.exchanged) })
 	if folder == nil {
@@ -138,6 +139,13 @@ func (r *renewals) isNews(key ledger.Key, issued uint64) bool {
 	return r.latest[key].yieldsTo(issued)
 }
 
+// holds reports whether a certificate is some key's latest. Each node sends all that it has to a new partner, and to parse those takes a hundred times as long.
+func (r *renewals) holds(encoded []byte) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return len(encoded) > 0 && r.held[string(encoded)]
+}
+
 func (r *renewals) note(shown *renewal) {
 	if r.put(shown) {
 		r.unsaved.Raise()
@@ -150,6 +158,10 @@ func (r *renewals) put(shown *renewal) (news bool) {
 	defer r.mu.Unlock()
 	news = r.latest[shown.rights.Key].yieldsTo(shown.issued)
 	if news {
+		if old := r.latest[shown.rights.Key]; old != nil {
+			delete(r.held, string(old.encoded))
+		}
+		r.held[string(shown.encoded)] = true
 		r.serial++
 		shown.serial, r.latest[shown.rights.Key] = r.serial, shown
 	}

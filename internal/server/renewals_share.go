@@ -69,6 +69,9 @@ func (r *renewals) after(serial uint64) (certificates [][]byte, last uint64) {
 // learn notes each certificate that the root key has signed and that is valid now. It returns why any other was passed over.
 func (s *rights) learn(certificates [][]byte) (refused error) {
 	for _, encoded := range certificates {
+		if s.renewals.holds(encoded) {
+			continue
+		}
 		certificate, err := x509.ParseCertificate(encoded)
 		var id enrol.Identity
 		if err == nil {
@@ -180,9 +183,21 @@ func (s *rights) exchangeWith(ctx context.Context, acceptor api.AccessClient, wi
 			last, more = 0, true
 		}
 		with.run, with.sent, with.heard = res.Run, last, res.Last
+		more = more && !s.mayPutOffPages()
 	}
 	s.renewals.noteExchanged()
 	return nil
+}
+
+// mayPutOffPages reports whether further pages can wait for the next exchange. At a replacement in a crowded log, hundreds of
+// nodes get a new partner at once, and have nothing new for it. Acceptors, and a node's first exchange, never wait.
+func (s *rights) mayPutOffPages() bool {
+	select {
+	case <-s.renewals.exchanged:
+		return s.gatewayOnly && s.upstream.crowding() > 0
+	default:
+		return false
+	}
 }
 
 // awaitFirstExchange keeps a newcomer from serving a certificate that the others know to be replaced.

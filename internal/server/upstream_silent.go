@@ -21,6 +21,13 @@ const (
 	pingHeadStart = 100 * time.Millisecond
 )
 
+func (u *upstream) crowding() time.Duration {
+	if u.packerCrowding == nil {
+		return 0
+	}
+	return u.packerCrowding()
+}
+
 // stretched lengthens a wait on a crowded log, where a thousand nodes would all ping and ask again at the same moment.
 func (u *upstream) stretched(wait time.Duration) time.Duration { return wait + 2*u.crowding() }
 

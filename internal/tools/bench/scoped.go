@@ -20,7 +20,7 @@ type Account struct {
 	Hospital string              `json:"hospital"`
 	Through  ledger.Position     `json:"through"` // it has been given all that it will be before this position
 	Keys     map[string]*keyTale `json:"keys"`
-	// Short is set if the reader ended before the hospital's last acknowledged entry. What that wrote from Through on is then unknown.
+	// Short is set if the reader ended before the hospital's last acknowledged entry, or some entry had no answer. What it wrote from Through on is then unknown.
 	Short bool `json:"short,omitempty"`
 
 	nextIndex map[string]uint64 // for each of its pharmacy's patients

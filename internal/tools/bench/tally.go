@@ -81,7 +81,7 @@ func (l *Load) tally(r *Result) *Tally {
 	}
 	if l.config.Scoped {
 		t.Account = l.accounts[0]
-		t.Account.Short = t.Account.Through < l.checker.acked.get()
+		t.Account.Short = t.Account.Through < l.checker.acked.get() || r.Unacked > 0
 		t.Account.fold(unfoldedPositions)
 	}
 	if r.failure != nil {
