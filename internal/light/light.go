@@ -5,6 +5,7 @@
 //	follow.go   takes the feed from one source after another
 //	take.go     checks each response, and stores it
 //	compare.go  shows the roots to the other full nodes in turn, and so finds a source that lags
+//	keys.go     finds the store's entries by key; charts.go says when those are a patient's whole chart
 //	folder.go   turns a scoped replica's data folder into a light node's
 //	own.go      keeps the node's own packs until the feed places them, and checks that it does; own_spill.go keeps a backlog of them on the disk
 //
@@ -78,6 +79,7 @@ type Cluster interface {
 // A Node is safe for concurrent use.
 type Node struct {
 	Config
+	keys  keyTable
 	own   ownPacks
 	hurry await.Signal
 
@@ -142,6 +144,7 @@ func (n *Node) keep(ctx context.Context, cluster Cluster) error {
 	tasks.Go(func() { f.compare(ctx) })
 	tasks.Go(func() { f.passHurry(ctx) })
 	tasks.Go(func() { n.tend(ctx) })
+	tasks.Go(func() { n.keepKeys(ctx) })
 	tasks.Go(func() { n.keepSpilling(ctx) })
 	f.follow(ctx)
 	tasks.Wait()
@@ -171,7 +174,7 @@ func (n *Node) publish(w *owed.Witness) {
 func (n *Node) tend(ctx context.Context) {
 	store := n.store
 	for savedAt := time.Now(); await.Sleep(ctx, await.Aligned(pace.SlowestRetry)); {
-		n.counts.bytes.Store(store.Bytes())
+		n.counts.bytes.Store(store.Bytes() + n.keys.bytes.Load())
 		if v := n.View(); v.Witness != nil {
 			var floor ledger.Height
 			expired := func(h *ledger.Header) (bool, error) { return h.Time < v.Root.Horizon*dayMillis, nil }

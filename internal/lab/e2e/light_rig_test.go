@@ -28,6 +28,7 @@ import (
 	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/dial"
 	"example.com/kestrel/internal/enrol"
+	"example.com/kestrel/internal/hl7"
 	"example.com/kestrel/internal/node"
 	"example.com/kestrel/internal/node/config"
 )
@@ -42,7 +43,7 @@ var twinFullNodes = []string{"n1", "n2", "n3", twinSpare, twinReplica}
 
 // Twins is a cluster in this process, so that its clock can be moved. One hospital has a scoped node of each form.
 type twins struct {
-	*testing.T
+	testing.TB
 	*dev.Cluster
 	ctx      context.Context
 	hospital dev.Scoped
@@ -52,10 +53,10 @@ type twins struct {
 	others   []*front // likewise, from its next start
 }
 
-func startTwins(t *testing.T, retain int64, skew time.Duration) *twins {
+func startTwins(t testing.TB, retain int64, skew time.Duration) *twins {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*timeout)
 	t.Cleanup(cancel)
-	w := &twins{T: t, ctx: ctx, stops: map[string]func(){}}
+	w := &twins{TB: t, ctx: ctx, stops: map[string]func(){}}
 	dir := t.TempDir()
 	w.must(dev.Create(dev.Options{Dir: dir, Acceptors: 3, Spares: 1, Replicas: 1, Scoped: 1, Retain: retain}))
 	var err error
@@ -89,6 +90,7 @@ func (w *twins) settings(name string) *config.Node {
 func (w *twins) start(name string) {
 	machine := node.RealMachine()
 	machine.Now = func() time.Time { return time.Now().Add(time.Duration(w.skew.Load())) }
+	machine.RecentPositions, machine.Digest = 0, hl7.Digest // so that the hospital's nodes judge every mark
 	if name == twinLight {
 		fronts := append([]*front{w.front}, w.others...)
 		machine.Dial = func(ctx context.Context, address string) (net.Conn, error) {
@@ -196,6 +198,8 @@ type front struct {
 	trick   func(*api.FeedResponse) (changed bool)
 	played  int // times that the present trick has changed a response
 	streams int // that are open
+
+	hidesPositions atomic.Bool // of lookups
 }
 
 func (w *twins) newFront(source *config.Node, caller *enrol.Credentials) *front {
@@ -291,15 +295,22 @@ func (f *front) playOn(page *api.ReadResponse) {
 
 // changePage plays the trick on an answer to ReadPage. That call goes by the proxy, which keeps the header that names its caller.
 func (f *front) changePage(res *http.Response) error {
-	if res.Request.URL.Path != api.LogReadPageProcedure || res.StatusCode != http.StatusOK {
-		return nil
+	switch path := res.Request.URL.Path; {
+	case res.StatusCode != http.StatusOK:
+	case path == api.LogReadPageProcedure:
+		return changeBody(res, new(api.ReadResponse), f.playOn)
+	case path == api.LogLookupProcedure && f.hidesPositions.Load():
+		return changeBody(res, new(api.LookupResponse), func(page *api.LookupResponse) { page.Positions = nil })
 	}
-	page := new(api.ReadResponse)
+	return nil
+}
+
+func changeBody[M proto.Message](res *http.Response, page M, change func(M)) error {
 	body, err := io.ReadAll(res.Body)
 	if err = errors.Join(err, res.Body.Close(), proto.Unmarshal(body, page)); err != nil {
 		return err
 	}
-	f.playOn(page)
+	change(page)
 	body, err = proto.Marshal(page)
 	res.Body, res.ContentLength = io.NopCloser(bytes.NewReader(body)), -1
 	res.Header.Del("Content-Length")
