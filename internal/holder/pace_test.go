@@ -41,3 +41,32 @@ func TestAGapIsAskedOnlyOfVeryManyBusyOrigins(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdIsGivenAGapBeforeAnyBlockAndKeepsItThroughAStall(t *testing.T) {
+	var asked askedGap
+	now, urgent := time.Now(), 0
+	for i := range 10_000 { // a thousand origins, for half a second
+		var p ledger.Pack
+		p.Signer.Hospital, p.Count = fmt.Sprint(i%1000), 4
+		if now = now.Add(50 * time.Microsecond); asked.noteArrival(now, &p) {
+			urgent++
+		}
+	}
+	if asked.gap != 250*time.Millisecond || urgent != 1 {
+		t.Fatalf("arrivals give %v, of which packers were told %d times", asked.gap, urgent)
+	}
+	b := &state.Block{Block: new(ledger.Block)}
+	emptyBlocks := func(count int, millisApart uint64) {
+		for range count {
+			b.Time += millisApart
+			asked.noteBlock(b)
+		}
+	}
+	asked.noteArrival(now.Add(time.Minute), new(ledger.Pack))
+	if emptyBlocks(3, 5000); asked.gap < 150*time.Millisecond {
+		t.Errorf("a stall leaves %v", asked.gap)
+	}
+	if emptyBlocks(20, paceMillis); asked.gap != 0 {
+		t.Errorf("ten seconds after the crowd has gone, it is %v", asked.gap)
+	}
+}

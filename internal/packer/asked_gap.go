@@ -27,13 +27,13 @@ func (m *Packer) askedGap() time.Duration {
 // longestCrowdedGap bounds [Packer.crowdedGap].
 const longestCrowdedGap = 2 * time.Second
 
-// crowdedGap is askedGap, or longer while packs wait for long. A thousand packers that kept their pace in a stall would leave a backlog that prolongs it.
+// crowdedGap is the age of the oldest pack on its way, if the log is crowded. Like packGap, it holds only while a pack is on its way.
+// A thousand packers that kept their pace in a stall would leave a backlog that prolongs it.
 func (m *Packer) crowdedGap() time.Duration {
-	gap := m.askedGap()
-	if gap > 0 && len(m.flights) > 0 {
-		gap = max(gap, min(m.now.Sub(m.flights[0].signedAt), longestCrowdedGap))
+	if m.Crowding() == 0 || len(m.flights) == 0 {
+		return 0
 	}
-	return gap
+	return min(m.now.Sub(m.flights[0].signedAt), longestCrowdedGap)
 }
 
 // heedGap follows each change of what an acceptor asks for.

@@ -11,7 +11,7 @@ import (
 //
 // Callers get half of the files that the process may open: a quarter for these sockets, or more under a high limit, an
 // eighth for handshakes here, a sixteenth for those at the peer port, and a sixteenth for the ports of probes and metrics.
-// The other half is for the disk, the index, the stores and the node's own calls. Those need mostOwnFiles at most, and callers get the rest.
+// The other half is for the disk, the index, the stores and the node's own calls. Under a high limit those keep a quarter, and callers get the rest.
 type fileShare struct {
 	room int64
 	used atomic.Int64
@@ -26,8 +26,9 @@ const (
 
 func callersFiles() int64 {
 	const mostUnknown = 2 * maxPendingHandshakes // on all ports
-	const mostOwnFiles = 6144
-	return int64(container.Files(1, math.MaxInt32) - container.Files(2, mostOwnFiles) - container.Files(4, mostUnknown))
+	const enoughOwn = 6144
+	own := max(container.Files(2, enoughOwn), container.Files(4, math.MaxInt32))
+	return int64(container.Files(1, math.MaxInt32) - own - container.Files(4, mostUnknown))
 }
 
 // take counts a socket until it is closed, unless so many eighths of the share are in use. One goroutine at a time calls it.

@@ -1,5 +1,7 @@
 # Acceptors set the gap between an origin's packs
 
+[A run with a thousand members](a-thousand-members.md) later halved the bound to 4,000, and had arrivals count too.
+
 **The problem.** A pack costs an acceptor about 0.11 ms, however small. A packer spaces its packs by its own waits, and cannot see the others. So a thousand origins make ten times as many packs as sixty.
 
 | Rule | Why not, or why |
@@ -35,5 +37,5 @@ On a quiet log, which takes under 0.25 MB/s, a pack of up to 16 KiB has no holde
 
 A packer has at most 64 packs on their way, and a fixed window of bytes: what [its link](../../docs/operate/deployment.md#links) carries in a twelfth of a second, from 4 to 32 MiB, or 3.5 MiB in a client.
 A pack leaves at once if it has 128 KiB, and is cut at 512 KiB. A smaller one waits 6 ms for each small one that is on its way, or a third of the oldest one's age up to 250 ms, whichever is longer.
-When over 150 hospitals write at once, the acceptors may ask for a longer gap between small packs, of up to 250 ms, to keep the log near 8,000 packs a second. A packer keeps the gap that most of them ask for.
+When over 75 hospitals write at once, the acceptors may ask for a longer gap between small packs, of up to 250 ms, to keep the log near 4,000 packs a second. A packer keeps the gap that most of them ask for.
 So a slow log is given fewer and larger packs, and [entries wait at their packer](../../docs/design/architecture.md#under-overload).
