@@ -171,7 +171,7 @@ func TestManyOriginsMakeFewPacks(t *testing.T) {
 		}
 	}
 	c := crowd{origins: 400, perSecond: 12_000} // which would make 11,000 packs a second
-	if got := c.run(t); got.packsPerSecond > 8000 || got.lone > 50*time.Millisecond || got.p99 > 130*time.Millisecond {
+	if got := c.run(t); got.packsPerSecond > 4000 || got.lone > 50*time.Millisecond || got.p99 > 150*time.Millisecond {
 		t.Errorf("it gives %+v", got)
 	}
 }

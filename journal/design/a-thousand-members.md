@@ -50,8 +50,10 @@ Two runs counted cases as wrong:
 | After a hitch of a second, clients signed for themselves, and sent everything again | D: 1,900 pack streams at each acceptor | A client whose answers usually take over 120 ms waits longer for its only node |
 | A pack that was overtaken for 400 ms expired, with its writers' later entries | E: 87 expiries at the busiest hospital in 28 s | The leader waits up to 2.4 s among very many packers. It had 4 in F |
 
-Only the collector's room, the files and the client's changes act on a log that is not crowded. A client goes by its own waits, since nodes do not tell it the gap.
+On a log that is not crowded, only the collector's room, the files and the client behave differently. A client goes by its own waits, since nodes do not tell it the gap.
 After F, a packer's backing off was made to end with its last pack's answer, and the quarter of the files was added. No run has those two.
+
+The lower bound has a price on quick machines. In [the model](pack-gap.md), 1,000 origins now make 4,513 packs a second and wait 75 ms, with a p99 of 281, where that was 159.
 
 **Wrong guesses.** That the feeds' sources would give way first: ten replicas took 2.3 cores each. That the acceptors only lacked processors: in C one goroutine was the limit. That a thousand members cost little at a low rate: B stopped at a tenth of the peak.
 
