@@ -38,7 +38,8 @@ func (a *askedGap) noteBlock(b *state.Block) {
 	if !a.listed.note(b) {
 		return
 	}
-	if a.gap = max(a.listed.gap, a.gap-a.gap/gapEasing); a.gap < leastGap {
+	a.gap = max(a.listed.gap, a.gap-a.gap/gapEasing)
+	if a.gap < leastGap {
 		a.gap = 0
 	}
 }
