@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"example.com/kestrel/audit"
+	"example.com/kestrel/internal/store/blockstore"
 	"example.com/kestrel/internal/store/chartstore"
 	"example.com/kestrel/ledger"
 )
@@ -52,6 +53,7 @@ func (o *Orphans) addStore(dir string) (failure error) {
 	endRun := func() {
 		if lowest != nil {
 			o.noteParting(lowest)
+			o.firsts = append(o.firsts, lowest)
 		}
 		lowest = nil
 	}
@@ -78,6 +80,11 @@ func (o *Orphans) addStore(dir string) (failure error) {
 		lowest = block
 		if err := o.addStored(store, block); err != nil {
 			failure = fmt.Errorf("block %d: %w", block.Height, err)
+		}
+		if o.unlisted(block) == 0 { // otherwise another folder may have the block pending, and is yet to be searched
+			o.taken[hash] = true
+		} else if len(o.positions[hash]) == 0 { // the commit of any receipt names the lack
+			o.lacks = append(o.lacks, lack{dir, blockstore.Range{Low: block.Height, High: block.Height}, block})
 		}
 	}
 }
