@@ -167,6 +167,7 @@ func (p *prescriber) settle(w *fhirWrite, id string) {
 	}
 	if id != "" {
 		method, path, order["id"] = http.MethodPut, "/"+id, id
+		header.Set("Kestrel-User", fhirWriter) // the order may be another hospital's
 		header.Set("If-Match", fmt.Sprintf(`W/"%d"`, w.Version))
 	} else if w.Chart != nil {
 		header.Set("If-Match", fmt.Sprintf(`W/"chart-%d"`, *w.Chart))

@@ -54,6 +54,9 @@ func callFHIR(ctx context.Context, web *http.Client, method, url, body, ifMatch 
 		return fhirAnswer{body: err.Error()}
 	}
 	request.Header.Set("Content-Type", "application/fhir+json")
+	if method == http.MethodPut { // the order may be another hospital's
+		request.Header.Set("Kestrel-User", "nurse")
+	}
 	if ifMatch != "" {
 		request.Header.Set("If-Match", ifMatch)
 		request.Header.Set("Idempotency-Key", fmt.Sprintf("%x", sha256.Sum256([]byte(ifMatch+body))))

@@ -212,7 +212,7 @@ func TestALateResendMakesNoOrderBesideItsOwnCancellation(t *testing.T) {
 	id := l.bridge(t, "north").create(orderFor(ann), keyA).is(201).id()
 	for _, status := range []string{"on-hold", "cancelled"} {
 		body := withID(id, strings.Replace(orderFor(ann), "active", status, 1))
-		l.bridge(t, "south").do(http.MethodPut, "MedicationRequest/"+id, body).is(200)
+		l.bridge(t, "south").do(http.MethodPut, "MedicationRequest/"+id, body, byNurse).is(200)
 		l.age(ledger.Position(len(l.entries) - 1))
 		l.bridge(t, "north").create(orderFor(ann), keyA).is(503, "may be a resend")
 	}

@@ -202,6 +202,9 @@ func (l *fakeLog) bridge(t *testing.T, hospital string) testBridge {
 	return testBridge{b.newServer(fakeClient{l, hospital}, func(error) {}), t}
 }
 
+// byNurse lets a hospital change another's resource.
+const byNurse = userHeader + ": nurse"
+
 const testBase = "http://localhost/fhir/"
 
 type reply struct {

@@ -358,7 +358,13 @@ func (ch *change) judgeUpdate(c *chart, versions []*entry, resendWindow uint64) 
 	}
 	number := versionID{c.asOf.Era, max(current.versionID.number, c.spentNumbers()[current.name()]) + 1}
 	next := &version{kind: ch.kind, id: current.id, versionID: number, request: hash, createdBy: createdBy(versions), content: ch.content}
-	if versions[0].hospital != ch.hospital && ch.namesUser {
+	if first := versions[0]; first.hospital != ch.hospital {
+		if !ch.namesUser && first.versionID.number > 1 { // a longer chart may show that it began here
+			return verdict{}, c.incomplete("the resource may be another hospital's, so name a user in " + userHeader)
+		} else if !ch.namesUser {
+			return verdict{}, problemf(http.StatusForbidden, "forbidden",
+				"the %s is another hospital's, and is unchanged: to change it, name a user in %s", ch.kind, userHeader)
+		}
 		next.changedBy = ch.user
 	}
 	return verdict{next: next, replaced: current}, ch.checkChart(c)

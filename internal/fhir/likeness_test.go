@@ -117,7 +117,7 @@ func TestAnUpdateByMistypedCriteriaCreatesNothing(t *testing.T) {
 	l.bridge(t, "north").create(order("B,1")).is(201)
 	cancel := func(criteria, number string) reply {
 		body := strings.Replace(order(number), "active", "cancelled", 1)
-		return l.bridge(t, "south").do(http.MethodPut, "MedicationRequest?identifier="+criteria, body)
+		return l.bridge(t, "south").do(http.MethodPut, "MedicationRequest?identifier="+criteria, body, byNurse)
 	}
 	cancel("A+1", "A+1").is(400, "%2B")
 	cancel("B,1", "B,1").is(503, "no identifier of the resource")

@@ -168,6 +168,7 @@ func TestAChangeOfAnotherHospitalsOrderKeepsItsUser(t *testing.T) {
 	north, south := l.bridge(t, "north"), l.bridge(t, "south")
 	id := north.create(order("1")).id()
 	const named = `{"display":"Dr  \"A\"","system":"urn:kestrel:user"}`
+	south.update(id, "on-hold").is(403, userHeader)
 	for range 2 {
 		south.update(id, "on-hold", userHeader+`: Dr  "A"`).is(200, named)
 	}

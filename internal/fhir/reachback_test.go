@@ -32,7 +32,7 @@ func TestAScopedKeyCancelsAnOrderBeyondTheIndexIfItIsOwedAllSince(t *testing.T) 
 	l := &fakeLog{archived: true}
 	l.add("south", "ann", hl7Order)
 	hidden := l.bridge(t, "north").create(order("2")).id()
-	l.bridge(t, "south").update(hidden, "cancelled").is(200)
+	l.bridge(t, "south").update(hidden, "cancelled", byNurse).is(200)
 	id := l.bridge(t, "north").create(order("3")).id()
 	l.leaveIndex()
 	l.scopedTo = "north"

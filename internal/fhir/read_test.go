@@ -15,7 +15,7 @@ func TestVersions(t *testing.T) {
 	path := "MedicationRequest/" + created.id()
 	south.get(path, `If-None-Match: W/"1"`).is(304)
 	echoed := strings.Replace(created.Body.String(), "active", "cancelled", 1)
-	cancelled := south.do(http.MethodPut, path, echoed, created.ifMatch()).is(200, `"code":"south"`).Body.String()
+	cancelled := south.do(http.MethodPut, path, echoed, created.ifMatch(), byNurse).is(200, `"code":"south"`).Body.String()
 	if strings.Contains(cancelled, "north") {
 		t.Errorf("the bridge took the sender's word for its hospital: %s", cancelled)
 	}

@@ -58,7 +58,7 @@ func TestAChartThatLacksTheCancellationDoubtsALostVersion(t *testing.T) {
 		l.completeFrom, l.archived = 2, true
 		b := l.bridge(t, "south")
 		b.get(path).is(503, "may be a copy")
-		b.update(id, "entered-in-error").is(200, `"versionId":"1.4"`)
+		b.update(id, "entered-in-error", byNurse).is(200, `"versionId":"1.4"`)
 		b.get(path).is(200, `"status":"entered-in-error"`)
 	}
 }

@@ -135,7 +135,7 @@ func TestRacingWritesHaveOneWinner(t *testing.T) {
 	}
 	race(201, 200, func(b testBridge) reply { return b.create(order("1")) }) // and now each has the chart in its cache
 	id := bridges[0].create(order("1")).id()
-	race(200, 412, func(b testBridge) reply { return b.update(id, "completed", `If-Match: W/"1"`) })
+	race(200, 412, func(b testBridge) reply { return b.update(id, "completed", `If-Match: W/"1"`, byNurse) })
 	seen := bridges[0].get("MedicationRequest?patient=ann").ifMatch()
 	race(201, 412, func(b testBridge) reply { return b.create(orderFor(ann), seen) })
 	l.has(t, 3)
@@ -287,7 +287,7 @@ func TestOneNodeCannotHaveAWriteAnsweredWithAReplacedVersion(t *testing.T) {
 	l := new(fakeLog)
 	id := l.bridge(t, "north").create(order("1")).id()
 	l.bridge(t, "north").update(id, "on-hold").is(200)
-	l.bridge(t, "south").update(id, "cancelled").is(200)
+	l.bridge(t, "south").update(id, "cancelled", byNurse).is(200)
 	l.hiddenFrom = 2
 	b := l.bridge(t, "north")
 	b.create(order("1")).is(503, "left out position 2")

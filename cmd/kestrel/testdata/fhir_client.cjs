@@ -62,7 +62,7 @@ async function main() {
   await refused(412, north.create({ resourceType: dispense.resourceType, body: dispense, options: ifMatch(seen) }));
   assert.equal((await valid(north.search({ resourceType: dispense.resourceType, searchParams: { prescription: id, partial: true } }))).total, 1);
 
-  await valid(south.update({ resourceType, id, body: { ...created, status: "cancelled" }, options: ifMatch(created) }));
+  await valid(south.update({ resourceType, id, body: { ...created, status: "cancelled" }, options: { headers: { ...ifMatch(created).headers, "Kestrel-User": "nurse" } } }));
   await refused(412, north.update({ resourceType, id, body: { ...created, status: "on-hold" }, options: ifMatch(created) }));
   assert.equal((await valid(north.vread({ resourceType, id, version: "1" }))).status, "active");
   const history = await valid(north.history({ resourceType, id }));
