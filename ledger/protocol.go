@@ -26,7 +26,7 @@ const (
 )
 
 // BelowTheFloor is the step for a running cluster whose log is below [LeastLiveProtocol].
-const BelowTheFloor = "stop every node and start them all with this program, or first roll to release 55d34d04 and run its kestrel upgrade 8"
+const BelowTheFloor = "stop every node and start them all with this program, or first roll to release 8 and run its kestrel upgrade 8"
 
 // ErrOldProgram reports a protocol version that is later than this program's.
 var ErrOldProgram = errors.New("this program is too old")

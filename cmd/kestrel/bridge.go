@@ -75,7 +75,7 @@ docs/use/hl7.md has the fields and the acknowledgements.`,
 	flags.StringSliceVar(&f.out.Types, "type", nil, "deliver only messages of these `TYPES`, such as RDE,RDS^O13")
 	// Suits a listener that refuses MDM messages. Off, since the listener would miss orders and cancellations; turn it on only if its pharmacy
 	// reads FHIR resources by other means. See journal/bugs/hl7/bug-feed-passed-over-fhir.md.
-	flags.BoolVar(&f.out.NeverScoped, "never-scoped", false, "for the upgrade of a --consumer from 0a5b7b2: it never had a scoped key, so its marks may go on covering earlier entries")
+	flags.BoolVar(&f.out.NeverScoped, "never-scoped", false, "for the upgrade of a --consumer from release 7: it never had a scoped key, so its marks may go on covering earlier entries")
 	flags.BoolVar(&f.out.WithoutFHIR, "without-fhir", false, "pass over FHIR orders and cancellations, which are otherwise delivered as MDM^T02 documents")
 	// Gives the listener each message's position, mark and first control id. Off, since a delivered message is promised to have no segment
 	// that its sender did not write; turn it on if the listener needs those. See journal/design/hl7-safe-defaults.md.
