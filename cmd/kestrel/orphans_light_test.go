@@ -49,7 +49,6 @@ func TestOrphansListsWhatOnlyALightNodesFolderHas(t *testing.T) {
 	c.run("after\n", "append --key ann").exits(0)
 	c.awaitStore(light)
 	c.runScoped("", "read --fresh --raw --node "+c.scoped.Node).exits(0).prints("order\nafter\n")
-	lists("while the node runs in the new era", `"orphaned"`, 2, "--profile", c.ProfilePath(), node.DataDir)
 	check(t, c.Stop(c.scoped.Node))
-	lists("once it has stopped", `"orphaned"`, 2, "--profile", c.ProfilePath(), node.DataDir)
+	lists("once it has followed the restore", `"orphaned"`, 2, "--profile", c.ProfilePath(), node.DataDir)
 }

@@ -19,7 +19,7 @@ const AsideFolder = "cut-entries"
 // ErrNotSetAside refuses a cut whose entries could not be saved first. The store is sound, and unchanged.
 var ErrNotSetAside = errors.New("the entries to be cut could not be set aside")
 
-// OpenToRead opens a store that is there, and changes nothing in its folder. It sees only what a running node has flushed.
+// OpenToRead opens a store that is there, and changes nothing in its folder. The caller holds the lock of the data folder.
 func OpenToRead(dir string) (*Store, error) { return openStore(unlocked{vfs.Default}, dir, true) }
 
 type unlocked struct{ vfs.FS }

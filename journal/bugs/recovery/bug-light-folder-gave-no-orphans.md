@@ -5,7 +5,7 @@
 
 ## The fix
 
-- `orphans` reads the store from the top down, and takes the verified receipts of each block that is not known to be kept. It changes nothing, and takes no lock.
+- `orphans` reads the store from the top down, and takes the verified receipts of each block that is not known to be kept. It changes nothing. The node must be stopped, as for any folder.
 - Every cut first copies its entries to a small store in `cut-entries/`, which `orphans` reads too. If the copy fails, the cut is not made, and reads are passed on.
 
 | Option | Verdict |
