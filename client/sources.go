@@ -309,7 +309,7 @@ func (r *reader) failOver(ctx context.Context, failure error) error {
 	if hearsayError(failure) {
 		r.refused.add(f.node, failure)
 		if believed := r.refused.believed(r.client.core); believed != nil {
-			return believed
+			return r.turnToLight(ctx, believed)
 		} else if r.client.named(f.node) {
 			return r.bearOut(ctx, failure)
 		}
@@ -322,6 +322,24 @@ func (r *reader) failOver(ctx context.Context, failure error) error {
 		return noting(source.err, r.lastFailure)
 	}
 	r.move(ctx, source.node)
+	return nil
+}
+
+// keepsDiscarded reports whether a node may have entries that the log has discarded, and for which it has no list: those from before an upgrade or a gap.
+func (c *core) keepsDiscarded(n *node) bool { return c.isOwnLight(n) && c.trusts(n) && !c.named(n) }
+
+// turnToLight returns a refusal, unless it is of discarded positions that the hospital's light node has yet to be asked for.
+func (r *reader) turnToLight(ctx context.Context, refusal error) error {
+	gone, isGone := errors.AsType[*GoneError](refusal)
+	if !isGone || gone.Next() <= r.discarded || r.wantsWhole() {
+		return refusal
+	}
+	lights := r.client.nodes.best(r.client.keepsDiscarded)
+	if len(lights) == 0 || slices.ContainsFunc(r.refused, func(a answer[struct{}]) bool { return r.client.isOwnLight(a.node) }) { // or it could do away with the lists
+		return refusal
+	}
+	r.discarded, r.refused = gone.Next(), nil
+	r.move(ctx, lights[0])
 	return nil
 }
 

@@ -46,6 +46,7 @@ type follower struct {
 	// The rest belongs to follow.
 	ownAbove ledger.Height // the node may lack its own packs up to here
 	heeded   uint64        // the latest era when the store was last cut for one
+	backBy   ledger.Height // how far the last cut for another branch went back; 0 once a page has joined the tip
 	left     map[ledger.Key]time.Time
 	offers   map[ledger.Key]*owed.List // of sources that cannot go on from the tip: the root from which each could
 }

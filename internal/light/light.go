@@ -5,6 +5,7 @@
 //	follow.go   takes the feed from one source after another
 //	take.go     checks each response, and stores it
 //	compare.go  shows the roots to the other full nodes in turn, and so finds a source that lags
+//	branch.go   vets the blocks below a gap after a recovery
 //	keys.go     finds the store's entries by key; charts.go says when those are a patient's whole chart
 //	folder.go   turns a scoped replica's data folder into a light node's
 //	own.go      keeps the node's own packs until the feed places them, and checks that it does; own_spill.go keeps a backlog of them on the disk
@@ -66,6 +67,8 @@ type Cluster interface {
 	Replicas(nodeInfos [][]byte) []Source
 	// Judge requires a commit that may be acted on, and compares it with the others that the node has seen.
 	Judge(context.Context, api.LogClient, *ledger.Commit) error
+	// ProveKept requires a descent from the latest era to a block of an earlier one.
+	ProveKept(context.Context, api.LogClient, *ledger.Header) error
 	// Forked is given two commits that cannot both be in the log.
 	Forked(...*ledger.Commit)
 	// Barred reports whether a node's key is known to be revoked or convicted.
@@ -86,6 +89,7 @@ type Node struct {
 	cuts  uint64 // how often it has lost its top
 
 	view    atomic.Pointer[View]
+	vetted  atomic.Pointer[vetting]
 	behind  atomic.Bool
 	dispute atomic.Pointer[string]
 	leftFor atomic.Pointer[string] // why the last source was left
@@ -141,6 +145,7 @@ func (n *Node) keep(ctx context.Context, cluster Cluster) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { f.compare(ctx) })
 	tasks.Go(func() { f.passHurry(ctx) })
+	tasks.Go(func() { f.keepVetting(ctx) })
 	tasks.Go(func() { n.tend(ctx) })
 	tasks.Go(func() { n.keepKeys(ctx) })
 	tasks.Go(func() { n.keepSpilling(ctx) })
@@ -196,6 +201,17 @@ func (n *Node) tend(ctx context.Context) {
 	}
 }
 
+// MayHold reports whether a position is within the store's span, or the store is not open.
+func (n *Node) MayHold(position ledger.Position) bool {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if n.store == nil {
+		return true
+	}
+	first := n.store.First()
+	return first != nil && first.First <= position && position < n.store.Coverage().Tip.End()
+}
+
 // A View is the store as of one witnessed root.
 type View struct {
 	*owed.Witness // nil if the store is empty
@@ -246,7 +262,7 @@ func (v *View) exclusively(change func() error) error {
 // Header returns that of a block up to the root's, or nil.
 func (v *View) Header(height ledger.Height) (header *ledger.Header) {
 	_ = v.reading(func(s *chartstore.Store) error {
-		if height <= v.Root.Height && (height >= s.Coverage().Floor || s.Coverage().Complete.Has(height)) {
+		if height <= v.Root.Height && (height >= s.Coverage().Floor || v.readable(s, height).Has(height)) {
 			header = s.Header(height)
 		}
 		return nil
@@ -262,17 +278,21 @@ func (v *View) Locate(position ledger.Position) (height ledger.Height, _ error) 
 			height = v.Root.Height + 1
 			return nil
 		}
-		before, err := s.Last(func(h *ledger.Header) (bool, error) { return h.End() <= position, nil })
+		var base ledger.Height // below it, a branch that was given up may have any positions
+		if h := s.Header(s.Coverage().Floor); h != nil && h.End() <= position {
+			base = h.Height
+		}
+		before, err := s.Last(func(h *ledger.Header) (bool, error) { return h.Height <= base || h.End() <= position, nil })
 		height = before + 1
 		if err != nil || before >= s.Coverage().Floor {
 			return err
 		}
-		earlier := s.Coverage().Complete.Within(disk.Range{Low: height, High: chartstore.Top})
+		earlier := v.readable(s, height)
 		if len(earlier) == 0 {
 			return chartstore.ErrNotFed
 		}
 		height = earlier[0].Low
-		if first := s.Header(height); first == nil || first.First > position {
+		if first := s.Header(height); first == nil || first.First > position || first.End() <= position {
 			return chartstore.ErrNotFed
 		}
 		return nil
@@ -283,7 +303,7 @@ func (v *View) Locate(position ledger.Position) (height ledger.Height, _ error) 
 func (v *View) IsLastBeforeGap(position ledger.Position) (last bool) {
 	height, err := v.Locate(position)
 	return err == nil && v.reading(func(s *chartstore.Store) error {
-		if earlier, found := s.Coverage().Complete.Around(height); found && earlier.High < s.Coverage().Floor {
+		if earlier, found := v.readableFrom(s, height); found && earlier.High < s.Coverage().Floor {
 			top := s.Header(earlier.High)
 			last = top != nil && top.End() == position+1
 		}
@@ -305,7 +325,11 @@ func (v *View) Lists(height ledger.Height) bool {
 // That is nil unless [View.Lists] says otherwise.
 func (v *View) Read(height ledger.Height, from, stop ledger.Position, maxBytes int) (page *chartstore.Page, w *owed.Witness, err error) {
 	err = v.reading(func(s *chartstore.Store) error {
-		if earlier, found := s.Coverage().Complete.Around(height); found && height <= s.Coverage().Floor {
+		if height <= s.Coverage().Floor {
+			earlier, found := v.readableFrom(s, height)
+			if !found {
+				return chartstore.ErrNotFed
+			}
 			page, err = s.ReadPage(disk.Range{Low: height, High: min(earlier.High, s.Coverage().Floor)}, from, stop, maxBytes)
 			return err
 		}
@@ -313,7 +337,7 @@ func (v *View) Read(height ledger.Height, from, stop ledger.Position, maxBytes i
 		if end := ledger.Height(ledger.FeedEpochOf(height)+1) * ledger.FeedEpoch; end < w.Root.Height {
 			w = s.WitnessAt(end)
 		}
-		if w == nil || height <= s.Coverage().Floor {
+		if w == nil {
 			return chartstore.ErrNotFed
 		}
 		page, err = s.ReadPage(disk.Range{Low: height, High: w.Root.Height}, from, stop, maxBytes)

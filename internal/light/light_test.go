@@ -103,6 +103,7 @@ type source struct {
 	api.UnimplementedLogHandler
 	branch atomic.Pointer[branch]
 	skips  atomic.Bool
+	lacks  atomic.Uint64          // the blocks up to this height
 	own    atomic.Pointer[branch] // by which it answers CompareFeeds, if at all
 	calls  atomic.Int64           // of Feed
 }
@@ -115,7 +116,7 @@ func (s *source) Feed(ctx context.Context, req *api.FeedRequest, to *connect.Ser
 		beat, cancel := context.WithTimeout(ctx, 50*time.Millisecond)
 		tick, err := b.feeds.Next(beat, after)
 		cancel()
-		if err == nil && s.skips.Load() {
+		if err == nil && (s.skips.Load() || uint64(after) < s.lacks.Load()) {
 			b.mu.Lock()
 			defer b.mu.Unlock()
 			return to.Send(&api.FeedResponse{Skips: true, Owed: b.listAfter(tick.Root.Height, tick)})
@@ -151,6 +152,7 @@ type rig struct {
 	excess   atomic.Int64
 	revoked  ledger.Key
 	released api.Releases
+	unproved atomic.Bool // the sources have dropped their old headers
 }
 
 func newRig(t *testing.T) *rig {

@@ -172,6 +172,7 @@ func (t *taker) join(page *chartstore.Page) error {
 	}
 	err := t.Lineage.CheckLink(&tip, next)
 	if err == nil {
+		t.backBy = 0
 		return nil
 	}
 	t.saveWitness()
@@ -180,7 +181,8 @@ func (t *taker) join(page *chartstore.Page) error {
 	case commit == nil: // a leader may have dropped the blocks above the last witness, and Judge has kept their commits
 		return cmp.Or(t.cutBack(chartstore.Top), err)
 	case tip.Round.Generation.Era() < t.Lineage.Latest():
-		return cmp.Or(t.cutBack(ledger.Height(ledger.FeedEpochOf(tip.Height))*ledger.FeedEpoch), err)
+		t.backBy = min(max(1, 2*t.backBy), ledger.FeedEpoch) // what is cut before the fork may be discarded, and not come again
+		return cmp.Or(t.cutBack(tip.Height-min(t.backBy, tip.Height)), err)
 	}
 	t.cluster.Forked(commit, &page.Commit)
 	return falseError{err}

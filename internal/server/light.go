@@ -39,6 +39,10 @@ func (c lightCluster) Judge(ctx context.Context, from api.LogClient, commit *led
 	return c.holdFrom(ctx, from, commit)
 }
 
+func (c lightCluster) ProveKept(ctx context.Context, from api.LogClient, block *ledger.Header) error {
+	return c.proveKept(ctx, from, &ledger.Commit{Proposals: []ledger.Proposal{{Header: *block}}})
+}
+
 func (c lightCluster) Forked(commits ...*ledger.Commit) { c.raiseAlarm(commits...) }
 
 func (c lightCluster) Barred(node ledger.Key) bool { return c.upstream.barred(node) }

@@ -19,7 +19,7 @@ import (
 )
 
 // A light node answers a read from its store if that has the read's start, and is up to date. It passes any other read on,
-// as a gateway-only node does, and has a second hospital bear out each page (read_light_passed.go).
+// as a gateway-only node does, and has most acceptors bear out each page (read_light_passed.go).
 
 // storeWithin is how long a fresh read waits for a root that covers its barrier, before it is passed on.
 const storeWithin = time.Second
@@ -275,7 +275,7 @@ func (f forwarder) readLightPage(request context.Context, req *api.ReadRequest) 
 			return err
 		} else if c == nil {
 			res, err = f.passPage(ctx, read)
-			return err
+			return f.stored.unlessStored(read, err)
 		}
 		if res, err = c.page(ctx); err == nil {
 			res.Fresh = read.proof
@@ -323,9 +323,23 @@ func (f forwarder) readLight(ctx context.Context, req *api.ReadRequest, send fun
 			if ended := atGap.answer(ctx, read, send); !errors.Is(ended, errStoreGap) {
 				return ended
 			}
+			return err
 		}
-		return err
+		return f.stored.unlessStored(read, err)
 	})
+}
+
+// unlessStored returns the outcome of a read that was passed on. The log's discard is no answer while the store may soon give the read's start.
+func (s *lightReader) unlessStored(read passedRead, err error) error {
+	if api.FailureOf(err).GetReason() != api.Reason_REASON_GONE || read.Outlined != nil || read.Whole || read.SinceUnixMs > 0 || read.Last > 0 {
+		return err
+	}
+	v := s.light.View()
+	ready := v.Usable() && v.IsVetted() && (read.block == nil || v.Root.Height >= read.block.Height)
+	if ready && s.cursorFor(v, read.ReadRequest) != nil || !ready && s.light.MayHold(ledger.Position(read.From)) {
+		return errStoreLags
+	}
+	return err
 }
 
 // answer sends all of a read.

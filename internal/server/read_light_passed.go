@@ -6,12 +6,13 @@ import (
 	"slices"
 
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/ledger"
 )
 
 // A hospital's systems take their light node's word that no entry is left out. So that node gives an acceptor's page only if the acceptor
-// is the hospital's own, or if another hospital's acceptor knows of no further entry among the page's positions.
+// is the hospital's own, or if most of the acceptors, of two hospitals, know of no further entry among the page's positions.
 
-var errLeftOut = errors.New("it left out an entry that another hospital's acceptor gives")
+var errLeftOut = errors.New("it left out an entry that another acceptor gives")
 
 // bearOutOwed is that check, for a page that has been through takePage. At any other node it does nothing.
 func (s *commitKeeper) bearOutOwed(ctx context.Context, first *acceptor, req *api.ReadRequest, page *api.ReadResponse) error {
@@ -37,12 +38,17 @@ func (s *commitKeeper) bearOutOwed(ctx context.Context, first *acceptor, req *ap
 		}
 		return all, nil
 	}
+	seats := s.latestCharter().Acceptors.Nodes()
+	agreed, twoHospitals := map[ledger.Key]bool{first.Key: true}, false
 	for second := range opinions(ctx, s.upstream.besides(first), upstreamTimeout, logTimeout, owedAt) {
 		switch {
-		case second.Err != nil || !differ(first, second.From):
+		case second.Err != nil:
+			continue
 		case slices.ContainsFunc(second.Value, func(p uint64) bool { _, found := slices.BinarySearch(given, p); return !found }):
 			return errLeftOut
-		default:
+		}
+		agreed[second.From.Key], twoHospitals = true, twoHospitals || differ(first, second.From)
+		if silent := slices.DeleteFunc(slices.Clone(seats), func(k ledger.Key) bool { return agreed[k] }); twoHospitals && 2*len(silent) < len(seats) {
 			return nil
 		}
 	}

@@ -39,8 +39,7 @@ With outlines off and every founder replaced, one replica that had been away and
 
 ## What is left
 
-- Earlier blocks have no lists, so a Go client that does not name the node goes to the acceptors for them.
-- After a fork within one round, only hashes tell the branches apart. The store finds that at its tip, so blocks below a gap may be of the branch that was given up.
+- Earlier blocks have no lists, so a Go client that does not name the node goes to the acceptors first. [An independent check](../checks/check-outlines-off-and-gaps.md) mended what it met there, and below a gap after a fork.
 - A block of which the replica lacked one entry is stored, but is a gap to readers.
 - The replica's own packs stay in `packs/`, and nothing ages them out.
 - The time of an upgrade with a large disk was not measured. 88,000 small entries took 0.8 s, once.

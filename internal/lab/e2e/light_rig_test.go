@@ -54,11 +54,17 @@ type twins struct {
 }
 
 func startTwins(t testing.TB, retain int64, skew time.Duration) *twins {
+	return startTwinsOf(t, dev.Options{Acceptors: 3, Spares: 1, Replicas: 1, Retain: retain}, skew)
+}
+
+// startTwinsOf takes options that make five full nodes.
+func startTwinsOf(t testing.TB, options dev.Options, skew time.Duration) *twins {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*timeout)
 	t.Cleanup(cancel)
 	w := &twins{TB: t, ctx: ctx, stops: map[string]func(){}}
 	dir := t.TempDir()
-	w.must(dev.Create(dev.Options{Dir: dir, Acceptors: 3, Spares: 1, Replicas: 1, Scoped: 1, Retain: retain}))
+	options.Dir, options.Scoped = dir, 1
+	w.must(dev.Create(options))
 	var err error
 	w.Cluster, err = dev.Open(dir)
 	w.must(err)

@@ -52,7 +52,11 @@ type follower struct {
 }
 
 func newComparison(t testing.TB, retain int64, skew time.Duration) *comparison {
-	c := &comparison{twins: startTwins(t, retain, skew), rng: mathrand.New(mathrand.NewPCG(*twinSeed, 0)), linked: map[string]map[ledger.Position]string{}}
+	return compareTwins(startTwins(t, retain, skew))
+}
+
+func compareTwins(t *twins) *comparison {
+	c := &comparison{twins: t, rng: mathrand.New(mathrand.NewPCG(*twinSeed, 0)), linked: map[string]map[ledger.Position]string{}}
 	c.connect()
 	t.Cleanup(c.disconnect)
 	c.matchStore(0) // which wakes the feeds

@@ -8,11 +8,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/consumer"
 	"example.com/kestrel/internal/api"
+	"example.com/kestrel/internal/dev"
 	"example.com/kestrel/internal/lab/slowtest"
 	"example.com/kestrel/internal/light"
 	"example.com/kestrel/internal/node/config"
@@ -125,6 +128,9 @@ func TestAScopedReplicaBecomesLightWithWhatTheLogHasDiscarded(t *testing.T) {
 	c.awaitLight()
 	c.match("the upgrade", 0)
 	c.wantStored(twinOld, 0, c.end())
+	c.stop(twinLight) // which has lists for the same blocks
+	c.wantStored("", 0, c.end())
+	c.start(twinLight)
 
 	c.restoreAsItIs()
 	c.order(50, 100)
@@ -146,6 +152,7 @@ func TestAScopedReplicaBecomesLightOnceOutlinesAreOff(t *testing.T) {
 			c := newComparison(t, 0, 0)
 			c.order(100, 100)
 			c.match("some orders", 0)
+			wantConsumed := c.consume(twinOld)
 			if was != "running" {
 				c.stop(twinOld)
 			}
@@ -159,6 +166,7 @@ func TestAScopedReplicaBecomesLightOnceOutlinesAreOff(t *testing.T) {
 			}
 			c.awaitLight()
 			c.order(50, 100)
+			wantConsumed() // first, since its records are owed too
 			c.match("the upgrade", 0)
 			c.wantStored(twinOld, 0, c.end())
 			if was != "running" {
@@ -262,4 +270,111 @@ func TestALightNodeKeepsItsStoreThroughAGapAndARestore(t *testing.T) {
 	c.order(50, 100)
 	c.match("a restore", resumed)
 	wantBothSides()
+
+	c.stop(twinLight)
+	for _, name := range []string{"n1", "n2", "n3"} {
+		c.others = append(c.others, c.newFront(c.settings(name), c.settings(twinLight).Credentials))
+	}
+	for _, f := range append(c.others, c.front) {
+		f.play(func(res *api.FeedResponse) bool { res.Reset(); return true })
+	}
+	c.start(twinLight)
+	c.until("a read of what only the store has, while the feed lags", func(ctx context.Context) error {
+		_, err := c.readAtLight(ctx, &api.ReadRequest{Fresh: true, Limit: uint64(had)})
+		if api.FailureOf(err).GetReason() == api.Reason_REASON_GONE {
+			t.Fatalf("the node calls its own entries discarded: %v", err)
+		} else if err == nil || !strings.Contains(err.Error(), "fallen behind") {
+			return errors.Join(errors.New("it was not told to ask again"), err)
+		}
+		return nil
+	})
+}
+
+// consume runs a consumer at a node. The result requires that it has delivered every owed order, each patient's in order, and stops it.
+func (c *comparison) consume(node string) (want func()) {
+	reader := c.dial(c.hospital.Profile, client.Options{Node: node})
+	ctx, cancel := context.WithCancel(c.ctx)
+	var mu sync.Mutex
+	var given []ledger.Position
+	var running sync.WaitGroup
+	last := map[string]ledger.Position{}
+	running.Go(func() {
+		err := consumer.Run(ctx, reader, consumer.Config{Name: "pharmacy", Shards: 1, New: true}, consumer.Each(func(_ context.Context, _ consumer.Lease, e *client.Entry) error {
+			mu.Lock()
+			defer mu.Unlock()
+			if !slices.Contains(given, e.Position) { // delivery is at least once
+				if e.Key != "" && e.Position < last[e.Key] {
+					c.Errorf("position %d is delivered after %d", e.Position, last[e.Key])
+				}
+				given, last[e.Key] = append(given, e.Position), e.Position
+			}
+			return nil
+		}))
+		if ctx.Err() == nil {
+			c.Errorf("the consumer has ended: %v", err)
+		}
+	})
+	stop := func() {
+		cancel()
+		running.Wait()
+		_ = reader.Close()
+	}
+	c.Cleanup(stop)
+	await := func() {
+		c.readLog()
+		due := slices.DeleteFunc(c.owed(0), func(p ledger.Position) bool { return consumer.IsRecord(&c.log[p]) })
+		c.until("the consumer", func(context.Context) error {
+			mu.Lock()
+			defer mu.Unlock()
+			if sorted := slices.Sorted(slices.Values(given)); !slices.Equal(sorted, due) {
+				return fmt.Errorf("it has delivered\n%v, want\n%v", sorted, due)
+			}
+			return nil
+		})
+	}
+	await()
+	return func() {
+		await()
+		stop()
+	}
+}
+
+func TestNoMinorityHidesAnEntryFromAReadThatALightNodePassesOn(t *testing.T) {
+	slowtest.Mark(t)
+	c := compareTwins(startTwinsOf(t, dev.Options{Acceptors: 5}, 0))
+	c.order(50, 100)
+	c.match("some orders", 0)
+	c.disconnect()
+	c.stop(twinLight)
+	for _, name := range []string{"n1", "n2", "n3", "n4"} {
+		c.others = append(c.others, c.newFront(c.settings(name), c.settings(twinLight).Credentials))
+	}
+	c.start(twinLight)
+	c.matchStore(0)
+
+	var mu sync.Mutex
+	liars := map[*front]bool{} // the first two that are asked
+	for _, f := range append(c.others, c.front) {
+		f.play(func(res *api.FeedResponse) bool {
+			mu.Lock()
+			defer mu.Unlock()
+			if len(res.GetSelection().GetPacks()) == 0 || len(liars) == 2 && !liars[f] {
+				return false
+			}
+			liars[f], res.Selection.Packs = true, nil
+			return true
+		})
+	}
+	c.until("a read since a time, which only acceptors answer", func(ctx context.Context) error {
+		given, err := c.readAtLight(ctx, &api.ReadRequest{SinceUnixMs: 1, Fresh: true})
+		if err == nil && !slices.Equal(given, c.owed(0)) {
+			t.Fatalf("the node gives\n%v, want\n%v", given, c.owed(0))
+		}
+		return err
+	})
+	mu.Lock()
+	defer mu.Unlock()
+	if len(liars) != 2 {
+		t.Errorf("%d acceptors have lied", len(liars))
+	}
 }

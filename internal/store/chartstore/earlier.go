@@ -93,7 +93,13 @@ func (s *Store) EndImport() error {
 func (s *Store) Settle(highest ledger.Height, stands func(*ledger.Header) bool) error {
 	c := s.Coverage()
 	tip := new(ledger.Header)
-	top, _ := s.Last(func(h *ledger.Header) (bool, error) { return h.Height <= min(highest, c.settled()) && stands(h), nil }) // a failure shows below
+	var kept ledger.Height // a block below a gap may be of another branch than a base that stands
+	if base := s.Header(c.Floor); base != nil && stands(base) {
+		kept = c.Floor
+	}
+	top, _ := s.Last(func(h *ledger.Header) (bool, error) { // a failure shows below
+		return h.Height <= min(highest, c.settled()) && (h.Height <= kept || stands(h)), nil
+	})
 	heights := c.Complete.Union(disk.Ranges{{Low: c.Floor, High: c.Floor}}).Within(disk.Range{Low: 1, High: top})
 	s.read(func(r *reader) error {
 		for i := len(heights) - 1; i >= 0; i-- {
@@ -169,4 +175,22 @@ func (s *Store) AddWitness(w *owed.Witness) error {
 		}
 		return out.err
 	})
+}
+
+// LastOfCommit returns the last block of the commit that covers a complete block, or nil.
+// The blocks that one commit covers all have the same, so the highest block whose answer passes a test has a commit.
+func (s *Store) LastOfCommit(height ledger.Height) (last *ledger.Header) {
+	complete, found := s.Coverage().Complete.Around(height)
+	s.read(func(r *reader) error {
+		for ; found && height <= complete.High; height++ {
+			if commit, err := r.commitAt(height); err != nil {
+				return err
+			} else if commit != nil {
+				last = &commit.Proposals[len(commit.Proposals)-1].Header
+				break
+			}
+		}
+		return nil
+	})
+	return last
 }
