@@ -322,7 +322,7 @@ func (c *comparison) consume(node string) (want func()) {
 	c.Cleanup(stop)
 	await := func() {
 		c.readLog()
-		due := slices.DeleteFunc(c.owed(0), func(p ledger.Position) bool { return consumer.IsRecord(&c.log[p]) })
+		due := slices.DeleteFunc(c.owed(0), func(p ledger.Position) bool { return strings.HasSuffix(c.log[p].Key, " pharmacy") }) // its records
 		c.until("the consumer", func(context.Context) error {
 			mu.Lock()
 			defer mu.Unlock()
