@@ -279,8 +279,9 @@ func TestALightNodeKeepsItsStoreThroughAGapAndARestore(t *testing.T) {
 		f.play(func(res *api.FeedResponse) bool { res.Reset(); return true })
 	}
 	c.start(twinLight)
+	atLight := c.callAt(twinLight, c.hospital.Profile)
 	c.until("a read of what only the store has, while the feed lags", func(ctx context.Context) error {
-		_, err := c.readAtLight(ctx, &api.ReadRequest{Fresh: true, Limit: uint64(had)})
+		_, err := atLight.ReadPage(ctx, &api.ReadRequest{Fresh: true, Limit: uint64(had)})
 		if api.FailureOf(err).GetReason() == api.Reason_REASON_GONE {
 			t.Fatalf("the node calls its own entries discarded: %v", err)
 		} else if err == nil || !strings.Contains(err.Error(), "fallen behind") {
@@ -365,12 +366,20 @@ func TestNoMinorityHidesAnEntryFromAReadThatALightNodePassesOn(t *testing.T) {
 			return true
 		})
 	}
+	atLight := c.callAt(twinLight, c.hospital.Profile)
 	c.until("a read since a time, which only acceptors answer", func(ctx context.Context) error {
-		given, err := c.readAtLight(ctx, &api.ReadRequest{SinceUnixMs: 1, Fresh: true})
-		if err == nil && !slices.Equal(given, c.owed(0)) {
-			t.Fatalf("the node gives\n%v, want\n%v", given, c.owed(0))
+		page, err := atLight.ReadPage(ctx, &api.ReadRequest{SinceUnixMs: 1, Fresh: true})
+		if err != nil {
+			return err
 		}
-		return err
+		var given []ledger.Position
+		for _, e := range page.Entries {
+			given = append(given, ledger.Position(e.Position))
+		}
+		if want := slices.DeleteFunc(c.owed(0), func(p ledger.Position) bool { return uint64(p) >= page.Next }); !slices.Equal(given, want) || len(want) == 0 {
+			t.Fatalf("the node gives\n%v, want\n%v", given, want)
+		}
+		return nil
 	})
 	mu.Lock()
 	defer mu.Unlock()
