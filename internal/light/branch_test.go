@@ -152,14 +152,16 @@ func TestAForkAtTheTipCostsNoEarlierBlock(t *testing.T) {
 // The lineage itself shows that the block below the gap is given up, since the recovery's base names its rival.
 func TestARivalBelowAGapCostsNoLaterBlock(t *testing.T) {
 	r := newRig(t)
-	r.awaitBlock(r.add(ours, "ann", true))
-	longer := r.fork()
-	r.awaitBlock(r.add(ours, "given up", true))
+	longer := r.fork() // at block 1, so that a binary search of the store meets the rival first
+	rival := r.add(ours, "given up", true)
+	r.awaitBlock(rival)
 	r.serve(nil)
 	longer.add(theirs, "bob", false)
 	base := longer.add(theirs, "bob", false)
 	r.skipTo(longer, base)
-	r.restore(longer, nil)
+	if r.restore(longer, nil); r.node.Lineage.Overrider(rival) == nil {
+		t.Fatal("the lineage does not show it")
+	}
 	r.stop()
 	r.start()
 	r.awaitBlock(base)

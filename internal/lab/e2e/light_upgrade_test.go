@@ -281,7 +281,7 @@ func TestALightNodeKeepsItsStoreThroughAGapAndARestore(t *testing.T) {
 	c.start(twinLight)
 	atLight := c.callAt(twinLight, c.hospital.Profile)
 	c.until("a read of what only the store has, while the feed lags", func(ctx context.Context) error {
-		_, err := atLight.ReadPage(ctx, &api.ReadRequest{Fresh: true, Limit: uint64(had)})
+		_, err := atLight.ReadPage(ctx, &api.ReadRequest{From: uint64(c.owed(0)[0]), Fresh: true, Limit: 1})
 		if api.FailureOf(err).GetReason() == api.Reason_REASON_GONE {
 			t.Fatalf("the node calls its own entries discarded: %v", err)
 		} else if err == nil || !strings.Contains(err.Error(), "fallen behind") {
