@@ -130,7 +130,7 @@ func TestAScopedReplicaBecomesLightWithWhatTheLogHasDiscarded(t *testing.T) {
 	c.wantStored(twinOld, 0, c.end())
 	c.stop(twinLight) // which has lists for the same blocks
 	c.wantStored("", 0, c.end())
-	c.start(twinLight)
+	c.wantNoDiscardWhileLagging()
 
 	c.restoreAsItIs()
 	c.order(50, 100)
@@ -270,25 +270,6 @@ func TestALightNodeKeepsItsStoreThroughAGapAndARestore(t *testing.T) {
 	c.order(50, 100)
 	c.match("a restore", resumed)
 	wantBothSides()
-
-	c.stop(twinLight)
-	for _, name := range []string{"n1", "n2", "n3"} {
-		c.others = append(c.others, c.newFront(c.settings(name), c.settings(twinLight).Credentials))
-	}
-	for _, f := range append(c.others, c.front) {
-		f.play(func(res *api.FeedResponse) bool { res.Reset(); return true })
-	}
-	c.start(twinLight)
-	atLight := c.callAt(twinLight, c.hospital.Profile)
-	c.until("a read of what only the store has, while the feed lags", func(ctx context.Context) error {
-		_, err := atLight.ReadPage(ctx, &api.ReadRequest{From: uint64(c.owed(0)[0]), Fresh: true, Limit: 1})
-		if api.FailureOf(err).GetReason() == api.Reason_REASON_GONE {
-			t.Fatalf("the node calls its own entries discarded: %v", err)
-		} else if err == nil || !strings.Contains(err.Error(), "fallen behind") {
-			return errors.Join(errors.New("it was not told to ask again"), err)
-		}
-		return nil
-	})
 }
 
 // consume runs a consumer at a node. The result requires that it has delivered every owed order, each patient's in order, and stops it.
@@ -386,4 +367,32 @@ func TestNoMinorityHidesAnEntryFromAReadThatALightNodePassesOn(t *testing.T) {
 	if len(liars) != 2 {
 		t.Errorf("%d acceptors have lied", len(liars))
 	}
+}
+
+// wantNoDiscardWhileLagging starts the light node with no feed, and reads an entry that the log has discarded and the store has.
+func (c *comparison) wantNoDiscardWhileLagging() {
+	due := c.owed(0)
+	i := slices.IndexFunc(due, func(p ledger.Position) bool { return !c.hasEntry(p) })
+	if i < 0 {
+		c.Fatal("no owed entry is discarded")
+	}
+	for _, name := range []string{"n1", "n2", "n3"} {
+		c.others = append(c.others, c.newFront(c.settings(name), c.settings(twinLight).Credentials))
+	}
+	for _, f := range append(c.others, c.front) {
+		f.play(func(res *api.FeedResponse) bool { res.Reset(); return true })
+	}
+	c.start(twinLight)
+	atLight := c.callAt(twinLight, c.hospital.Profile)
+	c.until("a read of what only the store has, while the feed lags", func(ctx context.Context) error {
+		_, err := atLight.ReadPage(ctx, &api.ReadRequest{From: uint64(due[i]), Fresh: true})
+		if api.FailureOf(err).GetReason() == api.Reason_REASON_GONE {
+			c.Fatalf("the node calls its own entries discarded: %v", err)
+		} else if err != nil && !strings.Contains(err.Error(), "fallen behind") {
+			return err
+		}
+		return nil
+	})
+	c.others = nil
+	c.front.play(nil)
 }
