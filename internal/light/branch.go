@@ -129,7 +129,8 @@ func (f *follower) wasKept(ctx context.Context, block *ledger.Header) (believed,
 	believed = true
 	for era := f.Lineage.Latest(); believed && era > block.Round.Generation.Era(); {
 		r := f.Lineage.Recovery(era)
-		if believed = r != nil && len(r.Proof) == 0; believed {
+		believed = r != nil && len(r.Proof) == 0
+		if believed {
 			era = r.Base.Round.Generation.Era()
 		}
 	}

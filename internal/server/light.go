@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"time"
 
 	"example.com/kestrel/internal/api"
 	"example.com/kestrel/internal/follow"
@@ -44,6 +45,8 @@ func (c lightCluster) ProveKept(ctx context.Context, from api.LogClient, block *
 }
 
 func (c lightCluster) Forked(commits ...*ledger.Commit) { c.raiseAlarm(commits...) }
+
+func (c lightCluster) Crowding() time.Duration { return c.upstream.crowding() }
 
 func (c lightCluster) Barred(node ledger.Key) bool { return c.upstream.barred(node) }
 
