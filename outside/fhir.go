@@ -87,6 +87,9 @@ func (d *driver) startPrescribers() {
 			d.write(func() {
 				<-d.started
 				d.keepBridge(hospital, "fhir", "--listen="+p.address, "--system", fhirSystem)
+				if d.Scenario.Charts {
+					d.running.Go(p.readCharts)
+				}
 				p.prescribe()
 			})
 		}
@@ -212,6 +215,9 @@ func (j *judgement) judgeFHIR() {
 	}
 	for _, l := range j.Searches {
 		if !l.OK {
+			continue
+		} else if hasLetters(l.Patient) {
+			j.judgeChart(&l)
 			continue
 		}
 		name := fmt.Sprintf("the search for %s by %s, begun at %.3f s,", keyOf(l.Patient), hospitalName(l.Hospital), seconds(l.Began))

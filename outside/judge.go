@@ -32,6 +32,7 @@ type observations struct {
 	Archived      []item  // whose entry the archive has at a position
 	Wholes        []wholeRead
 	Holdings      []holding
+	IsLight       []lightness
 	Disclosures   map[uint16][]disclosure // by patient
 	Exits, Leaks  []string
 	Done          map[string]int // how often each kind of event took place

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""links.py OLD NEW FOLDER [SEED]: links and undos race orders from the programs OLD and NEW, while a cluster of NEW loses and replaces nodes.
+"""links.py OLD NEW FOLDER [SEED [light]]: links and undos race orders from the programs OLD and NEW, while a cluster of NEW loses and replaces nodes.
 
 OLD knows nothing of links. It checks promises 340 to 342 from what the commands print, and exits with 1 if any is broken.
+With `light`, outlines are off. The third hospital then orders too, at its light node, which is killed with each leader.
 """
 import base64
 import json
@@ -19,6 +20,7 @@ from typing import Any
 
 OLD, NEW, HOME = os.path.abspath(sys.argv[1]), os.path.abspath(sys.argv[2]), Path(sys.argv[3]).resolve()
 SEED = int(sys.argv[4]) if len(sys.argv) > 4 else 1
+LIGHT = sys.argv[5:] == ["light"]
 DEV, DRUG, LATER = HOME / "dev", "anticoagulant", 75
 JOINS, PARTS = 1 << 61, 1 << 60
 os.environ["KESTREL_PROFILE"] = str(DEV / "profile.toml")
@@ -43,11 +45,11 @@ def payload(entry: Any) -> str:
     return base64.b64decode(entry["payload"]).decode()
 
 
-def order(program: str, key: str, delay: float) -> None:
+def order(program: str, key: str, delay: float, *caller: str) -> None:
     """Orders the drug unless a lookup shows it, and looks again whenever the condition fails."""
     time.sleep(delay)
     while True:
-        found = run(program, "lookup", key, "--fresh", may_exit=(2,) if program == OLD else ())
+        found = run(program, "lookup", key, "--fresh", *caller, *(("--user", "pharmacist", "--purpose", "order") if caller else ()), may_exit=(2,) if program == OLD else ())
         if found.returncode:
             seen["lookups refused to OLD"] += 1
             if "linked to others" not in found.stderr:
@@ -57,7 +59,8 @@ def order(program: str, key: str, delay: float) -> None:
         lookups.append((program, key, {e["position"] for e in history["entries"]}, int(history["as_of"].lstrip("L"))))
         if DRUG in map(payload, history["entries"]):
             return
-        if not run(program, "append", "--key", key, "--unchanged-since", history["as_of"], text=DRUG, may_exit=(4,)).returncode:
+        if not run(program, "append", "--key", key, "--unchanged-since", history["as_of"], *caller, text=DRUG, may_exit=(4,)).returncode:
+            seen["orders at the light node"] += bool(caller)
             return
         seen["conditions failed"] += 1
 
@@ -68,7 +71,7 @@ def link(delay: float, *words: str) -> None:
         seen["links repeated"] += 1
 
 
-def race(lane: int, third: str) -> None:
+def race(lane: int, third: str, node: str) -> None:
     """In each round the third hospital treats b. Then a and c are linked to it, and c is perhaps parted again, while all are ordered for."""
     draw, number = random.Random(SEED * 100 + lane), 0
     while not over.is_set():
@@ -77,9 +80,11 @@ def race(lane: int, third: str) -> None:
         run(NEW, "append", "--key", b, "--profile", third, text="visit")
         for key in a, c:
             run(NEW, "append", "--key", key, text="admitted")
-        with ThreadPoolExecutor(8) as pool:
+        with ThreadPoolExecutor(9) as pool:
             racing = [pool.submit(order, program, key, 0.4 * draw.random()) for program in (OLD, NEW) for key in (a, b, c)]
             racing.append(pool.submit(link, 0.2 * draw.random(), a, b))
+            if LIGHT:
+                racing.append(pool.submit(order, NEW, b, 0.2 * draw.random(), "--profile", third, "--node", node))
             link(0, c, b)
             if draw.random() < 0.5:
                 link(0.1 * draw.random(), "undo", c, b)
@@ -89,7 +94,7 @@ def race(lane: int, third: str) -> None:
         seen["rounds"] += 1
 
 
-def harm(lanes: list[Any]) -> None:
+def harm(lanes: list[Any], node: str) -> None:
     def await_rounds() -> None:
         until = seen["rounds"] + 12
         while seen["rounds"] < until and not any(lane.done() for lane in lanes):
@@ -98,7 +103,12 @@ def harm(lanes: list[Any]) -> None:
     for swap in "n1=n6", "n2=n7":
         await_rounds()
         leader = lines(NEW, "status", "--wait")[0]["leader"]
-        os.kill(next(n["pid"] for n in lines(NEW, "dev", "status", "--dir", DEV)[0]["nodes"] if n["name"] == leader), signal.SIGKILL)
+        pids = {n["name"]: n.get("pid") for n in lines(NEW, "dev", "status", "--dir", DEV)[0]["nodes"]}
+        os.kill(pids[leader], signal.SIGKILL)
+        if LIGHT:
+            os.kill(pids[node], signal.SIGKILL)
+            time.sleep(1)
+            run(NEW, "dev", "start", node, "--dir", DEV)
         await_rounds()
         run(NEW, "dev", "start", leader, "--dir", DEV)
         run(NEW, "status", "--wait")
@@ -146,7 +156,7 @@ def judge(hospital: str, third: str) -> None:
     seen["lookups"] = len(lookups)
     owed = [p for p, chart in enumerate(charts) if any(key.endswith("b") for key in chart)]
     seen["entries owed through a link"] = sum(not log[p]["key"].endswith("b") for p in owed)
-    for program in OLD, NEW:
+    for program in (NEW,) if LIGHT else (OLD, NEW):  # a scoped OLD needs outlines
         if wrong := set(owed) ^ {e["position"] for e in lines(program, "read", "--fresh", "--profile", third)}:
             broken.append(f"342: {program} gives the third hospital too much or too little, at {sorted(wrong)[:5]}")
     for key in sorted({entry["key"] for entry in log if entry["key"].endswith("c")})[:10]:
@@ -156,13 +166,13 @@ def judge(hospital: str, third: str) -> None:
 
 
 def main() -> None:
-    run(NEW, "dev", "up", "--dir", DEV, "--acceptors", 5, "--spares", 2, "--scoped", 1)
+    run(NEW, "dev", "up", "--dir", DEV, "--acceptors", 5, "--spares", 2, "--scoped", 1, *["--outlines-off"] * LIGHT)
     try:
         scoped = lines(NEW, "dev", "status", "--dir", DEV)[0]["scoped"][0]
         with ThreadPoolExecutor() as pool:
-            lanes = [pool.submit(race, lane, scoped["profile"]) for lane in range(3)]
+            lanes = [pool.submit(race, lane, scoped["profile"], scoped["node"]) for lane in range(3)]
             try:
-                harm(lanes)
+                harm(lanes, scoped["node"])
             finally:
                 over.set()
             for lane in lanes:

@@ -33,6 +33,9 @@ type letter struct {
 	Again   int64 // the position that a resend got after the first answer, plus one
 }
 
+// letterPatients is how many patients the letters are about. They come after the planned writers'.
+const letterPatients = 50
+
 // pythonVariable names the folder of the project's Python package.
 const pythonVariable = "OUTSIDE_PYTHON"
 
@@ -58,7 +61,7 @@ func (d *driver) post(promise, hospital int, compose func(*item) *entry, send fu
 	random, who := d.Scenario.stream(fmt.Sprint("letters ", promise)), fmt.Sprint("the writer of promise ", promise)
 	for n := uint32(1); sleepUntil(d.ctx, now()+50e6) && d.loading(); n++ {
 		l := letter{Promise: promise, Item: item{Scheduled: now(), Sent: now(), Writer: uint32(firstOther + promise), Number: n, Size: 600, Hospital: uint8(hospital)}}
-		l.Item.Patient = uint16(patients + random.below(50))
+		l.Item.Patient = uint16(patients + random.below(letterPatients))
 		e := compose(&l.Item)
 		l.Item.Digest = e.digest()
 		for again := random.below(10) == 0; d.ctx.Err() == nil && l.Again == 0 && (again || l.Item.Acked == 0); {

@@ -54,6 +54,8 @@ func (c *cluster) operate(e event) {
 		c.awaitExpiry(who)
 	case "expire_clients":
 		c.expireClients()
+	case "outlines_off":
+		_ = c.insist(401, "operator-2", "outlines", "off") && c.insist(401, "operator-3", "outlines", "off")
 	case "actions":
 		c.checkActions()
 	}

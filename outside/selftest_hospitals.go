@@ -47,6 +47,12 @@ func hospitalsSample() *history {
 func (h *history) dropLine(i int)          { h.Disclosures[1] = slices.Delete(h.Disclosures[1], i, i+1) }
 func (h *history) addLine(line disclosure) { h.Disclosures[1] = append(h.Disclosures[1], line) }
 
+// addChart gives position 3 to a patient of the letters, and adds an empty chart of that patient.
+func (h *history) addChart(asOf int64) {
+	h.Planned[3].Patient = patients
+	h.Searches = append(h.Searches, lookup{OK: true, Patient: patients, Began: 9e9, AsOf: asOf})
+}
+
 // accept has a refused FHIR write land, and be told so.
 func (h *history) accept(i int) {
 	h.Log, h.FHIRWrites[i].Answers = append(h.Log, h.FHIRWrites[i].Item.Digest), []verdict{{At: 10e9, Position: 7}}
@@ -79,6 +85,15 @@ var hospitalsSpoilers = []spoiler{
 	{74, "a scoped node holds what is not owed", func(h *history) { h.Holdings[0].Items[0].Writer = 0 }},
 	{355, "a light node's reader lacks an entry", func(h *history) { h.Scenario.Light, h.ScopedReads[0].Positions = []int{1}, []int64{1, 3} }},
 	{355, "a light node holds nothing", func(h *history) { h.Scenario.Light, h.Holdings[0].Items = []int{1}, nil }},
+	{402, "with outlines off, a reader lacks an entry", func(h *history) {
+		h.Scenario.Light, h.Scenario.OutlinesOff, h.ScopedReads[0].Positions = []int{1}, true, []int64{1, 3}
+	}},
+	{404, "a light node's lookup lacks an entry", func(h *history) { h.Scenario.Light, h.Lookups[2].Positions = []int{1}, []int64{1} }},
+	{408, "a scoped replica stays one", func(h *history) {
+		h.Scenario.Light, h.Scenario.OutlinesOff, h.IsLight = []int{1}, true, []lightness{{Node: "r2"}}
+	}},
+	{421, "a chart lacks an entry", func(h *history) { h.addChart(4) }},
+	{421, "a chart is whole, but stale", func(h *history) { h.addChart(3) }},
 	{75, "a lookup within the scope is refused", func(h *history) { h.Lookups[0].Asked = 1 }},
 	{75, "a lookup of the hospital's own patient, from its gain on, is refused", func(h *history) {
 		h.Lookups[0].Began, h.Lookups[0].Ended, h.Lookups[0].Asked = 3e9, 4e9, 1

@@ -150,6 +150,12 @@ var promises = [...][2]string{
 	365: {"a drain leaves room", "drains"},
 	366: {"every node has its turn, and its lease", "nodes patched"},
 	369: {"a night of patching leaves no gap", "hospitals under load"},
+
+	401: {"two hospitals turn outlines off", "times; no restore"},
+	402: {"73 holds with outlines off", "owed entries, some from before"},
+	404: {"25 and 27 hold at a light node", "lookups that name one"},
+	408: {"a scoped replica becomes light", "nodes"},
+	421: {"a chart passes no entry over", "charts and searches with HL7; no link or end"},
 }
 
 // conclude prints a verdict on each promise, and returns the exit code.
