@@ -32,6 +32,7 @@ type fhirWrite struct {
 
 // A resource has the fields of a MedicationRequest or a Bundle that the harness uses.
 type resource struct {
+	Type       string `json:"resourceType"`
 	ID         string
 	Identifier []struct{ Value string }
 	Medication struct{ Text string } `json:"medicationCodeableConcept"`
@@ -150,6 +151,9 @@ func (p *prescriber) search(patient uint16) (lookup, resource) {
 		p.breach(78, "a valid search got %v", err)
 	}
 	for _, e := range found.Entry {
+		if e.Resource.Type == "OperationOutcome" && hasLetters(patient) { // the warning that some entries are unread
+			continue
+		}
 		l.Positions = append(l.Positions, e.Resource.position())
 		l.Texts = append(l.Texts, e.Resource.Medication.Text)
 	}
