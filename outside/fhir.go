@@ -32,6 +32,7 @@ type fhirWrite struct {
 
 // A resource has the fields of a MedicationRequest or a Bundle that the harness uses.
 type resource struct {
+	Type       string `json:"resourceType"`
 	ID         string
 	Identifier []struct{ Value string }
 	Medication struct{ Text string } `json:"medicationCodeableConcept"`
@@ -87,6 +88,9 @@ func (d *driver) startPrescribers() {
 			d.write(func() {
 				<-d.started
 				d.keepBridge(hospital, "fhir", "--listen="+p.address, "--system", fhirSystem)
+				if d.Scenario.Charts {
+					d.running.Go(p.readCharts)
+				}
 				p.prescribe()
 			})
 		}
@@ -147,6 +151,9 @@ func (p *prescriber) search(patient uint16) (lookup, resource) {
 		p.breach(78, "a valid search got %v", err)
 	}
 	for _, e := range found.Entry {
+		if e.Resource.Type == "OperationOutcome" && hasLetters(patient) { // the warning that some entries are unread
+			continue
+		}
 		l.Positions = append(l.Positions, e.Resource.position())
 		l.Texts = append(l.Texts, e.Resource.Medication.Text)
 	}
@@ -213,6 +220,9 @@ func (j *judgement) judgeFHIR() {
 	}
 	for _, l := range j.Searches {
 		if !l.OK {
+			continue
+		} else if hasLetters(l.Patient) {
+			j.judgeChart(&l)
 			continue
 		}
 		name := fmt.Sprintf("the search for %s by %s, begun at %.3f s,", keyOf(l.Patient), hospitalName(l.Hospital), seconds(l.Began))
