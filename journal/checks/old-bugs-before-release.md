@@ -34,7 +34,7 @@ The other three are gone only in a consortium that is founded with `--outlines`.
 | Script | With a light node |
 |---|---|
 | O03 | **It shows again.** Twenty acknowledged orders survive only in the light node's folder. The recovery says that it gives them up, and `kestrel orphans` lists none and exits 1. [Fixed since](../bugs/recovery/bug-light-folder-gave-no-orphans.md) |
-| V12 | Not staged: after a discard, a JSON lookup there is refused, though a read gives both entries. So its restore was not reached |
+| V12 | Not staged: after a discard, a JSON lookup there is refused, though a read gives both entries. So its restore was not reached. No fix was built: the feed does not say what a patient had before the hospital's care, and after a discard no acceptor can |
 | O13 | Not staged: a light node takes no recovery, and sets no folder aside |
 
 Of eight slower scripts with scoped keys, seven were gone. V15 was not staged, since the light node dropped nothing. The rest were not repeated.
