@@ -292,6 +292,15 @@ func (p pharmacy) race(key string) {
 
 // beCutOff requires that a Go client chooses its light node, and that the node answers for a settled patient, and no other, with no acceptor.
 func (p pharmacy) beCutOff(patient, stranger string) {
+	p.disconnect()
+	p.stop(twinLight)
+	for _, name := range twinFullNodes {
+		if name != twinReplica {
+			p.others = append(p.others, p.newFront(p.settings(name), p.settings(twinLight).Credentials))
+		}
+	}
+	p.start(twinLight)
+	p.connect()
 	p.stop(twinOld)
 	p.readLog()
 	chooser := p.dial(p.hospital.Profile, client.Options{})
@@ -311,19 +320,21 @@ func (p pharmacy) beCutOff(patient, stranger string) {
 			return nil
 		})
 	}
+	// The nodes stop one by one, so a block may get no root. A light node that heard of it would know that it lags, and rightly answer nothing.
+	for _, f := range append(p.others, p.front) {
+		f.hidesHead.Store(true)
+	}
+	p.matchStore(ledger.Position(len(p.log))) // so it has a root for every head that it has heard of
 	for _, name := range twinFullNodes {
 		p.stop(name)
 	}
-	// The nodes stop one by one, so the light node may hear of a block that gets no root. It then knows that it lags, and answers no read either.
-	given, _, err := lookUp(p.ctx, p.light, &api.LookupRequest{Key: patient, Links: true})
-	if err != nil {
-		if _, unread := p.light.ReadPage(p.ctx, &api.ReadRequest{Last: 1}); unread == nil {
-			p.Fatalf("cut off, the node answers a read, and no lookup: %v", err)
+	p.until("a lookup with no acceptor", func(ctx context.Context) error {
+		given, _, err := lookUp(ctx, p.light, &api.LookupRequest{Key: patient, Links: true})
+		if err == nil && !slices.Equal(given, p.chart(patient)) {
+			p.Fatalf("cut off, the node gives %v", given)
 		}
-		p.Log("the node lagged when it was cut off")
-	} else if !slices.Equal(given, p.chart(patient)) {
-		p.Fatalf("cut off, the node gives %v", given)
-	}
+		return err
+	})
 	ctx, cancel := context.WithTimeout(p.ctx, time.Second)
 	defer cancel()
 	if given, _, err := lookUp(ctx, p.light, &api.LookupRequest{Key: stranger, Links: true, User: "pharmacist", Purpose: "to dispense"}); err == nil {

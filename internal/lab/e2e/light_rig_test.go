@@ -200,6 +200,7 @@ type front struct {
 	streams int // that are open
 
 	hidesPositions atomic.Bool // of lookups
+	hidesHead      atomic.Bool // when roots are compared
 }
 
 func (w *twins) newFront(source *config.Node, caller *enrol.Credentials) *front {
@@ -301,6 +302,8 @@ func (f *front) changePage(res *http.Response) error {
 		return changeBody(res, new(api.ReadResponse), f.playOn)
 	case path == api.LogLookupProcedure && f.hidesPositions.Load():
 		return changeBody(res, new(api.LookupResponse), func(page *api.LookupResponse) { page.Positions = nil })
+	case path == api.LogCompareFeedsProcedure && f.hidesHead.Load():
+		return changeBody(res, new(api.CompareFeedsResponse), func(page *api.CompareFeedsResponse) { page.Head = nil })
 	}
 	return nil
 }
