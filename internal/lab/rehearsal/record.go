@@ -22,7 +22,10 @@ import (
 	"example.com/kestrel/internal/tools/scratch"
 )
 
-const recordPrefix = "record-"
+const (
+	recordPrefix = "record-"
+	crowdedEvery = 10 // seconds, between the readings of a crowded node
+)
 
 // A Record is what one machine and its nodes did in each second of the load. Its times are by its own clock, in µs from the load's start.
 type Record struct {
@@ -40,7 +43,8 @@ type Record struct {
 type Series map[string][]float64
 
 func (s Series) set(name string, second int, value float64) {
-	s[name] = append(append(s[name], make([]float64, second-len(s[name]))...), thousandths(value))
+	s[name] = append(s[name], make([]float64, max(0, second+1-len(s[name])))...)
+	s[name][second] = thousandths(value) // a node that is restarted may be read twice in a second
 }
 
 func (s Series) at(name string, second int) float64 {
@@ -132,6 +136,9 @@ func (m *Machine) recordNodes(ctx context.Context, r *Record) (err error) {
 	m.eachSecond(ctx, m.lastSecond()+drained, func(second int) {
 		for key, value := range m.running.Range {
 			pid, n := key.(int), value.(node)
+			if n.crowded && (m.lastSecond()-second)%crowdedEvery != n.port/2%crowdedEvery && second != m.lastSecond()+drained {
+				continue
+			}
 			// A node that is starting or has just ended does not answer, and has a gap in its record.
 			var page stage.Page
 			if data, err := n.get(ctx, operator, fmt.Sprint("/debug/stages?from=", next[pid])); err == nil && json.Unmarshal(data, &page) == nil {
@@ -140,7 +147,9 @@ func (m *Machine) recordNodes(ctx context.Context, r *Record) (err error) {
 			}
 			if data, err := n.get(ctx, operator, "/metrics"); err == nil && second >= 0 {
 				scrapes[n.name] = data
-				r.addMetrics(n.name, second, data)
+				if !n.crowded {
+					r.addMetrics(n.name, second, data)
+				}
 			}
 		}
 	})
