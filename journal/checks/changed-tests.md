@@ -246,3 +246,13 @@ The check made these two changes itself, so it cannot vouch for them. Both keep 
 
 - `make race` now gives package `mllp` one processor, since it has a new test on a virtual clock. Its one older test starts no goroutine, and the bridge's tests in `cmd/kestrel` race on many.
 - Four new stories of whole nodes [miss their bounds](../design/readers-and-recovery.md), and need `-missed`, so CI does not run them. Three new stories allow 3 s for a delivery, where the older ones allow 1.5.
+
+## A ninth check
+
+An independent check read the changes to existing tests and fault harnesses from `5d6f6595` to `bae925a6`, and `34d27f8`.
+
+- **Restored.** The light node's step of being cut off could pass with no lookup. Its sources now hide their heads before they stop, so it cannot learn that it lags, and the lookup is required. It passed 4 runs of 4, one with the race detector. The check made this change, so it cannot vouch for it.
+- **Weaker, with reason.** `TestManyOriginsMakeFewPacks` allows a p99 of 150 ms for 130, and half the packs, since the gap is longer by design (136 ms, 3,947 packs a second). `34d27f8` sheds a feed from a lag of 2 s, for 0.5, and its test followed. The bound of four wide pages went, and its test with it.
+- **As strict.** The story of `dfc434ab` demands the same fork. A stall freezes as many nodes for as long, though it would miss a change of leader before the event. Tests of orders changed with the rules for dispenses, searches and users.
+- **A gap.** `outside/cluster.go` keeps outlines on, as before, though a new consortium has them off.
+- Every planted bug's text still applies, and the images' five are caught. The other planted bugs were not run.
