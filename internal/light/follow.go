@@ -46,6 +46,7 @@ type follower struct {
 	// The rest belongs to follow.
 	ownAbove ledger.Height // the node may lack its own packs up to here
 	heeded   uint64        // the latest era when the store was last cut for one
+	backBy   ledger.Height // how far the last cut for another branch went back; 0 once a page has joined the tip
 	left     map[ledger.Key]time.Time
 	offers   map[ledger.Key]*owed.List // of sources that cannot go on from the tip: the root from which each could
 }
@@ -78,7 +79,7 @@ func (f *follower) follow(ctx context.Context) {
 			}
 			continue
 		}
-		_ = f.heedEra() // a failure ends the store
+		_ = f.heedEra() // a failure ends the store, or the stream
 		source, tip := sources[i], f.store.Coverage().Tip
 		err := f.stream(ctx, source, silence.Wait())
 		if f.store.Coverage().Tip.Height > tip.Height {
@@ -171,8 +172,11 @@ func (f *follower) heedEra() error {
 	if era == f.heeded && !f.overridden(w) && (tip.Height == 0 || f.Lineage.Overrider(tip) == nil) {
 		return nil
 	}
-	f.heeded = era // the tip's commit may go on above a recovery's base
-	return cmp.Or(f.cutBack(chartstore.Top), errNewEra)
+	if err := f.cutBack(chartstore.Top); err != nil { // the tip's commit may go on above a recovery's base
+		return err
+	}
+	f.heeded = era
+	return errNewEra
 }
 
 func (f *follower) overridden(w *owed.Witness) bool {
