@@ -254,5 +254,5 @@ An independent check read the changes to existing tests and fault harnesses from
 - **Restored.** The light node's step of being cut off could pass with no lookup. Its sources now hide their heads before they stop, so it cannot learn that it lags, and the lookup is required. It passed 4 runs of 4, one with the race detector. The check made this change, so it cannot vouch for it.
 - **Weaker, with reason.** `TestManyOriginsMakeFewPacks` allows a p99 of 150 ms for 130, and half the packs, since the gap is longer by design (136 ms, 3,947 packs a second). `34d27f8` sheds a feed from a lag of 2 s, for 0.5, and its test followed. The bound of four wide pages went, and its test with it.
 - **As strict.** The story of `dfc434ab` demands the same fork. A stall freezes as many nodes for as long, though it would miss a change of leader before the event. Tests of orders changed with the rules for dispenses, searches and users.
-- **A gap.** `outside/cluster.go` keeps outlines on, as before, though a new consortium has them off.
+- The older scenarios of `outside` keep outlines on, as before. `no-outlines` and `outlines-off` came later, and were not read.
 - Every planted bug's text still applies, and the images' five are caught. The other planted bugs were not run.
