@@ -58,7 +58,9 @@ type colleague struct {
 	heardAt time.Time
 	ready   bool
 	falseAt time.Time             // when a claim of its last failed this node's check
-	took    time.Duration         // over its last task
+	began   time.Time             // its last task
+	took    time.Duration         // over that
+	lagged  bool                  // it has been far behind, and has finished nothing since
 	checks  int                   // of its claims, under way here
 	ends    []*ledger.Certificate // the last that it has sent
 }

@@ -19,7 +19,7 @@ const (
 	farBehindFactor = 4
 	// It always gets leastTurn, which is longer than the pauses of a busy machine.
 	leastTurn = 2 * time.Second
-	// It gets blindTurn if no other node has done a task to compare with.
+	// It gets blindTurn if no other node has begun a task since its turn did.
 	blindTurn = 10 * time.Second
 	// The allowance doubles with each holder that has fallen far behind, up to so many times, since a stand-in slows a full link further.
 	maxDoublings = 3
@@ -79,7 +79,8 @@ func (u *Uploader) finish(d *duty, by ledger.Key, at time.Time) {
 	d.by = by
 	if began, hadTurn := d.turns[by]; hadTurn && !at.Before(began) {
 		d.took = max(at.Sub(began), time.Nanosecond)
-		u.colleague(by).took = d.took
+		c := u.colleague(by)
+		c.began, c.took, c.lagged = began, d.took, false
 	}
 }
 
@@ -87,8 +88,9 @@ func (u *Uploader) finish(d *duty, by ledger.Key, at time.Time) {
 func (u *Uploader) passOn(d *duty, fit func(ledger.Key) bool, neighbours func() []*duty, now time.Time) (farBehind ledger.Key) {
 	holder := d.holder()
 	held := now.Sub(d.turns[holder])
-	if len(u.workers) > 1 && held > leastTurn && u.able(holder, now) && held > u.allowance(holder, neighbours())<<min(d.slow, maxDoublings) {
+	if len(u.workers) > 1 && held > leastTurn && u.able(holder, now) && held > u.allowance(d, neighbours())<<min(d.slow, maxDoublings) {
 		farBehind = holder
+		u.colleague(holder).lagged = true
 		d.slow++
 		d.give(d.index+1, now)
 	}
@@ -105,19 +107,25 @@ func (u *Uploader) passOn(d *duty, fit func(ledger.Key) bool, neighbours func() 
 
 // allowance returns how long a holder may take. Nearby segments show at once that all have become slow, since those
 // are not done either. Each node's last task stands in for them where there are few.
-func (u *Uploader) allowance(holder ledger.Key, neighbours []*duty) time.Duration {
+// A task that was begun before the turn does not count as quick, as the store may have become slow since, unless the holder has lagged already.
+func (u *Uploader) allowance(held *duty, neighbours []*duty) time.Duration {
+	holder := held.holder()
+	var since time.Time
+	if !u.colleague(holder).lagged {
+		since = held.turns[holder]
+	}
 	var ofSegments, ofNodes []time.Duration
 	for _, d := range neighbours {
 		switch {
 		case len(ofSegments) == comparedSegments:
 		case !d.done && d.holder() != holder:
 			ofSegments = append(ofSegments, taskTimeout)
-		case d.took > 0 && d.by != holder:
+		case d.took > 0 && d.by != holder && !d.turns[d.by].Before(since):
 			ofSegments = append(ofSegments, d.took)
 		}
 	}
 	for node, c := range u.colleagues {
-		if node != holder && c.took > 0 {
+		if node != holder && c.took > 0 && !c.began.Before(since) {
 			ofNodes = append(ofNodes, c.took)
 		}
 	}

@@ -1,17 +1,13 @@
 package upload
 
 import (
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"example.com/kestrel/internal/lab/knownbug"
 )
 
-// A lone segment can be compared only with earlier ones, so its uploader seems far behind, and others stand in.
-// The limit is the first one of the stories of whole nodes, which break it only now and then.
-func TestKnownBugALoneSegmentIsUploadedAgainWhenAllBecomeSlow(t *testing.T) {
+// Beside earlier segments, a lone one's uploader would seem far behind. The limit is the first one of the stories of whole nodes.
+func TestALoneSegmentIsUploadedOnceWhenAllBecomeSlow(t *testing.T) {
 	const once = 1.5
 	simulateWith(t, 1, 3, 4, func(c *cluster) {
 		var spanTime, spans atomic.Int64
@@ -30,10 +26,8 @@ func TestKnownBugALoneSegmentIsUploadedAgainWhenAllBecomeSlow(t *testing.T) {
 		upload(7)
 		calm := upload(1)
 		spanTime.Store(int64(3 * time.Second))
-		var broken error
 		if slow := upload(1); slow > once*calm {
-			broken = fmt.Errorf("the uploaders read %.1f times the segment", slow/calm)
+			c.Errorf("the uploaders read %.1f times the segment", slow/calm)
 		}
-		knownbug.Expect(c.T, broken, "times the segment")
 	})
 }
