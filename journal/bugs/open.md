@@ -92,7 +92,7 @@ The journal has nothing on those with no link.
 | tried, and failed | [A backlog on thin links](../design/readers-and-recovery.md) |
 | partly fixed | [Waits at a replacement with sixty hospitals](../design/rehearsal.md). [Four stories miss a target](../design/readers-and-recovery.md). [A late reader with no replica](../design/readers-and-recovery.md) |
 | only reasoned about | [With no archive, a replacement slows with age](../design/replacement-at-any-age.md). [An auditor's copy is never pruned](blame/bug-hung-node-slowed-every-turn.md). [Visits outlast the scope](scopes/bug-what-stays-open.md) |
-| not tried | [A load's first appends wait](../checks/changed-tests-5.md#still-looser-or-still-not-run-by-ci). [A replica with a whole reader still forwards](../checks/changed-tests-5.md#put-back-and-failing). [Many replicas are sent the log more than once](../checks/changed-tests-5.md#put-back-and-failing). [A pack is sent five times](../checks/changed-tests-5.md#put-back-and-failing). [A lone segment is uploaded again](../design/scarce-machines.md). Every charter stays in memory. A restore from a backup holds the log in memory. [`kestrel access` consults every digest](../design/digests-of-records.md) |
+| not tried | [A load's first appends wait](../checks/changed-tests-5.md#still-looser-or-still-not-run-by-ci). [A replica with a whole reader still forwards](../checks/changed-tests-5.md#put-back-and-failing). [Many replicas are sent the log more than once](../checks/changed-tests-5.md#put-back-and-failing). [A pack is sent five times](../checks/changed-tests-5.md#put-back-and-failing). Every charter stays in memory. A restore from a backup holds the log in memory. [`kestrel access` consults every digest](../design/digests-of-records.md) |
 
 The journal has nothing on those with no link.
 

@@ -19,8 +19,8 @@ const (
 	farBehindFactor = 4
 	// It always gets leastTurn, which is longer than the pauses of a busy machine.
 	leastTurn = 2 * time.Second
-	// It gets blindTurn if no other node has begun a task since its turn did.
-	blindTurn = 10 * time.Second
+	// It gets blindTurn if no other node has begun a task since its turn did. A stand-in must then make up at most four of a quiet log's segments.
+	blindTurn = 15 * segmentMillis / 4 * time.Millisecond
 	// The allowance doubles with each holder that has fallen far behind, up to so many times, since a stand-in slows a full link further.
 	maxDoublings = 3
 	// comparedSegments is how many nearby segments a task is compared with.

@@ -92,7 +92,7 @@ var stories = map[string]story{
 	"thin-hospital":  {long: true, layout: layout{noArchive: true}, trouble: thinOneHospital},
 	"slow-uploader":  {long: true, layout: layout{shares: fourHospitals}, trouble: slowOneUploader},
 
-	// With so few segments under way, the first that is slow may have no other to be compared with. It is then uploaded twice.
+	// When the stores recover, the few segments that were under way can seem far behind the new ones. They are then uploaded twice.
 	"slow-bucket": {long: true, layout: layout{shares: fourHospitals}, uploads: 1.75, trouble: slowBucket},
 	"two-groups":  {long: true, layout: layout{shares: slices.Repeat([]int{1}, 16), noArchive: true}, trouble: thinOneHospital},
 }
