@@ -63,6 +63,12 @@ func TestNodesThatLackTheArchiveKeysFileStoreNothingInTheClear(t *testing.T) {
 	d.startNodes()
 	d.run(plantedDrug+"\n", "append --timeout 1m --key "+plantedPatient).exits(cli.ExitDone)
 	d.orders = append(d.orders, plantedDrug+"\n")
+	await(t, "the nodes have made both stores' folders", func() bool {
+		return !slices.ContainsFunc([]frailStore{main, second}, func(s frailStore) bool {
+			_, err := os.Stat(strings.TrimPrefix(s.address, "file://"))
+			return err != nil
+		})
+	})
 	d.awaitAdvice(logkey.PublicFile, main, second)
 
 	check(t, d.Down())
