@@ -110,3 +110,15 @@ The seats' mean counts two that were leaving. A light node took 0.12 cores and 0
 - **The release waited for acceptors to copy history**, for as long as the load lasted. Why the archive, 7 s behind at most, did not spare them that was not traced.
 - **Each busy client costs the acceptors two calls a second**, which a light node passes on, and a connection to each. In H they refused connections, and spent a tenth of their time on handshakes. A light node should give its clients news, as a replica does.
 - **Some light nodes' deliveries lag by 5 to 12 s** even before a fault. In D the worst were on one starved machine, and the rest were not traced.
+
+## At ten thousand
+
+`kestrel-lab scale --nodes N --rate R` runs many replicas on one machine, and [performance.md](../../docs/reference/performance.md) has the figures.
+
+At 10,000 nodes these would break first. That is reasoned, not measured.
+
+1. **The membership in memory.** Every node copies it for each block that admits anyone. Dead replicas stay in it, and in the plans, until they are revoked.
+2. **Writers' connections.** If all 10,000 write, each acceptor has 10,000 pack streams.
+3. **Depth.** Bodies would take 10 hops. Over long links that comes near 500 ms.
+
+What the acceptors send to replicas would not change.

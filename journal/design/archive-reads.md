@@ -29,3 +29,7 @@ Parent and skip hashes must lead down to the block from the node's own head. Tha
 Headers below `EvidenceFrom` come from peers or the archive: for a read, to confirm a client's old commit, and to compare an old block that another node or a client names. If neither has them, the answer is "unavailable".
 
 The last moments of the log are served from memory, since most readers follow its end. Old data is read past the page cache, and only a few reads at a time, so that it cannot crowd out the live writes.
+
+## What each reader needs
+
+An audit needs only `evidence/` and `charters/`, which hold nothing of any patient. A lookup takes the evidence and outlines, and then single packs by ranged reads.

@@ -61,3 +61,8 @@ An operator can set a replica to carry nothing. Outlines, evidence and charters 
 A copied block cost at least 32 KiB of the background rate, which allowed 1,500 a second. A quiet log makes 240, and a release waits until its history has been copied.
 So each of fifty replacements in a row took longer than the last, and `TestFiftyReplacementsEachErasingItsLeaver` ran out of its two minutes, in two runs of two.
 With 12 KiB the test took 90 s on a busy 32-core machine. The least cost is now 10 KiB for the outline, and the bodies pay for themselves. A newcomer may then spend about a core on signatures, by our sums.
+
+## The floor, and low priority
+
+The background rate has a floor of 4 MiB/s, so copies are restored however busy the link is. Both ends apply it.
+On Linux a busy replica also copies on threads of low priority, so that its hospital's appends come first, unless it is 300 ms behind.

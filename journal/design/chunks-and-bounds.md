@@ -49,3 +49,7 @@ After all this, `swap --rate 20000` ran once each way, for 20 s, on a machine th
 |---|--:|--:|--:|--:|--:|
 | young | 13.9 ms | 30 ms | 57 ms | 0.96 | 85 ms |
 | `--aged` | 13.7 ms | 40 ms | 91 ms | 0.93 | 420 ms |
+
+## Which writers expire
+
+Beyond 160,000 writers, an eighth of a hospital's own expire. Its 100,000 most recently used are spared, and of the rest the largest systems lose their least recently used.

@@ -99,3 +99,14 @@ It puts last those that lagged within a second, the leader, and leavers. Nothing
 | it reaches too few acceptors, five copies would take over 60% of its link for more than a burst, its unanswered copies would take the link over 150 ms, two holders' connections have a queue of over 10 ms, or it has `one_copy` set | has one holder *forward* the pack to the others |
 | none of its packs is listed for 150 ms | sends a *probe*, which an acceptor answers once it has had a barrier committed. While none answers, the whole log is stalled, and no pack is sent again |
 | none is listed 150 ms after an answer | sends its packs to all that answered, and has each sponsor them. If that fails, it has one after another forward them, over a second apart |
+
+## Why an acceptor fetches what it was not sent
+
+A pack is sent to five acceptors of seven. The other two need it only if nothing else will keep it safe, so what they fetch depends on the archive.
+
+| When | An acceptor fetches, from `KeepFrom` up | Because |
+|---|---|---|
+| there is no archive | every block, as it is committed | the acceptors are the only store |
+| the archive has not taken a block within 30 s | that block | the archive may be away for long |
+| a round has ended, and the archive has had a few seconds | the blocks of the earlier rounds | their holders may be leaving |
+| another acceptor has fallen silent | the blocks up to then | its copies may be lost |

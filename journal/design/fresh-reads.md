@@ -63,3 +63,8 @@ So is a read from beyond the node's end, unless it follows. A gateway-only node 
 `"fresh": true` is the node's word. For proof, give `Head` a `nonce` of 32 random bytes, check that its commit [follows the
 nonce](../../docs/reference/formats.md#nonces), and read as far as that commit. Or give the `nonce` to `Read` or `ReadPage`: the first response then has that proof in `fresh`, and the read goes at least as far.
 A replica or a gateway-only node checks the proof before it passes it on, so a caller that checks nothing rests on its own node alone. The Go client and `kestrel` always use a nonce. Only a fork can then make the read stale.
+
+## In short
+
+A replica is always a moment behind a fresh head. So for a fresh read it sends the barrier by way of the nearest acceptor, and fetches what it lacks from there, or passes a short read on and checks the answer.
+Past 1 MiB a second of outlines or of bodies, a read waits for the trees.

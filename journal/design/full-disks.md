@@ -49,3 +49,7 @@ The time that is left goes by the last minute's growth of what the node cannot d
 
 A start and a drop must both write before they free anything. So the file `ballast`, of up to 8 MiB, holds room that no other program can take.
 The node deletes it when the disk is all but full, and writes it again when there is room.
+
+## The ballast
+
+A start and a drop must both write before they free anything. So the file `ballast`, of up to 8 MiB, holds room, and the node deletes it when the disk is all but full. If that and its cache free too little, it stays out until a few megabytes are free.

@@ -126,3 +126,25 @@ Until it sheds, a replica that is behind goes on forwarding for its group, becau
 A scoped node has a connection to each hospital's node that has lately written on one of its patients.
 Each acceptor does have a connection from each node whose clients are writing, and from each gateway-only node. For some seconds it also
 has connections with each replica that has asked it for a place, even if it was refused.
+
+## In detail
+
+At the peak, sixty full replicas take 8 GB a second. So they take the log from each other, and the acceptors send it at most three times in all.
+
+A block's *outline* is a few percent of the bytes, and comes in order down [the relay](../../docs/design/scale.md#the-relay). The *bodies* of its packs are [fetched](../../docs/design/scale.md#fetching-bodies) from many nodes at once.
+A replica checks the outline's certificate and each body's hash, so another node can only delay it. The code is `internal/follow` and `internal/history`.
+
+A replica asks two hedges besides its parent, because a parent that holds blocks back looks just like a quiet log.
+
+A node asks one source at a time for a list of packs, and keeps a body only if it has the outline's hash. A fixed window bounds what one source may owe.
+
+In a plain tree the inner nodes would send the log several times, and the leaves not at all. So the tree for bodies is made of *replica groups*, of 8 to 15 replicas, within a site if they can be.
+
+The acceptors feed one group for up to 31 replicas, and three from 56. The furthest replica is 3 hops away with 79 replicas, and 7 with 1,000.
+
+Each group's *rota* gives less to forward to a hospital that writes much. An operator can also excuse a replica with [`forward_none`](../../docs/operate/deployment.md#links).
+
+**Lateness must not make more bytes.** If a node asked twice for whatever was late, a stall would double the traffic just when the links were full.
+So a source is judged against the other sources, and when all are late, none is blamed. One that lacks the pack, lags, falls silent or sends a false body is passed by.
+
+A replica that the archive has overtaken skips to the end, and copies the gap as history.

@@ -44,3 +44,8 @@ A stray 0x1C at the end of a segment looks like the end of the frame. Only the m
 **`mllp_send` and npm's `node-hl7-client` strip it.** Have such a sender end each message with a segment that it puts nowhere else, such as `ZEN|1`, and give the bridge `--ends-with ZEN`.
 A message with no last carriage return is then taken only if it ends so. If the sender cannot do that, give `--require-final-cr=false`: that bridge waits 50 ms for more, and refuses the whole message if more comes.
 If a sender stalls for longer at a stray byte, it takes the first part as the message. No bridge can tell a stall after a line that holds only 0x1C, which is exactly a frame's end.
+
+## What stays ambiguous
+
+A sender's own bytes can be ambiguous. MLLP cannot tell a frame's end from a stall after a line that holds only 0x1C. Where line feeds end segments, a note's line that begins like a usual segment, such as `OBX|`, is one.
+So end segments with carriage returns, and escape control characters in fields.

@@ -75,3 +75,9 @@ first design had, and this one lacks: the votes for a small block went straight 
 - A new client first gave its own node 300 ms before signing for itself. On a busy machine it often lost that race, and with it the node's index. It now gives a second.
 - We thought that a home which follows the log is a sound home. One whose disk took 0.5 s to sync followed well, and counted itself among each pack's holders. Its makers stayed,
   and the worst second's p99 was 4 to 12 s, against 0.24 s in the first design. Now such a home sends one more copy, and a maker may move packs off any late home within a ration. That gave 0.15 s.
+
+## A call that gets no answer
+
+*Busy* means that the request was not taken. A call that was taken and has no answer in 10 s gets *outcome unknown*, and its entry may still reach the log.
+Either may be [sent again](../../docs/use/api.md#errors) with the same sequence number.
+The packer goes on for 30 s with a call that it has begun to send. The same call, sent again to the same node, waits for that copy and adds no other (`packer/call.go`).

@@ -47,3 +47,13 @@ The plan's blocks are the same either way, but the signed recovery says whether 
 | 300,000, the same; two runs, and one | 121 to 223 s, 185 to 191 s, 2.3 GiB | 162 s, 184 s, 2.3 GiB |
 
 The last two rows began as a mistake: the cluster had never run, so its archive had no snapshot, and the replay began at genesis. That case is not flat in memory, before or after.
+
+## The rules, and where they are
+
+| Rule | Where |
+|---|---|
+| A quorum is [a firm majority, or every seat](../../docs/design/protocol.md#restarts-and-old-disks) | `sure` in `paxos/olddisks.go` |
+| An answer with no proof takes [the word of my hospital, or of two others](../../docs/use/api.md#which-nodes-a-client-uses) | `ask/tally.go`, and `python/kestrel/nodes.py` |
+| A scoped hospital [is owed](../../docs/design/scale.md#scoped-nodes) its own entries, and others' on its patients | `grants` in `scope/scope.go` |
+| A client moves to another packer only once the cluster has committed something, and first lets the old stream drain | `client/move_state.go`, and `needsProof` in `client/move.go` for the exceptions |
+| A recovery keeps a block if it is certified, is of the branch to keep, and has every body in some source | `recovery/index.go` |

@@ -36,3 +36,10 @@ A piece may run on past the tip that is signed for, to reach a certificate. Its 
 
 An object that the store will not give is neither sound nor known to be lost. Readers go on to the next, and never call its blocks gone. Acceptors treat
 it as a gap, and upload again. A reader with no cluster cannot pass over such an object under `eras/`, since it may be a true recovery.
+
+## Reads
+
+A read takes the outlines, and then only the bodies that it needs: from this node, or else from peers or the archive. Old data bypasses the page cache, so that it cannot crowd out live writes.
+
+A certificate is not enough for what comes from elsewhere, since a lying leader can have a block certified and then leave it out.
+Hashes must lead down to the block from the node's own head, unless it is [buried](../../docs/design/archive.md#objects) below a loss.

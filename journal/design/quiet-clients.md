@@ -98,3 +98,16 @@ A stream gets this news by the header `Kestrel-News: 1`: see [`AppendStreamRespo
 
 A connection or a stream that has been idle for 2 s gives up its place to one that finds none. The Go client opens another by itself.
 A refusal begins with `busy:` and names the limit. In Go it is `client.ErrBusy`, once the timeout is up. The status names the key that was refused.
+
+## The waits of each kind of client
+
+| | Busy | Quiet |
+|---|---|---|
+| Connections | one to each acceptor, and two to its node | one |
+| Hears that its node hides a fork | within seconds | within about 4 minutes |
+| Moves to another node of its hospital | after 0.1 to 0.5 s | after 0.3 to 0.5 s |
+| Signs for itself if its nodes have failed | at once | at once |
+| … if they are silent | after 0.1 to 0.4 s | after 3 to 6 s |
+| … if they are alive, and answer nothing | after about a second | after 9 to 18 s |
+
+While answers usually take over 120 ms, a busy client waits longer for its only node: up to 2 s if that is silent, and 8 s if it is alive.

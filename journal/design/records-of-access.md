@@ -49,3 +49,7 @@ By that rate a full store of 1 GiB takes 8 s to search. The cost to appends at t
 
 - Old records are dropped, and not archived. There is no index by patient.
 - A release does not wait for the newcomers to have the records. With all three acceptors replaced in one step, and killed and erased as the command returned, a small store survived six times of six. A large one would not.
+
+## Sizes
+
+A routine lookup takes from 16 bytes, one out of scope about 550, and a node with a reader that follows the log 0.6 MB a day.

@@ -88,3 +88,14 @@ An outline gives each entry's origin and the hash of its key. So the node works 
 | Other peer messages | It is sent no proposal, pack, body or attestation. That rests on the certificate of the connection, and not on the node's word |
 | Copies | It is in no replica group, archives nothing, and is never counted as a copy. Its retention drops whatever the acceptors need not keep |
 | A recovery | It takes `scoped-recovery-N`, which has no entries. Its folder can supply outlines and its own hospital's packs |
+
+## How a scoped replica gets its entries
+
+An outline gives each entry's origin and the hash of its key. So the node and its source each work out which positions it is owed.
+
+- It asks for those entries, with their Merkle paths, ten times a second. If a source omits or forges one, it asks the next.
+- A reader gets nothing past an entry that the node lacks.
+- Its certificate keeps peers from sending it any proposal, pack or body. It has no credentials for the archive, and never counts as a copy.
+- A recovery gives it `scoped-recovery-N`, which has no entries.
+
+The visits are kept for good, because the rule may look back further than any disk does.

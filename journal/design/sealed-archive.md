@@ -53,3 +53,7 @@ So the first build missed the budget of 0.25, and the second is at the cipher's 
 - Old wraps cannot be deleted, so a former archive key opens all that was sealed before it was replaced. Only new stores end that, and even they keep the old log keys for the objects that are copied as they are.
 - No command takes a recorded key out of the log. If one is lost from every node and every wrap, the cluster stays unhealthy, its objects are never mended, and each release takes a waiver.
 - A restore that gives up the block of `archive seal` gives up the command. It must be given again, and [the archive waits for that](../checks/check-sealing.md).
+
+## Names and ranged reads
+
+[The cost of sealing](../../docs/reference/performance.md) falls on the archivers. A name hashes the sealed bytes, so rot is found with no key. A ranged read takes whole chunks of 64 KiB. The first of an object also asks for its head, and the node remembers that.

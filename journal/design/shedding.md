@@ -81,3 +81,8 @@ Every node then leaves it out of the rota, and it refuses its children in the re
 
 At most a quarter of a group sheds, heavy writers first. A slow replica sheds only while the others' links can carry the rest. When all are slow, none does.
 A replica takes its work back 15 s after it was last slow, or sooner if its mates are no better off. It logs both changes.
+
+## In detail
+
+A replica that is far slower than its group's median, or writes far more, *sheds*: it forwards nothing and refuses its children, but still takes the whole log and serves its hospital.
+At most a quarter of a group sheds, and none if all are slow. It takes its work back 15 s after it was last slow, and logs both changes.

@@ -71,3 +71,7 @@ A store that is away, is damaged, or is 30 s behind makes the cluster unhealthy:
 A restore reads all the stores that it is given as one, so what one lacks comes from another. It searches each for a second branch, and says how many of the log's it was not given.
 It replays the blocks from a snapshot. So the acceptors archive their newest once the last is below a gap, or is a twentieth of the way to expiring.
 Outlines above the newest are copied to `replay/` at that age. A restore saves whatever it gives up that the archive still has whole.
+
+## The order of work
+
+On a store's link, **uploads** come first and **checks** next. Scrubs, filling and old reads share what is left. So a store that carries 2.5 times the log, in and out together, keeps up.

@@ -132,3 +132,19 @@ A node whose disk [has filled](../../docs/design/storage.md#a-full-disk) deletes
 
 Rot is found by any read, and by a **scrub** that reads everything, newest first. The scrub is slow while the log grows. When the log is idle it is faster on an acceptor, and nearly stops on a replica.
 Files that vanish or shrink are noticed within seconds, by listing the folder.
+
+## The journal's rules
+
+- **All that is queued shares one write and one `fdatasync`.** Writes are direct (`O_DIRECT`) where that is allowed.
+- **Nothing is cut off or written over.** Each write begins on a new sector, and each start on a new segment, so a torn write cannot harm what was synced.
+- **Segments reuse old files,** since a sync is quicker in a file that does not grow.
+- **History never queues ahead of a vote.** Each store has a *live* journal, and a *fill* journal for backfill and repair, which gives way.
+
+After a crash the last writes may be missing, which is harmless: no one was told of them. But the node may have voted on a *synced* write.
+So the block store numbers its records, and each says how many were synced before it. A gap is rot if a later record calls it synced, and otherwise a torn tail.
+
+A start reads the catalog and the journals' ends, so its time grows only a little, with the number of segments that are retained.
+
+A reader finds a segment's records by searching for the salt, so it passes over padding, damage and the old content of a reused file, and no payload can pass for a record.
+
+Of a block that is written twice the larger copy counts, since a vote may rest on the bodies that ride in it. A leader can make the wrong copy the larger, so such bodies also go to the pack store as soon as the block is written, and again at a start.

@@ -56,3 +56,7 @@ Add L/20 of outlines to what each node but a light one receives, and three times
 With three acceptors down, each of the rest receives L. A Go client that signs for itself always sends five copies.
 
 Each store takes in the log once, and sends it once to be checked. What is left of its link goes to old reads and to filling another store. Links of 180 MB/s are too thin for the peak.
+
+## At a light load
+
+On the virtual bed, at 1,500 entries of 1 KB a second from sixty hospitals and with no archive, the leader sends 7.6 MB/s, and no other node sends or receives over 3.5. [An earlier section](#what-each-link-carries) has other rates, and the sums for each role.

@@ -133,3 +133,11 @@ A place that has answered without its marker for 10 s is begun afresh, with a ne
 So two folders that are not mounted cost no entry. A log's only store waits for `kestrel archive mark`.
 So does a folder, unless some acceptor last found its marker on the file system that its address leads to now. Each remembers that over a restart. A reboot may give a file system another number.
 A `dev` node that has never found the marker, as after a restore, takes the folder for wiped.
+
+## The marker, and filling
+
+A store can fail by succeeding: an unmounted folder takes every write. So each has a random **marker**, which an acceptor writes and the log records.
+Nodes read it every few seconds, and before and after each piece of work. Where it is missing or different they write nothing, and do not count the store.
+
+One mechanism covers rot, an outage, a wiped store and a new one. The leader deals out what the store lacks in lots of 1,024 blocks. One archiver copies a lot, from another store or from nodes, and another hospital's reads it back.
+The store is also **stocked** with every object that is no segment. The status says how long the rest will take.

@@ -53,3 +53,12 @@ second program used its new message, its new encoding or its new rule before the
 - A program keeps every version from the first. Dropping an old one will need a rule for new logs, which begin at the first.
 - The client API, pack streams and the archive's objects have versions of their own, which the switch does not cover.
 - Every founder now adds its node info to the log when it first starts, since genesis has no versions.
+
+## What one corrupt key can do
+
+| One corrupt key of | Can | Cannot |
+|---|---|---|
+| a seated member | hold up the switch until it is replaced; the refusal names it | speak for another member's program |
+| the leader | leave out node info or the request, until it is replaced. If it leaves out that members went back, and two hospitals ask all the same, a minority may be left on the old program | switch unasked, or to a version that a seated member has never run, or that a majority does not run now |
+| a node with no seat | have the command ask for `--leave-behind` | hold up the switch |
+| an operator | complete a switch that another hospital has asked for, while every seated member has the version | switch alone, or cancel another's request |

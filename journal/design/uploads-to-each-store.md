@@ -99,3 +99,8 @@ Such a segment is checked only once the checker has committed all of it. If `Kee
 
 A store's link has three classes of work. **Uploads** never wait, and **checks** come next. Scrubs, filling and reads of old blocks share what is left. While the store is 5 s behind, scrubs and reads all but stop, and filling goes on only at the moments when the lag is under 4 s.
 So a store that carries 2.5 times the log, in and out together, keeps up. It is then filled with a second of the log in about seven, and more slowly where each byte is read back twice.
+
+## The rota, in short
+
+There is no coordinator. Every node cuts the log into the same segments, and a segment's number gives its uploader and its checker, who each sign an **attestation**.
+The next in the rota stands in for a node that is silent or slow. Each store has its own rota, so one that is away holds up no other.

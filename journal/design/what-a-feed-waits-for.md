@@ -65,3 +65,8 @@ The last node has another's entry at nearly every root, so pacing cannot help it
 - **To share encodings between streams.** All encoding was 7% of a source with 100 streams, or 0.03 cores. The rest is spread over each message's way through HTTP/2.
 - **0.2 cores and 0.5 MB/s at 0.7% of the peak.** The feed is 18% of that node's profile, and packing and its receipts are more. The 500 entries a second that it is owed are 0.5 MB/s with no proof at all.
 - **Holders that enforce the limit on gains.** [Its five needs](shared-limits.md#the-design-that-is-not-built) stand, so a first load still holds up a feed.
+
+## The pace, in short
+
+A source pushes another hospital's entry at the next root. Pages with only the hospital's own entries go 100 ms apart, and empty ones 250 ms, unless a fresh read waits.
+A source that lacks a pack asks a holder for just the owed entries, with their paths.

@@ -117,3 +117,7 @@ The first in line that can be spared goes first, and its hospital's other nodes 
 A release also needs a *clearance* from every matchmaker: it lists no booking of the leaver, and will make none. One booking of an erased group
 would stall every election that needs that matchmaker. If one is silent, the leader first commits a new generation with the same matchmakers.
 None can book in that generation until it has committed the leaver's departure, so a majority's clearances are then enough.
+
+## Why bookings are narrow
+
+Matchmakers book only the certified acceptors or the wanted ones, because every later election will need a quorum of that group. A release needs their clearances, since one booking of an erased group would stall elections.

@@ -37,3 +37,7 @@ Searches that had ended left unused segments, which filled the room for a minute
 A segment that has gone unused for 3 s now makes way (`TestSearchesThatHaveEndedLeaveRoomForTheNext`), and the first of those takes 4 s.
 
 A segment whose outlines are over 1 MiB is not fetched ahead, and the attempt costs ten times the reads. That is not fixed.
+
+## When it shows
+
+If no index covers it, at the hospital's node or the acceptor that is asked, a resend whose first copy is in a remote archive can wait over 45 s. At 80 ms a request, that is beyond about 3,000 segments (100 minutes of a steady, light load), or about 80 entries of a writer that seldom writes, or in segments of over 60,000 keyed entries. The answer is right when it comes.

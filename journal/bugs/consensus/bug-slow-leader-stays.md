@@ -52,3 +52,7 @@ The silent now count only if a quicker node is not leaving, unfit or a suspect. 
 A node that may not lead now counts too, if it reaches a majority in under half of its round trip to the leader. Its majority then lacks the leader, so some of the silent are up.
 `TestASlowLeaderThatHearsOnlyALeaverMakesWayForANodeBeyondIt` fails without that. In the tester's case on real nodes, the third was elected early in the fault.
 By reading, a leader could still make way in vain if all of that majority are leaving or unfit.
+
+## How thin a link stops the log
+
+With every acceptor's link at 45 KB a second, appends waited up to 32 s. In the simulator they wait over 45 s at 10 KB, and all but stop at 5 KB.
