@@ -8,7 +8,7 @@ Sixty hospitals that each take the whole log need about 200 cores, and the beds 
 4. What does a scoped hospital take, at the peak and at twice that? Which way of putting a node's own appends first helps?
 5. What do all the changes give together, three times, alternately with the yardstick? And with four-core acceptors, or one hospital on half of its cores?
 
-The machines are those of [method A](../../docs/reference/performance.md#methods). Each set of them was on other hosts, so **compare only within a set**.
+The machines are those of [method A](../superseded/figures-of-earlier-builds.md#methods). Each set of them was on other hosts, so **compare only within a set**.
 Other tenants took from nothing to 4.5 of an acceptor's eight cores, and up to 2.5 of a hospital's four. Times are in ms, and each row is one run.
 
 ## Where the wait goes
