@@ -160,3 +160,49 @@ They were never fewer at the replica that was examined. The last two newcomers s
 |--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | 20 | 0.901 | 705 | 3.0 | 67 | 40 | 0.938 | 319 | 64 |
 | 80 | 0.833 | 311 | 4.6 | 68 | 60 | 0.893 | 270 | 62 |
+
+## Newcomers that copy 5 GB
+
+The log ran for 37 s at the peak, which made 5.5 GB, and then the leader and one more were replaced. The disks could hold about two more minutes, and **neither copy ended in that time.** Rates are from the lowest block that each newcomer held, at 1.42 MB a block.
+
+| The newcomers' retention | Each copied, MB/s | By the end | Release | Worst window | Worst second, ms | 1 TB would take |
+|---|--:|--:|--:|--:|--:|--:|
+| 17 GiB | 8, 9 | about 1 GB | 4.0 s | 0.924 | 233 | 30 to 35 hours |
+| no limit | 34, 28 | over 3.7, and 3.4 GB | 4.5 s | 0.897 | 377 | 8 to 10 hours |
+
+The first run was a wrong guess: with a limit, the copy only warms a cache, and [goes at leisure](replacement-at-any-age.md). With none it may take the background rate of 48 MiB/s.
+The window of 0.897 was at the switch, and during the copy none was under 0.92. The second of 377 ms was one in which the busiest hospital lost half of its cores.
+
+## etcd
+
+`compare/apart` ran etcd 3.7.4 on the same seats, with the same sixty hospitals, sizes of 1 KB and bursts. It has no TLS, reader, archive or order, and each hospital sends a transaction to the leader every 10 ms or so.
+Both spares join as learners and are promoted, the lead is handed over, and the two leave. 20,000 a second was the only rate tried, and both acknowledged everything.
+
+| Slots of 40 s: real, sham, real | Worst second, ms | Worst window | Replacement, s | Median; p99, ms |
+|---|---|---|---|---|
+| etcd | 729, 354, 813 | 0.46, 0.73, 0.46 | 24.7, 56.1 | 42; 561 |
+| Kestrel | 262, 217, 492 | 0.96, 0.98, 0.91 | 1.9, 2.8 | 53; 108 |
+
+etcd's median is the lower. Its second replacement is not a fair time: one newcomer's server would not start for 31 s, for a cause that was not traced and may be the driver's. That replacement ended after the load, so its handing over is not in the waits.
+The hosts took 3 to 8% of the seats' processors in etcd's run, and 11% in Kestrel's.
+
+## The leader's site is cut off
+
+It was cut off for 12 s, with a spare, a store and eight hospitals. A new round was certified in about half a second, and nothing was unacknowledged or wrong.
+
+- The other 52 hospitals' longest gaps were 160 to 500 ms. The busiest had one second of 425 ms at the cut, and two of 139 and 180 at the healing, where 67 was usual.
+- The eight had gaps of 12.2 to 13.5 s. The archive's lag reached 23 s.
+- **Some deliveries resumed only 13 s after the healing.** The light nodes of that site went from source to source, each of which they took for lagging or busy. Why was not traced.
+
+## One and a half times the peak
+
+All 21.6 million appends of 120 s at 180,000 a second were acknowledged and right. The median was 66 ms, and the p99 182. Delivery's p99 was 975 ms, and the archive's lag reached 19.5 s.
+
+| From, s | Slot | Window | Worst second, ms | Release, s |
+|--:|---|--:|--:|--:|
+| 20 | real | 0.915 | 262 | 9.3 |
+| 45 | sham | 0.913 | 336 | |
+| 70 | real | 0.938 | 295 | 8.8 |
+| 95 | sham | 0.964 | 213 | |
+
+Here over half of the slowest 1% lost their time at acceptors that were not starved, in listing and in taking packs. That is the next thing to trace.
