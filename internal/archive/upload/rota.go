@@ -17,6 +17,8 @@ import (
 const (
 	// A holder is far behind when it has taken this many times as long as other nodes do.
 	farBehindFactor = 4
+	// That is less for an urgent duty. After an outage nodes can differ on whose turn it is, so that no one has begun it.
+	urgentFactor = 2
 	// It always gets leastTurn, which is longer than the pauses of a busy machine.
 	leastTurn = 2 * time.Second
 	// It gets blindTurn if no other node has begun a task since its turn did. A stand-in must then make up at most four of a quiet log's segments.
@@ -36,6 +38,7 @@ type duty struct {
 	index     int                      // of the holder
 	turns     map[ledger.Key]time.Time // when each node that has held it got it
 	slow      int                      // how many holders have fallen far behind
+	urgent    bool                     // it is of the oldest segment that is missing, which has held back the trim for too long
 
 	done bool
 	by   ledger.Key    // who did it
@@ -132,7 +135,11 @@ func (u *Uploader) allowance(held *duty, neighbours []*duty) time.Duration {
 	if len(ofSegments)+len(ofNodes) == 0 {
 		return blindTurn
 	}
-	return min(farBehindFactor*max(median(ofSegments), median(ofNodes)), taskTimeout)
+	factor := time.Duration(farBehindFactor)
+	if held.urgent {
+		factor = urgentFactor
+	}
+	return min(factor*max(median(ofSegments), median(ofNodes)), taskTimeout)
 }
 
 // median returns the higher of two in the middle, and 0 of none.

@@ -68,6 +68,7 @@ func (u *Uploader) assign(ctx context.Context, from ledger.Height, covered disk.
 		p.covered = len(holes) == 0
 		u.noteOffer(p, claims, holes, now)
 	}
+	u.noteUrgent(now)
 	for _, c := range claims {
 		c.check.follow(u.archivers, func() []ledger.Key {
 			p := u.cut.at(c.Attestation.Tip.Height)
@@ -86,6 +87,20 @@ func (u *Uploader) assign(ctx context.Context, from ledger.Height, covered disk.
 	for _, p := range u.cut.segments {
 		if holes := missing(p.Range); p.closed && !p.upload.done && len(holes) > 0 {
 			u.assignUpload(ctx, p, disk.Range{Low: holes[0].Low, High: p.High}, now)
+		}
+	}
+}
+
+// noteUrgent marks the duties of the oldest segment that is missing, once disks are filling for want of it.
+func (u *Uploader) noteUrgent(now time.Time) {
+	i := slices.IndexFunc(u.cut.segments, func(p *segment) bool { return !p.covered })
+	if i < 0 {
+		return
+	}
+	if p := u.cut.segments[i]; !p.seenAt.IsZero() && now.Sub(p.seenAt) > archive.MaxLag {
+		p.upload.urgent = true
+		if p.offer != nil {
+			p.offer.check.urgent = true
 		}
 	}
 }

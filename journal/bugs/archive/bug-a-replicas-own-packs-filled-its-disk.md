@@ -12,6 +12,10 @@ The pack is now stored only if the gauge allows a new body. Otherwise it is fetc
 On disks of 32 MB a node still runs out of room, about 2 s after the store is back: the replica in 17 runs of 20, and an acceptor in two. In all twenty it spent its ballast and went on.
 An exhausted node takes blocks again once a trim could free it, and must write all that it missed before it learns of that trim. Nothing bounds those writes but the last quarter of the reserve and the ballast.
 
-In one run of CI two acceptors then stayed silent for two minutes, and the test failed. That run kept no logs, so it is inferred that they had no room to start. Thirty later runs passed.
-A wrong guess was that bodies which ride in blocks fill the disk. An exhausted acceptor writes about 120 KB a second, so its ballast lasts 17 s, and the trim usually comes within five.
-The cure would be to learn of a trim, or take a snapshot, before writing the missed blocks. That was not built.
+An exhausted acceptor writes about 120 KB a second, so its ballast lasts some 15 s, and the trim usually comes within five. A wrong guess was that bodies which ride in blocks fill the disk.
+
+The test failed in two runs of CI, and in one by hand of about forty. In that one no trim came for 15 s, and two acceptors then had no room to start.
+A trace of another late trim showed why. After the outage the nodes differed on whose turn it was for one of the oldest segments. No one began it for 16 s, which was four times what the backlog's other segments took.
+The oldest missing segment now gets twice that time, and not four times, once it has waited 30 s. Twenty runs of twenty then passed, which is too few to prove the cure.
+
+A node still has to write the missed blocks first. To learn of a trim, or take a snapshot, before that was not built.
