@@ -18,6 +18,8 @@ const (
 	measureEvery      = 100 * time.Millisecond
 	ampleMeasureEvery = time.Second
 	ampleBytes        = 1 << 30
+
+	lookEverySeconds = 4 // how often an exhausted node looks for a trim
 )
 
 func outOfSpace(err error) bool {
@@ -77,7 +79,10 @@ func (n *node) drops() bool {
 }
 
 // trimsFree reports whether the next blocks may bring a trim that lets the node free some of its disk.
-func (n *node) trimsFree() bool { return n.drops() && !n.storesAway() }
+// It says so for one second in each lookEverySeconds: blocks that come together take far less room than those that are synced one by one.
+func (n *node) trimsFree() bool {
+	return n.drops() && !n.storesAway() && time.Now().Unix()%lookEverySeconds == 0
+}
 
 // limited reports whether this node's retention has a limit.
 func (n *node) limited() bool { return n.config.RetainBytes > 0 || n.config.RetainAge > 0 }

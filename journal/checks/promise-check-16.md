@@ -46,7 +46,7 @@ A reader between two reads slept on after the load had ended, once for two minut
 
 ## Again, after the last fixes
 
-These ran on ten cores, with the program of c7c73d51 or one that differs only in documents. The only later change is to [the oldest segment's turn](../bugs/archive/bug-a-replicas-own-packs-filled-its-disk.md#what-is-left).
+These ran on ten cores, with the program of c7c73d51 or one that differs only in documents. The only later changes are for [full disks after an outage](../bugs/archive/bug-a-replicas-own-packs-filled-its-disk.md#what-is-left).
 
 - `outlines-off` with seed 2719 held 46 promises, 65 among them. That points to starved cores as the cause of the late consumer, and does not prove it.
 - All 22 scenarios with seed 9041 broke nothing.

@@ -16,6 +16,9 @@ An exhausted acceptor writes about 120 KB a second, so its ballast lasts some 15
 
 The test failed in two runs of CI, and in one by hand of about forty. In that one no trim came for 15 s, and two acceptors then had no room to start.
 A trace of another late trim showed why. After the outage the nodes differed on whose turn it was for one of the oldest segments. No one began it for 16 s, which was four times what the backlog's other segments took.
-The oldest missing segment now gets twice that time, and not four times, once it has waited 30 s. Twenty runs of twenty then passed, which is too few to prove the cure.
+The oldest missing segment now gets twice that time, and not four times, once it has waited 30 s. That was not enough: 2 runs of 34 still failed.
+
+Blocks that are synced one by one took about 8 KB each, and 790 that came together took 370 KB. So an exhausted node now takes blocks for only one second in four, which should make its ballast last about three times as long.
+That was reasoned and not measured. Twenty runs of twenty then passed, which is too few to prove the cure.
 
 A node still has to write the missed blocks first. To learn of a trim, or take a snapshot, before that was not built.
